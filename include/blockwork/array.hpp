@@ -1,0 +1,58 @@
+#pragma once
+
+#include <blockwork/grid.hpp>
+#include <blockwork/serialize.hpp>
+#include <span>
+#include <vector>
+
+namespace bw {
+namespace detail {
+
+// An array with its element type erased.
+struct Cells {
+  Box box;
+  std::size_t cell_bytes;
+  std::byte* data;
+};
+
+}  // namespace detail
+
+// A value for each cell of a box, in C order, indexed by the coordinates of the whole grid.
+// Make it over Block::ghost_bounds() to use it with Job::swap_ghosts.
+template <class T>
+class Array {
+ public:
+  Array() = default;
+  explicit Array(const Box& box, T fill = {}) : box_(box), values_(box.cells(), fill) {}
+
+  const Box& box() const { return box_; }
+  std::span<T> values() { return values_; }
+  std::span<const T> values() const { return values_; }
+
+  T& operator[](const Coords& cell) { return values_[offset(cell)]; }
+  const T& operator[](const Coords& cell) const { return values_[offset(cell)]; }
+  T& operator()(std::integral auto... cell) { return values_[offset_of(cell...)]; }
+  const T& operator()(std::integral auto... cell) const { return values_[offset_of(cell...)]; }
+
+  detail::Cells cells() { return {box_, sizeof(T), reinterpret_cast<std::byte*>(values_.data())}; }
+  void serialize(auto& archive) { archive(box_, values_); }
+
+ private:
+  static_assert(detail::is_packed<T>(), "cells are numbers (not bool) or structs without padding");
+
+  std::int64_t offset(const auto& cell) const {
+    std::int64_t offset = 0;
+    for (int axis = 0; axis < static_cast<int>(cell.size()); ++axis) {
+      offset = offset * (box_.upper[axis] - box_.lower[axis]) + (cell[axis] - box_.lower[axis]);
+    }
+    return offset;
+  }
+  std::int64_t offset_of(auto... cell) const {
+    return offset(std::array{static_cast<std::int64_t>(cell)...});
+  }
+
+  Box box_;
+  std::vector<T> values_;
+};
+
+}  // namespace bw

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <blockwork/bytes.hpp>
+#include <blockwork/grid.hpp>
+#include <blockwork/serialize.hpp>
+#include <memory>
+#include <stdexcept>
+#include <vector>
+
+namespace bw {
+
+// Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
+template <class T>
+struct Merged {
+  std::uint32_t index = UINT32_MAX;
+};
+
+// The latest result of each merge. A worker decodes each once, for all of its blocks.
+class MergedValues {
+ public:
+  template <class T>
+  const T& get(Merged<T> merged) const {
+    if (merged.index >= values_.size() || !values_[merged.index]) {
+      throw std::logic_error("a merged value was read before its merge had run");
+    }
+    const Value& value = *values_[merged.index];
+    if (!value.decoded) value.decoded = std::make_shared<const T>(from_bytes<T>(value.bytes));
+    return *static_cast<const T*>(value.decoded.get());
+  }
+
+  void set(std::uint32_t index, Bytes bytes) {
+    if (index >= values_.size()) values_.resize(index + 1);
+    values_[index] = std::make_shared<const Value>(Value{std::move(bytes), nullptr});
+  }
+
+  void serialize(auto& archive) { archive(values_); }
+
+ private:
+  struct Value {
+    Bytes bytes;
+    mutable std::shared_ptr<const void> decoded;
+    void serialize(auto& archive) { archive(bytes); }
+  };
+  std::vector<std::shared_ptr<const Value>> values_;
+};
+
+// What is the same for every block at one point of the plan.
+class Moment {
+ public:
+  Moment(const MergedValues& values, std::int64_t iteration)
+      : values_(&values), iteration_(iteration) {}
+
+  // Of the innermost loop, from 0.
+  std::int64_t iteration() const { return iteration_; }
+
+  template <class T>
+  const T& get(Merged<T> merged) const {
+    return values_->get(merged);
+  }
+
+ private:
+  const MergedValues* values_;
+  std::int64_t iteration_;
+};
+
+// What a callback may know besides its state and its messages. Valid during the callback.
+class Block : public Moment {
+ public:
+  Block(const Decomposition& decomposition, BlockId id, Round round, Moment moment)
+      : Moment(moment), decomposition_(&decomposition), id_(id), round_(round) {}
+
+  BlockId id() const { return id_; }
+  Round round() const { return round_; }
+  const Decomposition& decomposition() const { return *decomposition_; }
+  Coords position() const { return decomposition_->position(id_); }
+  Box bounds() const { return decomposition_->bounds(id_); }
+  Box ghost_bounds() const { return decomposition_->ghost_bounds(id_); }
+
+ private:
+  const Decomposition* decomposition_;
+  BlockId id_;
+  Round round_;
+};
+
+}  // namespace bw

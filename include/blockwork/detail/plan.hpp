@@ -1,0 +1,93 @@
+#pragma once
+
+// A job with its types erased: what Job<State> builds and the engine runs.
+
+#include <blockwork/block.hpp>
+#include <blockwork/links.hpp>
+#include <blockwork/messages.hpp>
+#include <blockwork/options.hpp>
+#include <blockwork/result.hpp>
+#include <functional>
+#include <string>
+#include <variant>
+
+namespace bw {
+
+// Declares that loading a block again gives the same state, so that the input is never copied.
+struct Rereadable {
+  std::vector<std::string> files{};  // must not change while the job runs, or before a resume
+};
+
+// What a job knows about its blocks before they are placed.
+struct PlacementHints {
+  std::vector<float> weights{};  // the relative cost of each block; by default, equal
+  std::uint32_t stripe = 0;      // deal out runs of this many blocks; by default, the library's choice
+};
+
+namespace detail {
+
+using State = std::shared_ptr<void>;
+using Condition = std::function<bool(const Moment&)>;
+
+struct Work {
+  std::function<void(void* state, const Block&)> run;
+};
+
+struct Exchange {
+  Links links;
+  std::function<void(void* state, Drafts&, const Block&)> send;
+  std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
+};
+
+struct Merge {
+  std::uint32_t index;  // into MergedValues
+  std::function<Bytes(void* state, const Block&)> value_of;
+  std::function<Bytes(std::span<const Bytes>)> fold;  // the values of consecutive runs of blocks
+  bool internal = false;                              // the library's own, and not reported
+};
+
+// Runs the steps up to the EndLoop at `end`, for as long as `again` holds.
+struct Loop {
+  Condition again;
+  std::uint32_t end;
+};
+struct EndLoop {
+  std::uint32_t begin;
+};
+
+// Skips to the step at `end` unless `holds`.
+struct When {
+  Condition holds;
+  std::uint32_t end;
+};
+
+using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When>;
+
+struct Plan {
+  explicit Plan(Grid grid) : decomposition(std::move(grid)) {}
+
+  Decomposition decomposition;
+  std::vector<BlockId> order;  // of merging; empty for C order
+  PlacementHints hints;
+  std::string identity;  // whatever else decides the answer
+
+  std::function<State(const Block&)> load;
+  std::optional<Rereadable> rereadable;
+  std::function<void(const void* state, Writer&)> save;
+  std::function<State(const Bytes&)> restore;
+
+  std::vector<Step> steps;
+  std::uint32_t merge_count = 0;
+
+  std::function<void()> on_worker_start;  // in each worker process, before any other callback
+};
+
+// Runs the plan, calls `finish`, and prints the outcome. Throws BadInput or JobFailed.
+Result launch(const Plan& plan, const RunOptions& options,
+              const std::function<void(Result&)>& finish);
+
+// Prints the exception being handled as one line, and exits with the status that it calls for.
+[[noreturn]] void exit_on_error();
+
+}  // namespace detail
+}  // namespace bw

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <blockwork/array.hpp>
+#include <blockwork/links.hpp>
+#include <blockwork/messages.hpp>
+
+namespace bw::detail {
+
+// Copies cells from the blocks that own them into the ghost layers of others. A layer may be wider
+// than a block, and may wrap around a periodic axis more than once. Ghost cells that lie outside
+// the grid are left as they are.
+class GhostSwap {
+ public:
+  GhostSwap(const Decomposition& decomposition, Neighbors neighbors);
+
+  const Links& links() const { return links_; }
+
+  // Every array covers the block's ghost_bounds(); throws otherwise.
+  void send(BlockId block, std::span<const Cells> arrays, Drafts& drafts) const;
+  void receive(BlockId block, std::span<const Cells> arrays, std::span<const Letter> letters) const;
+
+ private:
+  Decomposition decomposition_;
+  Neighbors neighbors_;
+  Links links_;
+};
+
+}  // namespace bw::detail

@@ -1,0 +1,255 @@
+#pragma once
+
+#include <bit>
+#include <blockwork/detail/plan.hpp>
+#include <blockwork/ghosts.hpp>
+#include <type_traits>
+#include <utility>
+
+namespace bw {
+namespace detail {
+
+// Calls `callback`, with the block as its last argument if it takes one.
+decltype(auto) call(const auto& callback, const Block& block, auto&... arguments) {
+  if constexpr (std::is_invocable_v<decltype(callback), decltype(arguments)..., const Block&>) {
+    return callback(arguments..., block);
+  } else {
+    return callback(arguments...);
+  }
+}
+
+template <class Callback, class State>
+using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declval<Block&>(),
+                                           std::declval<State&>()))>;
+
+// `earlier` then `later`, by a `combine` that either returns the result or updates `earlier`.
+template <class T>
+void combine_into(T& earlier, T later, const auto& combine) {
+  if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
+    earlier = combine(std::move(earlier), std::move(later));
+  } else if constexpr (std::is_invocable_v<decltype(combine), T&, T>) {
+    combine(earlier, std::move(later));
+  } else {
+    combine(earlier, later);
+  }
+}
+
+// Brackets as one fixed binary tree, so that all power-of-two schedules give the same bits.
+template <class T>
+T fold(std::span<const Bytes> values, const auto& combine) {
+  if (values.size() == 1) return from_bytes<T>(values[0]);
+  const std::size_t half = std::bit_floor(values.size() - 1);
+  T result = fold<T>(values.first(half), combine);
+  combine_into(result, fold<T>(values.subspan(half), combine), combine);
+  return result;
+}
+
+template <class T>
+T or_exit(const auto& make) {
+  try {
+    return make();
+  } catch (...) {
+    exit_on_error();
+  }
+}
+
+}  // namespace detail
+
+// A plan over blocks that each hold a `State`: declare the steps in order, then call run().
+//
+// Callbacks run later, in worker processes forked by run(), and may run again after a failure. So
+// they are deterministic, change only their own block's state, and take anything else from values
+// captured before run(). Each may take `const bw::Block&` as one more, last, argument.
+// State, messages and merged values are default-constructible and serializable (serialize.hpp).
+template <class State>
+class Job {
+ public:
+  // Throws BadInput.
+  Job(RunOptions options, Grid grid) : options_(std::move(options)), plan_(std::move(grid)) {}
+
+  // For a plain main(): a mistake prints one line and exits with status 2.
+  Job(int argc, const char* const* argv, const Grid& grid)
+      : Job(detail::or_exit<Job>([&] { return Job(RunOptions::parse(argc, argv), grid); })) {}
+
+  const Decomposition& decomposition() const { return plan_.decomposition; }
+  const RunOptions& options() const { return options_; }
+
+  // The order in which merges see the blocks: a permutation of their ids. C order by default.
+  void order(std::vector<BlockId> blocks) { plan_.order = std::move(blocks); }
+  void hint(PlacementHints hints) { plan_.hints = std::move(hints); }
+
+  // Adds to the job's fingerprint, which already covers the program, its arguments and the plan.
+  // Machines and resumes that differ in it are refused.
+  void identify(std::string_view text) { plan_.identity += text; }
+
+  // State make(const Block&). Unless the input is Rereadable, it is committed before round 1.
+  void load(auto make, std::optional<Rereadable> rereadable = std::nullopt) {
+    plan_.rereadable = std::move(rereadable);
+    plan_.load = [make](const Block& block) {
+      return std::make_shared<Held>(Held{detail::call(make, block)});
+    };
+    plan_.save = [](const void* held, Writer& out) { out(*static_cast<const Held*>(held)); };
+    plan_.restore = [](const Bytes& saved) { return std::make_shared<Held>(from_bytes<Held>(saved)); };
+  }
+
+  // void work(State&)
+  void each(auto work) {
+    add(detail::Work{[work](void* held, const Block& block) { detail::call(work, block, state(held)); }});
+  }
+
+  // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
+  template <class Message>
+  void exchange(const Links& links, auto send, auto receive) {
+    add(detail::Exchange{links, sender<Message>(send), receiver<Message>(receive)});
+  }
+
+  // One round that fills the ghost cells of an Array member, or of several in a tuple.
+  void swap_ghosts(auto members, Neighbors neighbors = Neighbors::all) {
+    const auto swap = std::make_shared<const detail::GhostSwap>(decomposition(), neighbors);
+    const auto arrays = [all = as_tuple(members)](void* held) {
+      return std::apply([&](auto... member) { return std::array{(state(held).*member).cells()...}; }, all);
+    };
+    add(detail::Exchange{
+        swap->links(),
+        [=](void* held, detail::Drafts& drafts, const Block& block) {
+          swap->send(block.id(), arrays(held), drafts);
+        },
+        [=](void* held, std::span<const detail::Letter> letters, const Block& block) {
+          swap->receive(block.id(), arrays(held), letters);
+        }});
+  }
+
+  // Combines `T value_of(State&)` of every block, once each and in the declared order, by
+  // `T combine(T earlier, T later)` or `void combine(T& earlier, T later)`, which is associative.
+  // Later steps can read the result. If there are none, it is not sent back to the blocks.
+  template <class ValueOf>
+  auto merge(ValueOf value_of, auto combine) {
+    using T = detail::ValueOf<ValueOf, State>;
+    return add_merge<T>(
+        [value_of](void* held, const Block& block) {
+          return to_bytes(detail::call(value_of, block, state(held)));
+        },
+        combine, false);
+  }
+
+  // The steps that `void declare()` declares, `count` times.
+  void repeat(std::int64_t count, const auto& declare) {
+    const std::uint32_t loop = add(detail::Loop{});
+    declare();
+    close(loop, [count](const Moment& now) { return now.iteration() < count; });
+  }
+
+  // The steps that `Merged<T> declare()` declares: once, and then while `bool again(const T&)`.
+  void repeat_while(const auto& declare, auto again) {
+    const std::uint32_t loop = add(detail::Loop{});
+    const auto merged = declare();
+    close(loop, [=](const Moment& now) { return now.iteration() == 0 || again(now.get(merged)); });
+  }
+
+  // Exchanges until no block has anything to send. Every block may send in the first round; after
+  // that, only the blocks that have just received something are called.
+  template <class Message>
+  void exchange_until_quiet(const Links& links, auto send, auto receive) {
+    const detail::Exchange step{
+        links,
+        [send = sender<Message>(send)](void* held, detail::Drafts& drafts, const Block& block) {
+          if (awake(held)) send(held, drafts, block);
+        },
+        [receive = receiver<Message>(receive)](void* held, auto letters, const Block& block) {
+          awake(held) = !Inbox<Message>(letters).empty();
+          if (awake(held)) receive(held, letters, block);
+        }};
+    add(detail::Work{[](void* held, const Block&) { awake(held) = true; }});
+    const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
+    repeat_while(
+        [&] {
+          repeat(rounds_between_counts, [&] { add(step); });
+          return add_merge<bool>(is_awake, std::logical_or(), true);
+        },
+        std::identity());
+  }
+
+  // The steps that `void declare()` declares, only when `bool holds(const Moment&)`.
+  void when(detail::Condition holds, const auto& declare) {
+    const std::uint32_t step = add(detail::When{});
+    declare();
+    plan_.steps[step] = detail::When{std::move(holds), next_step()};
+  }
+
+  // Runs the job, and returns only a complete answer: otherwise it says why and exits.
+  // `finish` may write output files and add notes before the outcome is printed.
+  Result run(const std::function<void(Result&)>& finish = nullptr) const {
+    return detail::or_exit<Result>([&] { return try_run(finish); });
+  }
+
+  // The same, but throws BadInput or JobFailed.
+  Result try_run(const std::function<void(Result&)>& finish = nullptr) const {
+    return detail::launch(plan_, options_, finish);
+  }
+
+  // For bindings and the simulator.
+  detail::Plan& plan() { return plan_; }
+
+ private:
+  // A quiet round is cheap and a count is a barrier, so a quiet loop counts only now and then.
+  static constexpr std::int64_t rounds_between_counts = 4;
+
+  struct Held {
+    State state;
+    bool awake = false;  // in a quiet loop
+    void serialize(auto& archive) { archive(state, awake); }
+  };
+  static State& state(void* held) { return static_cast<Held*>(held)->state; }
+  static bool& awake(void* held) { return static_cast<Held*>(held)->awake; }
+
+  template <class T>
+  static auto as_tuple(T members) {
+    if constexpr (std::is_member_pointer_v<T>) {
+      return std::tuple(members);
+    } else {
+      return members;
+    }
+  }
+
+  template <class Message>
+  static auto sender(auto send) {
+    return [send](void* held, detail::Drafts& drafts, const Block& block) {
+      Outbox<Message> outbox(drafts);
+      detail::call(send, block, state(held), outbox);
+    };
+  }
+
+  template <class Message>
+  static auto receiver(auto receive) {
+    return [receive](void* held, std::span<const detail::Letter> letters, const Block& block) {
+      Inbox<Message> inbox(letters);
+      detail::call(receive, block, state(held), inbox);
+    };
+  }
+
+  template <class T>
+  Merged<T> add_merge(auto value_of, auto combine, bool internal) {
+    const auto fold = [combine](std::span<const Bytes> values) {
+      return to_bytes(detail::fold<T>(values, combine));
+    };
+    add(detail::Merge{plan_.merge_count, value_of, fold, internal});
+    return {plan_.merge_count++};
+  }
+
+  std::uint32_t next_step() const { return static_cast<std::uint32_t>(plan_.steps.size()); }
+
+  std::uint32_t add(detail::Step step) {
+    plan_.steps.push_back(std::move(step));
+    return next_step() - 1;
+  }
+
+  void close(std::uint32_t loop, detail::Condition again) {
+    const std::uint32_t end = add(detail::EndLoop{loop});
+    plan_.steps[loop] = detail::Loop{std::move(again), end};
+  }
+
+  RunOptions options_;
+  detail::Plan plan_;
+};
+
+}  // namespace bw

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <blockwork/grid.hpp>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+namespace bw {
+
+enum class Neighbors {
+  faces,  // those that differ along one axis
+  all,    // edges and corners too
+};
+
+// Who may send to whom in an exchange. Immutable, and cheap to copy.
+class Links {
+ public:
+  using TargetsOf = std::function<std::vector<BlockId>(BlockId)>;
+
+  // Any graph. Links may be one-way, and a block may link to itself.
+  Links(std::uint32_t block_count, const TargetsOf& targets_of);
+
+  // Adjacent blocks, along the given axes only (all of them by default) and across periodic edges.
+  static Links adjacent(const Decomposition& decomposition, Neighbors neighbors,
+                        const std::vector<int>& axes = {});
+
+  // Where `block` may send: rising, without repeats.
+  std::span<const BlockId> targets(BlockId block) const { return targets_->of(block); }
+
+  // The blocks linked to `block` in either direction: rising, without repeats. Partners wait for
+  // each other in every round, so none gets far ahead and memory stays bounded.
+  std::span<const BlockId> partners(BlockId block) const { return partners_->of(block); }
+
+  std::uint32_t block_count() const { return targets_->starts.size() - 1; }
+
+ private:
+  struct Table {
+    std::vector<std::size_t> starts;
+    std::vector<BlockId> blocks;
+
+    std::span<const BlockId> of(BlockId block) const {
+      return {blocks.data() + starts[block.value], blocks.data() + starts[block.value + 1]};
+    }
+  };
+
+  std::shared_ptr<const Table> targets_;
+  std::shared_ptr<const Table> partners_;
+};
+
+}  // namespace bw

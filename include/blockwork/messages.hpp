@@ -1,0 +1,133 @@
+#pragma once
+
+// Typed messages between linked blocks. With `std::span<const T>` as the message type, an array is
+// built where it will be sent from and read where it arrived, with no copy in between.
+
+#include <blockwork/ids.hpp>
+#include <blockwork/serialize.hpp>
+#include <span>
+
+namespace bw {
+namespace detail {
+
+// All that one block says to another in one round: any number of messages, each after its length
+// and padded. Its arrival closes the link for that round, so it is sent even when empty.
+struct Letter {
+  Round round;
+  BlockId from;
+  BlockId to;
+  Bytes body;
+};
+
+// Collects the letters of one block in one round.
+class Drafts {
+ public:
+  // `bodies` has an entry for each of `targets`.
+  Drafts(std::span<const BlockId> targets, std::span<Bytes> bodies)
+      : targets_(targets), bodies_(bodies) {}
+
+  std::span<const BlockId> targets() const { return targets_; }
+
+  // Room for one more message. Throws if `to` is not a link.
+  std::byte* append(BlockId to, std::uint64_t size);
+
+ private:
+  std::span<const BlockId> targets_;
+  std::span<Bytes> bodies_;
+};
+
+template <class T>
+inline constexpr bool is_view = false;
+template <class T>
+inline constexpr bool is_view<std::span<const T>> = true;
+
+}  // namespace detail
+
+template <class Message>
+class Outbox {
+ public:
+  explicit Outbox(detail::Drafts& drafts) : drafts_(drafts) {}
+
+  // The blocks that this one may send to, by rising id. Sending to any other fails the job.
+  std::span<const BlockId> links() const { return drafts_.targets(); }
+
+  // A link takes any number of messages in a round, or none.
+  void send(BlockId to, const Message& message) {
+    if constexpr (detail::is_view<Message>) {
+      std::ranges::copy(message, make(to, message.size()).begin());
+    } else {
+      Writer(drafts_.append(to, serialized_size(message)))(message);
+    }
+  }
+
+  // Sends `count` elements, all of which the caller fills in before its next message to `to`.
+  auto make(BlockId to, std::size_t count)
+    requires detail::is_view<Message>
+  {
+    using T = typename Message::value_type;
+    static_assert(detail::is_packed<T>() && alignof(T) <= detail::alignment);
+    return std::span(reinterpret_cast<T*>(drafts_.append(to, count * sizeof(T))), count);
+  }
+
+ private:
+  detail::Drafts& drafts_;
+};
+
+// A round's messages for one block, by rising sender and then in the order of sending:
+//   for (auto [from, message] : inbox) ...
+template <class Message>
+class Inbox {
+ public:
+  struct Received {
+    BlockId from;
+    Message message;
+  };
+
+  class Iterator {
+   public:
+    explicit Iterator(std::span<const detail::Letter> letters) : letters_(letters) { settle(); }
+
+    Received operator*() const {
+      const detail::Letter& letter = letters_.front();
+      const std::size_t start = offset_ + sizeof(std::uint64_t);
+      if constexpr (detail::is_view<Message>) {
+        using T = typename Message::element_type;
+        return {letter.from, {reinterpret_cast<T*>(letter.body.data() + start), size() / sizeof(T)}};
+      } else {
+        return {letter.from, from_bytes<Message>(letter.body.slice(start, size()))};
+      }
+    }
+    Iterator& operator++() {
+      offset_ += sizeof(std::uint64_t) + size() + detail::padding_after(size());
+      settle();
+      return *this;
+    }
+    bool operator==(std::default_sentinel_t /*end*/) const { return letters_.empty(); }
+
+   private:
+    std::size_t size() const {
+      std::uint64_t size = 0;
+      std::memcpy(&size, letters_.front().body.data() + offset_, sizeof size);
+      return size;
+    }
+    void settle() {
+      for (; !letters_.empty() && offset_ >= letters_.front().body.size(); offset_ = 0) {
+        letters_ = letters_.subspan(1);
+      }
+    }
+
+    std::span<const detail::Letter> letters_;
+    std::size_t offset_ = 0;
+  };
+
+  explicit Inbox(std::span<const detail::Letter> letters) : letters_(letters) {}
+
+  Iterator begin() const { return Iterator(letters_); }
+  std::default_sentinel_t end() const { return {}; }
+  bool empty() const { return begin() == end(); }
+
+ private:
+  std::span<const detail::Letter> letters_;
+};
+
+}  // namespace bw

@@ -1,0 +1,268 @@
+#pragma once
+
+// Turns values into bytes and back. Numbers, enums, standard containers, tuples, optionals,
+// variants, smart pointers and plain structs of these need no code. Any other class needs one line:
+//
+//   void serialize(auto& archive) { archive(first_, second_); }
+//
+// Equal values give equal bytes (padding is never written), which replay relies on. Reading checks
+// every length against what is left before it allocates, and throws Malformed.
+
+#include <algorithm>
+#include <array>
+#include <blockwork/bytes.hpp>
+#include <blockwork/detail/fields.hpp>
+#include <blockwork/errors.hpp>
+#include <chrono>
+#include <complex>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <variant>
+#include <vector>
+
+namespace bw {
+namespace detail {
+
+template <class T, template <class...> class Template>
+inline constexpr bool is_a = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool is_a<Template<Arguments...>, Template> = true;
+
+struct AnyArchive {
+  void operator()(auto&&...) {}
+};
+template <class T>
+concept SerializesItself = requires(T& value, AnyArchive& archive) { value.serialize(archive); };
+template <class T>
+concept TupleLike = requires { std::tuple_size<T>::value; };
+template <class T>
+concept Nullable = is_a<T, std::optional> || is_a<T, std::unique_ptr> || is_a<T, std::shared_ptr>;
+
+// True if the memory of a T is its serialized form: any bits are valid and there is no padding.
+template <class T>
+constexpr bool is_packed() {
+  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
+    return !std::is_same_v<T, bool>;
+  } else if constexpr (is_a<T, std::complex> || is_a<T, std::chrono::duration>) {
+    return true;
+  } else if constexpr (!std::is_aggregate_v<T> || !std::is_trivially_copyable_v<T> ||
+                       SerializesItself<T>) {
+    return false;
+  } else if constexpr (std::ranges::range<T>) {
+    return is_packed<std::ranges::range_value_t<T>>();
+  } else {
+    return []<class... Fields>(std::tuple<Fields&...>*) {
+      return (is_packed<std::remove_const_t<Fields>>() && ...) &&
+             (sizeof(Fields) + ... + 0) == sizeof(T);
+    }(static_cast<decltype(fields_of(std::declval<T&>()))*>(nullptr));
+  }
+}
+
+template <class T>
+concept PackedRange = std::ranges::contiguous_range<T> && is_packed<std::ranges::range_value_t<T>>();
+
+// Nested Bytes start at a multiple of this, so that they can be viewed in place as arrays.
+inline constexpr std::size_t alignment = 8;
+constexpr std::size_t padding_after(std::size_t size) { return -size % alignment; }
+
+}  // namespace detail
+
+class Writer {
+ public:
+  // Large Bytes that were left out of the output, and the offset at which each belongs.
+  using Splices = std::vector<std::pair<std::size_t, Bytes>>;
+
+  // Without `out`, only measures. With `splices`, refers to large Bytes instead of copying them.
+  explicit Writer(std::byte* out = nullptr, Splices* splices = nullptr)
+      : out_(out), splices_(splices) {}
+
+  void operator()(const auto&... values) { (write(values), ...); }
+  std::size_t size() const { return size_; }
+
+ private:
+  static constexpr std::size_t least_splice_bytes = 2048;
+
+  void raw(const void* data, std::size_t size) {
+    if (out_ != nullptr && size > 0) std::memcpy(out_ + size_, data, size);
+    size_ += size;
+  }
+
+  void length(std::uint64_t number) {
+    for (; number >= 0x80; number >>= 7) write(static_cast<std::uint8_t>(number | 0x80));
+    write(static_cast<std::uint8_t>(number));
+  }
+
+  void write(const Bytes& bytes) {
+    length(bytes.size());
+    if (bytes.empty()) return;
+    constexpr std::uint64_t zeros = 0;
+    raw(&zeros, detail::padding_after(size_ + spliced_));
+    if (splices_ == nullptr || bytes.size() < least_splice_bytes) {
+      raw(bytes.data(), bytes.size());
+      return;
+    }
+    if (out_ != nullptr) splices_->emplace_back(size_, bytes);
+    spliced_ += bytes.size();
+  }
+
+  template <class T>
+  void write(const T& value) {
+    if constexpr (detail::SerializesItself<T>) {
+      const_cast<T&>(value).serialize(*this);
+    } else if constexpr (std::is_same_v<T, bool> || detail::is_packed<T>()) {
+      raw(&value, sizeof value);
+    } else if constexpr (detail::Nullable<T>) {
+      write(static_cast<bool>(value));
+      if (value) write(*value);
+    } else if constexpr (detail::is_a<T, std::variant>) {
+      length(value.index());
+      std::visit(*this, value);
+    } else if constexpr (detail::TupleLike<T>) {
+      std::apply(*this, value);
+    } else if constexpr (detail::PackedRange<T>) {
+      length(value.size());
+      raw(value.data(), value.size() * sizeof *value.data());
+    } else if constexpr (std::ranges::sized_range<T>) {
+      static_assert(!std::is_empty_v<typename T::value_type>, "send a count instead");
+      length(value.size());
+      for (const auto& element : value) write(element);
+    } else {
+      static_assert(std::is_aggregate_v<T>, "give this class a serialize(archive) member");
+      std::apply(*this, detail::fields_of(value));
+    }
+  }
+
+  std::byte* out_;
+  Splices* splices_;
+  std::size_t size_ = 0;
+  std::size_t spliced_ = 0;
+};
+
+class Reader {
+ public:
+  // `bytes` outlives the reader. Nested Bytes come out as slices of it.
+  explicit Reader(const Bytes& bytes) : bytes_(bytes) {}
+
+  void operator()(auto&... values) { (read(values), ...); }
+  std::size_t left() const { return bytes_.size() - offset_; }
+
+ private:
+  const std::byte* take(std::size_t size) {
+    if (size > left()) throw Malformed("the bytes end in the middle of a value");
+    return bytes_.data() + std::exchange(offset_, offset_ + size);
+  }
+
+  std::uint64_t number() {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const auto byte = static_cast<std::uint64_t>(*take(1));
+      value |= (byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+    throw Malformed("a length has too many digits");
+  }
+
+  std::size_t length(std::size_t element_bytes) {
+    const std::uint64_t count = number();
+    if (count > left() / element_bytes) throw Malformed("a length runs past the end of the bytes");
+    return count;
+  }
+
+  template <class T>
+  T next() {
+    T value{};
+    read(value);
+    return value;
+  }
+
+  void read(bool& value) { value = *take(1) != std::byte{0}; }
+
+  void read(Bytes& bytes) {
+    const std::size_t size = length(1);
+    if (size > 0) take(detail::padding_after(offset_));
+    take(size);
+    bytes = size > 0 ? bytes_.slice(offset_ - size, size) : Bytes();
+  }
+
+  template <class... Choices>
+  void read(std::variant<Choices...>& value) {
+    const std::uint64_t index = number();
+    if (index >= sizeof...(Choices)) throw Malformed("a variant holds an unknown choice");
+    [&]<std::size_t... I>(std::index_sequence<I...>) {
+      ((I == index ? read(value.template emplace<I>()) : void()), ...);
+    }(std::index_sequence_for<Choices...>{});
+  }
+
+  template <detail::Nullable T>
+  void read(T& value) {
+    using Held = std::remove_cvref_t<decltype(*value)>;
+    value.reset();
+    if (!next<bool>()) return;
+    if constexpr (detail::is_a<T, std::optional>) {
+      read(value.emplace(Held{}));
+    } else {
+      value = std::make_unique<Held>(next<Held>());
+    }
+  }
+
+  template <class T>
+  void read(T& value) {
+    if constexpr (detail::SerializesItself<T>) {
+      value.serialize(*this);
+    } else if constexpr (detail::is_packed<T>()) {
+      std::memcpy(static_cast<void*>(&value), take(sizeof value), sizeof value);
+    } else if constexpr (detail::TupleLike<T>) {
+      std::apply(*this, value);
+    } else if constexpr (detail::PackedRange<T>) {
+      value.resize(length(sizeof *value.data()));
+      const std::size_t size = value.size() * sizeof *value.data();
+      if (size > 0) std::memcpy(static_cast<void*>(value.data()), take(size), size);
+    } else if constexpr (std::ranges::sized_range<T>) {
+      read_elements(value);
+    } else {
+      std::apply(*this, detail::fields_of(value));
+    }
+  }
+
+  // Grows only as elements really arrive, since a small element may decode to a large one.
+  template <class T>
+  void read_elements(T& container) {
+    container.clear();
+    for (std::size_t count = length(1); count > 0; --count) {
+      if constexpr (requires { typename T::mapped_type; }) {
+        using Entry = std::pair<typename T::key_type, typename T::mapped_type>;
+        container.insert(container.end(), next<Entry>());
+      } else {
+        container.insert(container.end(), next<typename T::value_type>());
+      }
+    }
+  }
+
+  const Bytes& bytes_;
+  std::size_t offset_ = 0;
+};
+
+std::size_t serialized_size(const auto&... values) {
+  Writer measure;
+  measure(values...);
+  return measure.size();
+}
+
+Bytes to_bytes(const auto&... values) {
+  Bytes bytes(serialized_size(values...));
+  Writer(bytes.data())(values...);
+  return bytes;
+}
+
+template <class T>
+T from_bytes(const Bytes& bytes) {
+  T value{};
+  Reader reader(bytes);
+  reader(value);
+  if (reader.left() > 0) throw Malformed("bytes are left over after the value");
+  return value;
+}
+
+}  // namespace bw

@@ -1,0 +1,39 @@
+#include <algorithm>
+#include <blockwork/bytes.hpp>
+#include <new>
+
+namespace bw {
+
+Bytes::Bytes(std::size_t size) : size_(size) {
+  if (size == 0) return;
+  buffer_ = new (::operator new(sizeof(Buffer) + size)) Buffer{1, size};
+  data_ = reinterpret_cast<std::byte*>(buffer_ + 1);
+}
+
+Bytes Bytes::copy_of(std::string_view text) {
+  Bytes bytes(text.size());
+  if (!text.empty()) std::memcpy(bytes.data_, text.data(), text.size());
+  return bytes;
+}
+
+std::byte* Bytes::extend(std::size_t more) {
+  const bool fits = buffer_ != nullptr && data_ == reinterpret_cast<std::byte*>(buffer_ + 1) &&
+                    size_ + more <= buffer_->capacity;
+  if (!fits) {
+    Bytes larger(size_ + std::max(size_, more));
+    if (size_ > 0) std::memcpy(larger.data_, data_, size_);
+    larger.size_ = size_;
+    swap(larger);
+  }
+  return data_ + std::exchange(size_, size_ + more);
+}
+
+void Bytes::release(Buffer* buffer) {
+  // A sole user has nobody to race with, and so skips the locked instruction.
+  if (buffer->users.load(std::memory_order_acquire) == 1 ||
+      buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+    ::operator delete(buffer);
+  }
+}
+
+}  // namespace bw

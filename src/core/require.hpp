@@ -1,0 +1,12 @@
+#pragma once
+
+namespace bw {
+
+// Prints the broken invariant and aborts: a dead process costs time, a wrong one an answer.
+[[noreturn]] void invariant_broken(const char* condition, const char* file, int line);
+
+}  // namespace bw
+
+// Checked in release builds too.
+#define BW_REQUIRE(condition) \
+  (static_cast<bool>(condition) ? void() : ::bw::invariant_broken(#condition, __FILE__, __LINE__))

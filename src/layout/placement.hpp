@@ -1,0 +1,71 @@
+#pragma once
+
+#include <blockwork/detail/plan.hpp>
+#include <blockwork/ids.hpp>
+#include <span>
+#include <vector>
+
+namespace bw {
+
+// Rises whenever members, placement or coordinator change.
+using Epoch = Id<struct EpochTag, std::uint32_t>;
+
+// A machine's place in the job's roster, which only grows.
+using MachineId = Id<struct MachineTag, std::uint16_t>;
+
+struct WorkerId {
+  MachineId machine;
+  std::uint16_t slot = 0;
+
+  friend auto operator<=>(const WorkerId&, const WorkerId&) = default;
+};
+
+// The blocks from `first` up to, but not including, `end`.
+struct BlockRange {
+  BlockId first;
+  BlockId end;
+
+  std::uint32_t size() const { return end.value - first.value; }
+  bool contains(BlockId block) const { return first <= block && block < end; }
+  friend auto operator<=>(const BlockRange&, const BlockRange&) = default;
+};
+
+// Rising, and neither empty nor touching.
+using BlockRanges = std::vector<BlockRange>;
+
+BlockRanges normalized(std::vector<BlockRange> ranges);
+BlockRanges intersection(const BlockRanges& a, const BlockRanges& b);
+std::uint32_t count_blocks(const BlockRanges& ranges);
+
+// Which worker holds each block.
+struct Placement {
+  struct Run {
+    BlockRange blocks;
+    WorkerId worker;
+    Epoch since;  // when these blocks were last loaded or restored
+  };
+
+  std::vector<Run> runs;  // rising, covering every block; empty before the job starts
+
+  const Run& find(BlockId block) const;
+};
+
+// A machine that can be given blocks.
+struct Capacity {
+  MachineId machine;
+  std::uint16_t workers = 0;
+};
+
+// Places every block anew: by machine first, so that most links stay inside one.
+Placement place(std::uint32_t block_count, const PlacementHints& hints,
+                std::span<const Capacity> machines, Epoch epoch);
+
+// Hands `lost` to `machines`, leaving all other runs as they are. Replaying them is the critical
+// path, so they are spread over as many workers as possible, while keeping the final loads even.
+Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
+                 std::span<const Capacity> machines, Epoch epoch);
+
+// How many blocks have another worker in `after`.
+std::uint32_t count_moved(const Placement& before, const Placement& after);
+
+}  // namespace bw

@@ -1,0 +1,121 @@
+#pragma once
+
+// The seam. The protocol has no sockets, files, threads or clock: it is told of events, and acts
+// through these interfaces, which the runtime and the simulator both implement.
+//
+// No call here blocks, or calls back into the protocol before it returns. Every completion runs
+// exactly once, later, on the protocol's thread, unless the process dies first.
+
+#include <functional>
+#include <string_view>
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+// A machine's disk: blobs named by their hash. Calls take effect in the order made.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Not durable before the next sync. A blob that is already there is not written again.
+  virtual void put(Hash hash, Bytes blob, std::function<void(bool ok)> done) = 0;
+
+  // Nothing if the blob is absent or no longer matches its hash, after which it counts as absent.
+  virtual void get(Hash hash, std::function<void(std::optional<Bytes>)> done) = 0;
+
+  // Those that are absent or damaged. Reads and checks any that it has not written itself since
+  // the last sync but one.
+  virtual void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) = 0;
+
+  // Makes every blob that is there durable, including those left by an earlier process. After a
+  // failure, those that were not durable before count as absent.
+  virtual void sync(std::function<void(bool ok)> done) = 0;
+
+  // Every other blob may be deleted, now or later. One that a later `put` or `lacking` finds
+  // present stays until the next call of this.
+  virtual void keep_only(std::vector<Hash> hashes) = 0;
+};
+
+// One versioned value, changed only by compare-and-swap, with a pulse beside it.
+class Ledger {
+ public:
+  struct Entry {
+    std::uint64_t version = 0;  // 0 before the first swap; each swap adds 1
+    Bytes record;               // may be left empty if `version` is the one that the reader knows
+    Bytes pulse;                // empty if there is none that can be read
+  };
+  enum class Swap : std::uint8_t {
+    won,
+    lost,
+    unknown,  // it may have taken effect, or may still
+  };
+
+  virtual ~Ledger() = default;
+
+  // Sees every swap that took effect before the call, and only durable ones. Nothing if the ledger
+  // does not answer in a second or two.
+  virtual void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) = 0;
+  virtual void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) = 0;
+
+  // Best effort. A later one may replace one that has not been written yet.
+  virtual void write_pulse(Bytes pulse) = 0;
+};
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Time now() = 0;
+
+  // For the log, the timeline and the simulator's count of rare paths. `event` is a fixed word.
+  virtual void note(std::string_view event, const std::string& detail) = 0;
+};
+
+// Messages to one destination arrive in order, at most once. If any may have been lost, the sender
+// is told that the connection broke, within a few seconds, and later ones go over a new one.
+// A peer that is merely busy or stopped does not break a connection between workers.
+class WorkerHost : public Host {
+ public:
+  virtual void send(const Member& machine, std::uint16_t slot, PeerMessage message) = 0;
+
+  // That life is over: drop its connections, and whatever is queued on them.
+  virtual void hang_up(Life life) = 0;
+
+  virtual void tell_node(FromWorker message) = 0;
+
+  // Leaves a mark that outlives the process, so that a crash can be blamed. Called very often.
+  virtual void enter_callback(BlockId block, Round round) = 0;
+  virtual void leave_callback() = 0;
+
+  // Throws BadInput if the re-readable files are not as they were when the job began.
+  virtual void check_input() = 0;
+};
+
+// Each has its own connections, so that copies never delay heartbeats.
+enum class Lane : std::uint8_t { control, bulk };
+
+// Messages between nodes may be lost: the protocol repeats itself. Word of a broken connection
+// only makes it react sooner.
+class NodeHost : public Host {
+ public:
+  virtual std::uint64_t random() = 0;
+  virtual Store& store() = 0;
+  virtual Ledger& ledger() = 0;
+
+  // Also to the node itself.
+  virtual void send(const Address& node, Lane lane, NodeMessage message) = 0;
+
+  // Kills any earlier workers, of which nothing more is heard. The new ones can be told and
+  // connected to at once.
+  virtual Crew start_workers(Life life) = 0;
+  virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
+
+  // The ledger holds an ending. Called once; a coordinator has told the others first.
+  virtual void ended(const Record& record) = 0;
+
+  // This node cannot take part: another job owns the ledger, or it has gone back in time.
+  virtual void refuse(Failure why) = 0;
+};
+
+}  // namespace bw

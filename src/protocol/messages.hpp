@@ -1,0 +1,178 @@
+#pragma once
+
+// All that the parts say to each other. Reports and orders each carry the sender's whole state
+// rather than a change to it, so that a lost one is made good by the next.
+
+#include <blockwork/messages.hpp>
+#include <chrono>
+#include <set>
+#include <variant>
+
+#include "protocol/record.hpp"
+
+namespace bw {
+
+using detail::Letter;
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::nanoseconds;  // on one process's steady clock
+
+// ---- Between workers
+
+struct Letters {
+  std::vector<Letter> letters;
+};
+
+// Merged values go down a tree of workers, each asking the one above it.
+struct ValueWanted {
+  Round round;
+};
+struct ValueGiven {
+  Round round;
+  Bytes value;
+};
+
+struct PeerMessage {
+  Epoch epoch;  // the sender's
+  WorkerId from;
+  std::variant<Letters, ValueWanted, ValueGiven> body;
+};
+
+// ---- From the coordinator, through nodes, to workers
+
+struct Cut {
+  enum class Stage : std::uint8_t {
+    none,    // a cut may be coming: stop at any round at which one is always made
+    never,   // nothing can be saved at present: do not wait for it
+    asking,  // report the furthest round, and go no further
+    saving,  // save every block after `round`
+  };
+  Stage stage = Stage::none;
+  Round round{};
+  bool hold = false;  // blocks wait at `round` for the next generation
+
+  friend bool operator==(const Cut&, const Cut&) = default;
+};
+
+// ---- From workers, through nodes, to the coordinator
+
+struct Failure {
+  Verdict verdict = Verdict::failed;
+  std::string reason;
+};
+
+// What a worker has to tell, or all the workers of a machine taken together.
+struct Progress {
+  Generation generation;          // the rest is about this one
+  Round slowest;                  // the round that the slowest block is in
+  float fraction = 1;             // of the plan that it has done
+  std::optional<Round> limit;     // the answer to Cut::Stage::asking
+  bool recovering = false;        // blocks are being restored, or replayed letters are awaited
+  bool finished = false;          // every block has reached the end
+  bool doubt = false;             // replay cannot be trusted: roll back
+  std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
+  double read_seconds = 0;
+  std::set<Life> unreachable;                    // letters to these may have been lost
+  std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
+  std::optional<Failure> failure;
+};
+
+// ---- Between a node and its workers, on a channel that breaks only when one of them dies
+
+struct CommitName {
+  Generation generation;
+  Round round;
+};
+
+struct Orders {
+  std::shared_ptr<const View> view;  // null if it has not changed
+  Generation generation;
+  std::optional<CommitName> commit;
+  Schedules schedules;
+  Cut cut;
+};
+struct Restored {
+  Generation commit;
+  BlockId block;
+  Bytes state;
+};
+// The node has written this much more of what it was given, which makes room for more.
+struct Written {
+  std::uint64_t bytes = 0;
+};
+using ToWorker = std::variant<Orders, Restored, Written>;
+
+struct Saved {
+  Generation generation;
+  BlockId block;
+  bool is_result = false;  // the last bookmark, which belongs to no cut
+  Hash hash;
+  Bytes state;
+};
+// Every block has been saved for this generation's cut, and every replay up to it has matched.
+struct AllSaved {
+  Generation generation;
+};
+struct RestoreWanted {
+  Generation commit;
+  std::vector<BlockId> blocks;
+};
+using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted>;
+
+// ---- Between nodes
+
+// A node's heartbeat to the coordinator.
+struct Report {
+  NodeInfo node;
+  std::shared_ptr<const Crew> crew;  // null once its life has been admitted
+  Life life;
+  Hash fingerprint;
+  std::uint64_t version = 0;  // of the record that it knows
+  Progress progress;
+  std::optional<std::vector<Part>> parts;  // its blocks in this generation's cut, once all are saved
+  std::optional<Part> result;
+  std::set<Hash> holds;       // manifests that it has synced, along with all that they name
+  std::set<Hash> needs;       // manifests that its workers are waiting to be restored from
+  bool checking = false;      // it is still going through the copies that it found on its disk
+  bool store_failing = false;
+  bool save_soon = false;
+  std::vector<Crash> crashes;
+};
+
+// Asks a node to become a holder of a part.
+struct Errand {
+  Hash manifest;
+  std::vector<MachineId> sources;
+
+  friend bool operator==(const Errand&, const Errand&) = default;
+};
+
+// The coordinator's heartbeat to a node.
+struct Directive {
+  std::uint64_t version = 0;  // of the record that the rest belongs to
+  std::uint64_t serial = 0;   // rises with each directive
+  // Sent when the node is behind. The view and the commit are null if they are the same as in
+  // version `base`, which the node must then have.
+  std::optional<Record> record;
+  std::uint64_t base = 0;
+  Cut cut;
+  std::vector<Errand> errands;
+};
+
+// From a node that cannot hear the coordinator, to one that might replace it.
+struct Support {
+  Boot from;
+  Boot against;
+};
+
+struct BlobsWanted {
+  Address reply_to;
+  std::vector<Hash> hashes;
+};
+struct BlobGiven {
+  Hash hash;
+  std::optional<Bytes> blob;  // nothing if the sender has no good copy
+};
+
+using NodeMessage = std::variant<Report, Directive, Support, BlobsWanted, BlobGiven>;
+
+}  // namespace bw

@@ -1,0 +1,154 @@
+#pragma once
+
+// What the ledger holds: the one record on which safety rests, and a pulse that is only advice.
+
+#include <blockwork/serialize.hpp>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/hash.hpp"
+#include "layout/placement.hpp"
+#include "layout/schedule.hpp"
+
+namespace bw {
+
+// Names one node process. Random.
+using Boot = Id<struct BootTag, std::uint64_t>;
+
+// Names one set of a node's worker processes, which live and die together. Random. A life is
+// admitted to the job at most once: whatever happened to a machine, it returns as a newcomer.
+using Life = Id<struct LifeTag, std::uint64_t>;
+
+// Rises with every epoch and every commit. A generation has at most one cut.
+using Generation = Id<struct GenerationTag, std::uint64_t>;
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  friend auto operator<=>(const Address&, const Address&) = default;
+};
+
+struct NodeInfo {
+  std::string name;  // stays with the machine through restarts
+  Boot boot;
+  Address address;
+  std::string store;
+  std::int32_t pid = 0;
+};
+
+// A life's workers, by slot.
+struct Crew {
+  Life life;
+  std::vector<std::uint16_t> ports;
+  std::vector<std::int32_t> pids;
+};
+
+struct Member {
+  NodeInfo node;
+  Crew crew;
+  bool alive = true;
+};
+
+// Who does what in one epoch.
+struct View {
+  Epoch epoch;
+  Epoch rolled_back;  // the last epoch that restored every block
+  NodeInfo coordinator;
+  std::vector<Member> members;  // by MachineId; the dead keep their place
+  Placement placement;
+
+  const Member& member(MachineId machine) const { return members[machine.value]; }
+  std::optional<MachineId> find(std::string_view name) const;
+  std::optional<MachineId> find_alive(Life life) const;
+  std::size_t count_alive() const;
+  bool started() const { return !placement.runs.empty(); }
+};
+
+// The saved states of some blocks, by rising id. Stored as a blob, like the states themselves.
+struct ManifestEntry {
+  BlockId block;
+  Hash state;
+  std::uint64_t bytes = 0;
+};
+using Manifest = std::vector<ManifestEntry>;
+
+// A manifest, and the machines that have synced it along with all that it names.
+struct Part {
+  Hash manifest;
+  BlockRanges blocks;
+  std::vector<MachineId> holders;
+};
+
+// Every block's state after one round. The place in the plan and the merged values are saved as
+// one more block, the bookmark, whose id is the block count.
+struct Commit {
+  Generation generation;  // in which it was cut
+  Round round;
+  bool replicated = false;  // false only in a job of one machine
+  std::vector<Part> parts;
+};
+
+enum class Verdict : std::uint8_t { done, failed, bad_input };
+
+struct Ending {
+  Verdict verdict = Verdict::failed;
+  std::string reason{};  // unless done
+  Part result{};         // if done: the last bookmark
+  double read_seconds = 0;
+};
+
+// A worker process that died inside a callback.
+struct Crash {
+  Life life;
+  BlockId block;
+  Round round;
+  std::int32_t signal = 0;  // 0 if it exited
+};
+
+struct Tally {
+  std::uint64_t commits = 0;
+  std::uint64_t recoveries = 0;
+  std::uint64_t blocks_moved = 0;
+};
+
+// The schedule chosen for each merge, by its index. An entry never changes once made.
+using Schedules = std::map<std::uint32_t, Schedule>;
+
+struct Record {
+  std::uint64_t version = 0;  // the ledger's: 1 for the first record
+  Hash fingerprint;           // of the program, the plan and the input
+  Generation generation;
+  std::shared_ptr<const View> view;      // never null
+  std::shared_ptr<const Commit> commit;  // null before the first
+  Schedules schedules;
+  Tally tally;
+  std::vector<Crash> crashes;
+  bool replayed = false;    // blocks have been replayed since the last commit or rollback
+  bool start_over = false;  // the operator asks to drop the commit and load the input again
+  std::optional<Ending> ending;
+  std::string delivered_by;  // the machine that took on writing the output
+};
+
+// Throws Malformed unless the ids in it refer to things that it has.
+void validate(const Record& record);
+
+enum class JobState : std::uint8_t { starting, running, recovering, paused, done, failed };
+
+// Written by the coordinator a few times a second, without syncing or comparing.
+struct Pulse {
+  Epoch epoch;
+  std::uint64_t beat = 0;
+  JobState state = JobState::starting;
+  Round round;                    // the slowest block's
+  float progress = 0;             // a guess, from 0 to 1
+  bool saving = true;             // false while no commit can be made
+  BlockRanges missing;            // blocks with no live copy
+  std::vector<MachineId> silent;  // members not heard from, and not evicted yet
+  std::uint32_t reached = 0;      // machines that the coordinator hears
+};
+
+}  // namespace bw

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <blockwork/options.hpp>
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+// The same on every machine of a job.
+struct Settings {
+  Hash fingerprint;
+  std::uint32_t machines = 1;      // how many to wait for before starting
+  Schedule schedule;               // for every merge; empty for auto
+  std::uint32_t commit_every = 0;  // in rounds; 0 for auto
+  Recovery recovery = Recovery::replay;
+
+  // What a worker may spend on keeping letters for replay. Beyond it, recovery is by rollback.
+  std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
+  // How fast a machine is taken to save its state, until a commit has been timed.
+  double save_bytes_per_second = 40e6;
+};
+
+// The protocol's pace. None of these bears on safety.
+namespace pace {
+using namespace std::chrono_literals;
+
+inline constexpr Duration tick = 25ms;  // between calls of Node::tick
+inline constexpr Duration heartbeat = 200ms;
+inline constexpr Duration silence = 1500ms;          // a machine not heard for this long is dead
+inline constexpr Duration silence_after_break = 300ms;  // or this long, once its connection broke
+inline constexpr Duration wait_for_members = 10s;    // at the start, and after everything stopped
+inline constexpr Duration longest_without_commit = 10min;
+
+}  // namespace pace
+}  // namespace bw

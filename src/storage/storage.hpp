@@ -1,0 +1,44 @@
+#pragma once
+
+// Real stores and ledgers. Each does its I/O on threads of its own, and hands every completion to
+// `post`, which runs it on the protocol's thread. None logs, so that their owner can fork safely.
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "protocol/host.hpp"
+
+namespace bw {
+
+using Post = std::function<void(std::function<void()>)>;  // called from any thread
+
+// Creates `dir` if need be. Throws BadInput if it cannot, or if another process has it open.
+std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post);
+
+// Reads one blob from a store that another process may have open. Blocks.
+std::optional<Bytes> read_blob(const std::filesystem::path& dir, Hash hash);
+
+struct LedgerPlace {
+  std::filesystem::path dir;           // a directory ledger, unless there are `endpoints`
+  std::vector<std::string> endpoints;  // the URLs of etcd members
+  std::string key;                     // in etcd: the job's own prefix
+  std::filesystem::path ca, certificate, private_key;  // for https
+};
+
+std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
+
+// Three etcd members for one job, on loopback and with client certificates. They keep their data
+// in `dir`, start again from it, and end with this object or its process.
+class EtcdCluster {
+ public:
+  virtual ~EtcdCluster() = default;
+  static std::unique_ptr<EtcdCluster> start(const std::filesystem::path& dir);
+
+  virtual LedgerPlace place() const = 0;
+
+  // Call now and then: restarts a member that died, by the safe procedure if its disk is in doubt.
+  virtual void tend() = 0;
+};
+
+}  // namespace bw
