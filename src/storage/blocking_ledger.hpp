@@ -1,0 +1,27 @@
+#pragma once
+
+#include "storage/io_thread.hpp"
+
+namespace bw::storage {
+
+// What a kind of ledger implements: the calls of Ledger, but blocking. Each of the three is called
+// from a thread of its own, so they may overlap with each other but not with themselves.
+class BlockingLedger {
+ public:
+  virtual ~BlockingLedger() = default;
+
+  virtual std::optional<Ledger::Entry> read(std::uint64_t known_version) = 0;
+  virtual Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) = 0;
+  virtual void write_pulse(const Bytes& pulse) = 0;
+
+  // Nobody waits for an answer any more. Called from any thread.
+  virtual void abandon() {}
+};
+
+std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir);
+
+// Adds the threads, and completes a call that outlasts `deadline` as unanswered.
+std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
+                                       Clock::duration deadline, Post post);
+
+}  // namespace bw::storage

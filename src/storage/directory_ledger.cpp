@@ -1,0 +1,138 @@
+// Version n of the record is the file record-n. A writer syncs it under a scratch name, then links
+// it to that name: link(2) fails if the name is taken, and that is the compare-and-swap. No lock
+// is held, so a paused writer delays nobody. Names are never freed, so it cannot win late either.
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "storage/blocking_ledger.hpp"
+#include "storage/file.hpp"
+#include "storage/seal.hpp"
+
+namespace bw::storage {
+namespace {
+
+constexpr std::string_view record_prefix = "record-";
+constexpr std::uint64_t most_file_bytes = 256 << 20;
+constexpr std::uint64_t versions_kept = 16;  // older ones keep only their name
+
+class DirectoryLedger final : public BlockingLedger {
+ public:
+  explicit DirectoryLedger(Path dir) : dir_(std::move(dir)) {}
+
+  std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
+    for (auto version = find_newest(); version;) {
+      const bool wanted = *version != known_version && *version != 0;
+      const auto record = wanted ? read_file(path_of(*version), *version) : Bytes();
+      if (record) {
+        if (!make_durable(*version)) break;
+        const auto pulse = read_file(dir_ / "pulse", pulse_version);
+        return Ledger::Entry{*version, *record, pulse.value_or(Bytes())};
+      }
+      // Either it was emptied while we looked, or the newest record is damaged.
+      if (const auto tried = std::exchange(version, find_newest()); tried == version) break;
+    }
+    return std::nullopt;
+  }
+
+  Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) override {
+    if (expected_version < durable_version_) return Ledger::Swap::lost;
+    if (expected_version == 0 && !(make_directory() && sync_ancestors(dir_))) {
+      return Ledger::Swap::unknown;
+    }
+    const std::uint64_t version = expected_version + 1;
+    const Path scratch = scratch_name(path_of(version));
+    const Ledger::Swap outcome = publish(scratch, version, record);
+    ::unlink(scratch.c_str());
+    if (outcome != Ledger::Swap::won) return outcome;
+    if (!make_durable(version)) return Ledger::Swap::unknown;
+    if (version > versions_kept) File(path_of(version - versions_kept), O_WRONLY).truncate(0);
+    return outcome;
+  }
+
+  void write_pulse(const Bytes& pulse) override {
+    if (durable_version_ == 0) make_directory();
+    replace_file(dir_ / "pulse", seal(pulse_version, pulse).text());
+  }
+
+ private:
+  Path path_of(std::uint64_t version) const { return dir_ / numbered_name(record_prefix, version); }
+
+  bool make_directory() const {
+    std::error_code error;
+    std::filesystem::create_directories(dir_, error);
+    return !error;
+  }
+
+  static std::optional<Bytes> read_file(const Path& path, std::uint64_t version) {
+    const auto sealed = File(path, O_RDONLY).read_whole(most_file_bytes);
+    return sealed ? unseal(version, *sealed) : std::nullopt;
+  }
+
+  // Nothing if the file system does not say.
+  std::optional<bool> exists(std::uint64_t version) const {
+    if (status_of(path_of(version))) return true;
+    return errno == ENOENT ? std::optional(false) : std::nullopt;
+  }
+
+  // Lists the directory only at first, or when it has lost what we saw. In that case the answer is
+  // an older version, by which the protocol knows to refuse the ledger.
+  std::optional<std::uint64_t> find_newest() const {
+    // Opening the directory makes an NFS client doubt the names that it remembers as absent.
+    if (!File(dir_, O_RDONLY | O_DIRECTORY)) {
+      return errno == ENOENT ? std::optional<std::uint64_t>(0) : std::nullopt;
+    }
+    std::uint64_t newest = durable_version_;
+    if (newest == 0 || exists(newest) == false) {
+      const auto names = names_in(dir_);
+      if (!names) return std::nullopt;
+      newest = 0;
+      for (const auto& name : *names) {
+        newest = std::max(newest, number_in(name, record_prefix).value_or(0));
+      }
+    }
+    for (;; ++newest) {
+      const auto newer = exists(newest + 1);
+      if (!newer) return std::nullopt;
+      if (!*newer) return newest;
+    }
+  }
+
+  // Its writer synced the content, but may have stopped before it synced the name.
+  bool make_durable(std::uint64_t version) {
+    std::uint64_t known = durable_version_;
+    if (version > known && !sync_directory(dir_)) return false;
+    while (version > known && !durable_version_.compare_exchange_weak(known, version)) {
+    }
+    return true;
+  }
+
+  Ledger::Swap publish(const Path& scratch, std::uint64_t version, const Bytes& record) const {
+    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
+    if (!file.write(0, seal(version, record).text()) || !file.sync()) return Ledger::Swap::unknown;
+    // Versions have no gaps, even if the caller expects one that this directory never had.
+    if (version > 1 && !File(path_of(version - 1), O_RDONLY)) {
+      return errno == ENOENT ? Ledger::Swap::lost : Ledger::Swap::unknown;
+    }
+    if (::link(scratch.c_str(), path_of(version).c_str()) == 0) return Ledger::Swap::won;
+    // NFS may repeat a link whose reply was lost, and report that its own first try is in the way.
+    const auto ours = file.status();
+    const auto winner = File(path_of(version), O_RDONLY).status();
+    if (!ours || !winner) return Ledger::Swap::unknown;
+    return winner->same_file(*ours) ? Ledger::Swap::won : Ledger::Swap::lost;
+  }
+
+  const Path dir_;
+  std::atomic<std::uint64_t> durable_version_ = 0;  // the newest that this process has seen
+};
+
+}  // namespace
+
+std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir) {
+  return std::make_shared<DirectoryLedger>(dir);
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,155 @@
+#include "storage/file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <chrono>
+#include <thread>
+
+#include "core/require.hpp"
+
+namespace bw::storage {
+namespace {
+
+FileStatus status_from(const struct stat& found) {
+  return {.device = found.st_dev,
+          .inode = found.st_ino,
+          .bytes = static_cast<std::uint64_t>(found.st_size),
+          .regular = S_ISREG(found.st_mode)};
+}
+
+// Repeats pread or pwrite, which move less than 2 GiB at a time.
+bool transfer_all(auto call, int fd, auto* data, std::uint64_t size, std::uint64_t offset) {
+  for (std::uint64_t done = 0; done < size;) {
+    const ssize_t moved = call(fd, data + done, size - done, static_cast<off_t>(offset + done));
+    if (moved < 0 && errno == EINTR) continue;
+    if (moved <= 0) return false;
+    done += static_cast<std::uint64_t>(moved);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<FileStatus> status_of(const Path& path) {
+  struct stat found {};
+  if (::stat(path.c_str(), &found) != 0) return std::nullopt;
+  return status_from(found);
+}
+
+// O_NONBLOCK means nothing to a regular file, but keeps a stray FIFO from hanging the open.
+File::File(const Path& path, int flags, unsigned mode)
+    : fd_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
+
+File::~File() {
+  const int reason = errno;
+  if (fd_ >= 0) ::close(fd_);
+  errno = reason;
+}
+
+std::optional<FileStatus> File::status() const {
+  struct stat found {};
+  if (::fstat(fd_, &found) != 0) return std::nullopt;
+  return status_from(found);
+}
+
+std::optional<Bytes> File::read(std::uint64_t offset, std::uint64_t size) const {
+  Bytes bytes(size);
+  if (!transfer_all(::pread, fd_, bytes.data(), size, offset)) return std::nullopt;
+  return bytes;
+}
+
+std::optional<Bytes> File::read_whole(std::uint64_t most_bytes) const {
+  const auto found = status();
+  if (!found || !found->regular || found->bytes > most_bytes) return std::nullopt;
+  return read(0, found->bytes);
+}
+
+bool File::write(std::uint64_t offset, std::string_view data) const {
+  return transfer_all(::pwrite, fd_, data.data(), data.size(), offset);
+}
+
+bool File::truncate(std::uint64_t size) const {
+  return ::ftruncate(fd_, static_cast<off_t>(size)) == 0;
+}
+
+bool File::sync() const { return ::fdatasync(fd_) == 0; }
+
+std::optional<std::vector<std::string>> names_in(const Path& dir) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(dir, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return std::nullopt;
+  return names;
+}
+
+std::string numbered_name(std::string_view prefix, std::uint64_t number) {
+  return fmt::format("{}{:08}", prefix, number);
+}
+
+std::optional<std::uint64_t> number_in(std::string_view name, std::string_view prefix) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  std::int64_t number = 0;  // signed, so that there is always room to count on from it
+  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+  if (number <= 0 || numbered_name(prefix, number) != name) return std::nullopt;
+  return number;
+}
+
+Path scratch_name(const Path& path) {
+  std::uint64_t random = 0;
+  BW_REQUIRE(::getrandom(&random, sizeof random, 0) == sizeof random);
+  return fmt::format("{}.{:016x}.tmp", path.native(), random);
+}
+
+bool replace_file(const Path& path, std::string_view content, unsigned mode) {
+  const Path scratch = scratch_name(path);
+  const bool written = File(scratch, O_WRONLY | O_CREAT | O_EXCL, mode).write(0, content);
+  if (written && ::rename(scratch.c_str(), path.c_str()) == 0) return true;
+  ::unlink(scratch.c_str());
+  return false;
+}
+
+bool sync_directory(const Path& dir) {
+  const File file(dir, O_RDONLY | O_DIRECTORY);
+  // Some network file systems refuse with EINVAL, because their directories are always in sync.
+  return file && (::fsync(file.fd()) == 0 || errno == EINVAL);
+}
+
+bool sync_ancestors(const Path& dir) {
+  std::error_code error;
+  Path path = std::filesystem::canonical(dir, error);
+  while (!error && path.has_relative_path()) {
+    path = path.parent_path();
+    // We made no entry in a directory that we may not write to, nor in any above it.
+    if (::access(path.c_str(), R_OK | W_OK) != 0) break;
+    if (!sync_directory(path)) return false;
+  }
+  return !error;
+}
+
+File lock_file(const Path& path) {
+  using namespace std::chrono_literals;
+  File file(path, O_RDWR | O_CREAT);
+  if (!file) return file;
+  // Not flock(2): that would pass to forked children, and outlive a killed parent.
+  const struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  while (::fcntl(file.fd(), F_SETLK, &whole) != 0) {
+    if (errno != EAGAIN && errno != EACCES) break;  // this file system has no locks
+    if (std::chrono::steady_clock::now() > deadline) {
+      errno = EBUSY;
+      return {};
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return file;
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,82 @@
+#pragma once
+
+// Blocking file calls that report failure by their result, since a bad disk is an expected event.
+
+#include <blockwork/bytes.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace bw::storage {
+
+using Path = std::filesystem::path;
+
+// Tells a file from another that later took its name.
+struct FileStatus {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t bytes = 0;
+  bool regular = false;
+
+  bool same_file(const FileStatus& other) const {
+    return device == other.device && inode == other.inode;
+  }
+};
+
+// On failure, errno says why.
+std::optional<FileStatus> status_of(const Path& path);
+
+class File {
+ public:
+  File() = default;
+  // `flags` are those of open(2). On failure the File is false, and errno says why.
+  File(const Path& path, int flags, unsigned mode = 0666);
+  File(File&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  File& operator=(File other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~File();
+
+  explicit operator bool() const { return fd_ >= 0; }
+  int fd() const { return fd_; }
+  std::optional<FileStatus> status() const;
+
+  // All or nothing.
+  std::optional<Bytes> read(std::uint64_t offset, std::uint64_t size) const;
+  std::optional<Bytes> read_whole(std::uint64_t most_bytes) const;
+
+  // May have written a part when it fails.
+  bool write(std::uint64_t offset, std::string_view data) const;
+  bool truncate(std::uint64_t size) const;
+  bool sync() const;
+
+ private:
+  int fd_ = -1;
+};
+
+std::optional<std::vector<std::string>> names_in(const Path& dir);
+
+// A file name such as "pack-00000012", and its number back.
+std::string numbered_name(std::string_view prefix, std::uint64_t number);
+std::optional<std::uint64_t> number_in(std::string_view name, std::string_view prefix);
+
+// A name beside `path` that no other writer, on any machine, will pick.
+Path scratch_name(const Path& path);
+
+// Readers see the old content or the new. Not durable.
+bool replace_file(const Path& path, std::string_view content, unsigned mode = 0666);
+
+bool sync_directory(const Path& dir);
+
+// Makes the path to `dir` durable, whoever made it.
+bool sync_ancestors(const Path& dir);
+
+// Held against other processes. Forked children do not share it, so it ends with its holder.
+// False if it stays taken for longer than a killed holder needs to exit.
+File lock_file(const Path& path);
+
+}  // namespace bw::storage

@@ -1,0 +1,91 @@
+#include <atomic>
+
+#include "storage/blocking_ledger.hpp"
+
+namespace bw {
+namespace storage {
+namespace {
+
+// Completed by the work or by its deadline, whichever comes first.
+template <class Result>
+struct Call {
+  void complete(Result result) {
+    if (completed.exchange(true)) return;
+    outbox->post([done = std::move(done), result = std::move(result)]() mutable {
+      done(std::move(result));
+    });
+  }
+
+  std::shared_ptr<Outbox> outbox;
+  std::function<void(Result)> done;
+  std::atomic<bool> completed = false;
+};
+
+class ThreadedLedger final : public Ledger {
+ public:
+  ThreadedLedger(std::shared_ptr<BlockingLedger> ledger, Clock::duration deadline, Post post)
+      : ledger_(std::move(ledger)),
+        deadline_(deadline),
+        outbox_(std::make_shared<Outbox>(std::move(post))) {}
+
+  ~ThreadedLedger() override {
+    outbox_->shut();
+    ledger_->abandon();
+  }
+
+  void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) override {
+    call(reads_, std::move(done), {},
+         [ledger = ledger_, known_version] { return ledger->read(known_version); });
+  }
+
+  void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) override {
+    call(swaps_, std::move(done), Swap::unknown,
+         [ledger = ledger_, expected_version, record = std::move(record)] {
+           return ledger->swap(expected_version, record);
+         });
+  }
+
+  void write_pulse(Bytes pulse) override {
+    pulses_.run_instead(
+        [ledger = ledger_, pulse = std::move(pulse)] { ledger->write_pulse(pulse); });
+  }
+
+ private:
+  // Behind a call that hangs, any more than these only wait for their deadline.
+  static constexpr std::size_t most_waiting = 256;
+
+  template <class Result>
+  void call(IoThread& thread, std::function<void(Result)> done, Result unanswered, auto work) {
+    auto call = std::make_shared<Call<Result>>();
+    call->outbox = outbox_;
+    call->done = std::move(done);
+    if (thread.waiting() < most_waiting) {
+      thread.run([call, work = std::move(work)] {
+        if (!call->completed) call->complete(work());
+      });
+    }
+    deadlines_.run([call, unanswered] { call->complete(unanswered); }, Clock::now() + deadline_);
+  }
+
+  std::shared_ptr<BlockingLedger> ledger_;
+  Clock::duration deadline_;
+  std::shared_ptr<Outbox> outbox_;
+  IoThread reads_, swaps_, pulses_, deadlines_;
+};
+
+}  // namespace
+
+std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
+                                       Clock::duration deadline, Post post) {
+  return std::make_unique<ThreadedLedger>(std::move(ledger), deadline, std::move(post));
+}
+
+}  // namespace storage
+
+std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post) {
+  if (!place.endpoints.empty()) throw BadInput("this build has no etcd ledger: use a directory");
+  return storage::with_deadlines(storage::directory_ledger(place.dir), std::chrono::seconds(2),
+                                 std::move(post));
+}
+
+}  // namespace bw

@@ -1,0 +1,120 @@
+#include "storage/pack.hpp"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+namespace bw::storage {
+namespace {
+
+constexpr std::string_view magic = "\xb7\x77\x42lob1\n";
+constexpr std::uint64_t scan_window_bytes = 16 << 10;
+constexpr std::uint64_t least_direct_bytes = 32 << 10;  // smaller blobs share a write
+constexpr std::uint64_t writeback_bytes = 4 << 20;
+
+struct Header {
+  std::array<char, magic.size()> mark{};
+  Hash hash;
+  std::uint64_t bytes = 0;
+  std::uint64_t checksum = 0;
+
+  // Covers its own offset, so that a header inside some blob's content is never taken for one.
+  std::uint64_t checksum_at(std::uint64_t offset) const {
+    return XXH3_64bits_withSeed(this, offsetof(Header, checksum), offset);
+  }
+};
+static_assert(sizeof(Header) == pack_header_bytes);
+
+Header header_for(const Blob& blob, std::uint64_t offset) {
+  Header header{.hash = blob.hash, .bytes = blob.bytes.size()};
+  std::ranges::copy(magic, header.mark.begin());
+  header.checksum = header.checksum_at(offset);
+  return header;
+}
+
+// Finds headers in `window`, which starts at `start` in the file. Returns where to look next.
+std::uint64_t scan_window(std::string_view window, std::uint64_t start, std::uint64_t file_bytes,
+                          std::vector<Extent>& extents) {
+  const std::uint64_t last = window.size() - sizeof(Header);
+  std::uint64_t at = 0;
+  while (at <= last) {
+    at = window.find(magic, at);
+    if (at > last) return start + last + 1;
+    Header header;
+    std::memcpy(static_cast<void*>(&header), window.data() + at, sizeof header);
+    const std::uint64_t content = start + at + sizeof header;
+    if (header.checksum == header.checksum_at(start + at) && header.bytes <= file_bytes - content) {
+      extents.push_back({header.hash, content, header.bytes});
+      at += sizeof header + header.bytes;
+    } else {
+      ++at;
+    }
+  }
+  return start + at;
+}
+
+// Writes in pieces and hands each to the disk, which then works while we copy the next.
+bool write_through(const File& pack, std::uint64_t& offset, std::string_view data) {
+  while (!data.empty()) {
+    const auto piece = data.substr(0, writeback_bytes - offset % writeback_bytes);
+    if (!pack.write(offset, piece)) return false;
+    offset += piece.size();
+    data.remove_prefix(piece.size());
+    if (offset % writeback_bytes != 0) continue;
+    ::sync_file_range(pack.fd(), static_cast<off_t>(offset - writeback_bytes), writeback_bytes,
+                      SYNC_FILE_RANGE_WRITE);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> packs_in(const Path& dir) {
+  std::vector<std::uint64_t> numbers;
+  for (const auto& name : names_in(dir).value_or(std::vector<std::string>{})) {
+    if (const auto number = number_in(name, pack_prefix)) numbers.push_back(*number);
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+std::vector<Extent> scan_pack(const File& pack) {
+  std::vector<Extent> extents;
+  const auto status = pack.status();
+  if (!status || !status->regular) return extents;
+  for (std::uint64_t at = 0; at + sizeof(Header) <= status->bytes;) {
+    const std::uint64_t size = std::min(scan_window_bytes, status->bytes - at);
+    const auto window = pack.read(at, size);
+    at = window ? scan_window(window->text(), at, status->bytes, extents) : at + size;
+  }
+  return extents;
+}
+
+std::optional<Bytes> read_extent(const File& pack, const Extent& extent) {
+  auto bytes = pack.read(extent.offset, extent.bytes);
+  if (bytes && hash_of(*bytes) != extent.hash) bytes.reset();
+  return bytes;
+}
+
+std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_t offset,
+                                                  std::span<const Blob> blobs) {
+  std::vector<Extent> extents;
+  std::string gathered;
+  for (const Blob& blob : blobs) {
+    const Header header = header_for(blob, offset + gathered.size());
+    gathered.append(reinterpret_cast<const char*>(&header), sizeof header);
+    extents.push_back({blob.hash, offset + gathered.size(), blob.bytes.size()});
+    const bool direct = blob.bytes.size() >= least_direct_bytes;
+    if (!direct) gathered.append(blob.bytes.text());
+    if (direct || gathered.size() >= 8 * least_direct_bytes || &blob == &blobs.back()) {
+      if (!write_through(pack, offset, gathered)) return std::nullopt;
+      gathered.clear();
+    }
+    if (direct && !write_through(pack, offset, blob.bytes.text())) return std::nullopt;
+  }
+  return extents;
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,39 @@
+#pragma once
+
+// A pack is a file of blobs, each behind a header that gives its hash and length. It has no index
+// and no trailer, so whatever part of it is intact can be read.
+
+#include "core/hash.hpp"
+#include "storage/file.hpp"
+
+namespace bw::storage {
+
+inline constexpr std::string_view pack_prefix = "pack-";
+inline constexpr std::uint64_t pack_header_bytes = 40;
+
+struct Blob {
+  Hash hash;
+  Bytes bytes;
+};
+
+// Where a header says that a blob lies.
+struct Extent {
+  Hash hash;
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+// The numbers of the packs in `dir`, oldest first.
+std::vector<std::uint64_t> packs_in(const Path& dir);
+
+// Every extent that has a sound header and ends inside the file. Contents are not checked.
+std::vector<Extent> scan_pack(const File& pack);
+
+// Nothing unless the content matches the hash.
+std::optional<Bytes> read_extent(const File& pack, const Extent& extent);
+
+// Writes at `offset`, the end of the pack, and starts the disk on it. May leave a torn tail.
+std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_t offset,
+                                                  std::span<const Blob> blobs);
+
+}  // namespace bw::storage

@@ -1,0 +1,288 @@
+#include "storage/pack_set.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <unordered_set>
+
+namespace bw::storage {
+
+PackSet::PackSet(Path dir, std::uint64_t full_pack_bytes)
+    : dir_(std::move(dir)), full_pack_bytes_(full_pack_bytes) {
+  if (claim_directory()) return;
+  if (errno == EBUSY) {
+    throw BadInput(fmt::format("another process is using the store {}: end it, or choose another",
+                               dir_.native()));
+  }
+  throw BadInput(fmt::format("cannot keep a store in {} ({}): choose another directory",
+                             dir_.native(), std::generic_category().message(errno)));
+}
+
+void PackSet::load() {
+  for (const PackNumber number : packs_in(dir_)) {
+    next_pack_ = number + 1;
+    const File file(path_of(number), O_RDONLY);
+    const auto status = file.status();
+    if (!status || !status->regular) continue;
+    packs_[number] = Pack{.identity = *status, .bytes = status->bytes, .inherited = true};
+    for (const Extent& extent : scan_pack(file)) {
+      // Of two copies, the first that is sound.
+      if (!holds(extent.hash)) index_[extent.hash] = Place{number, extent};
+    }
+  }
+}
+
+bool PackSet::put(std::vector<Blob> blobs) {
+  if (growing_) notice_loss(*growing_);
+  std::unordered_set<Hash, HashBits> taken;
+  std::erase_if(
+      blobs, [&](const Blob& blob) { return !taken.insert(blob.hash).second || holds(blob.hash); });
+  for (std::span<const Blob> left = blobs; !left.empty();) {
+    if (!growing_) growing_ = create_pack();
+    if (!growing_) return false;
+    std::size_t count = 0;
+    std::uint64_t bytes = packs_.at(*growing_).bytes;
+    while (count < left.size() && bytes < full_pack_bytes_) {
+      bytes += pack_header_bytes + left[count++].bytes.size();
+    }
+    if (!append(left.first(count))) return false;
+    if (bytes >= full_pack_bytes_) growing_.reset();
+    left = left.subspan(count);
+  }
+  return true;
+}
+
+std::optional<Bytes> PackSet::get(Hash hash) {
+  if (const auto found = index_.find(hash); found != index_.end()) notice_loss(found->second.pack);
+  return read(hash);
+}
+
+std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
+  notice_losses();
+  std::vector<Hash> absent;
+  std::ranges::copy_if(hashes, std::back_inserter(absent), [&](Hash hash) { return !holds(hash); });
+  return absent;
+}
+
+bool PackSet::sync() {
+  ++syncs_;
+  bool ok = claim_directory() && sync_names();
+  for (auto& [number, pack] : packs_) ok = ok && sync_pack(number, pack);
+  if (!ok) drop_unsynced();
+  notice_losses();  // last, to see whatever was deleted while the disk worked
+  return !std::exchange(lost_blobs_, false) && ok;
+}
+
+void PackSet::keep_only(const std::vector<Hash>& hashes) {
+  Index kept(std::min(hashes.size(), index_.size()));
+  std::map<PackNumber, std::uint64_t> live_bytes;
+  for (const Hash hash : hashes) {
+    auto entry = index_.extract(hash);
+    if (!entry) continue;
+    live_bytes[entry.mapped().pack] += pack_header_bytes + entry.mapped().extent.bytes;
+    kept.insert(std::move(entry));
+  }
+  index_ = std::move(kept);
+  if (!claim_directory()) return;  // the packs that are there now are not ours to delete
+
+  // What is written from now on will die later than this, so it gets a pack of its own. Not so
+  // while the pack is small: a new name costs one more wait for the disk in every commit.
+  const std::uint64_t small_bytes = full_pack_bytes_ / 16;
+  if (growing_ && packs_.at(*growing_).bytes >= small_bytes) growing_.reset();
+
+  std::vector<PackNumber> dead;
+  std::vector<PackNumber> sparse;
+  std::uint64_t wasted_bytes = 0;
+  std::uint64_t moving_bytes = 0;
+  for (const auto& [number, pack] : packs_) {
+    const std::uint64_t live = live_bytes[number];
+    if (live == 0) {
+      dead.push_back(number);
+    } else if (live < pack.bytes / 2 && number != growing_ && moving_bytes < full_pack_bytes_) {
+      sparse.push_back(number);
+      moving_bytes += live;
+      wasted_bytes += pack.bytes - live;
+    }
+  }
+  for (const PackNumber number : dead) delete_pack(number);
+  if (wasted_bytes >= full_pack_bytes_) compact(sparse);
+}
+
+Path PackSet::path_of(PackNumber number) const { return dir_ / numbered_name(pack_prefix, number); }
+
+// Makes the directory and takes its lock, again if they were deleted.
+bool PackSet::claim_directory() {
+  const Path path = dir_ / "lock";
+  const auto held = lock_.status();
+  const auto found = status_of(path);
+  if (held && found && held->same_file(*found)) return true;
+  path_synced_ = names_synced_ = false;
+  std::error_code error;
+  std::filesystem::create_directories(dir_, error);
+  errno = error.value();
+  lock_ = error ? File() : lock_file(path);
+  return static_cast<bool>(lock_);
+}
+
+std::optional<PackSet::PackNumber> PackSet::create_pack() {
+  if (!claim_directory()) return std::nullopt;
+  for (;;) {
+    const PackNumber number = next_pack_++;
+    File file(path_of(number), O_WRONLY | O_CREAT | O_EXCL);
+    if (!file && errno == EEXIST) continue;
+    const auto status = file.status();
+    if (!status) return std::nullopt;
+    packs_[number] = Pack{.identity = *status, .writer = std::move(file)};
+    names_synced_ = false;
+    return number;
+  }
+}
+
+// The index must name nothing in it.
+void PackSet::delete_pack(PackNumber number) {
+  if (growing_ == number) growing_.reset();
+  if (last_read_.first == number) last_read_ = {};
+  packs_.erase(number);
+  ::unlink(path_of(number).c_str());
+}
+
+void PackSet::forget_beyond(PackNumber number, std::uint64_t bytes) {
+  std::erase_if(index_, [&](const auto& entry) {
+    const Place& place = entry.second;
+    return place.pack == number && place.extent.offset + place.extent.bytes > bytes;
+  });
+  if (growing_ == number) growing_.reset();
+  Pack& pack = packs_.at(number);
+  pack.bytes = bytes;
+  pack.synced_bytes = std::min(pack.synced_bytes, bytes);
+}
+
+// Someone may have deleted the pack, cut it short, or put another file in its place.
+void PackSet::notice_loss(PackNumber number) {
+  Pack& pack = packs_.at(number);
+  const auto found = status_of(path_of(number));
+  if (!found && errno != ENOENT && errno != ENOTDIR && errno != ESTALE) {
+    lost_blobs_ = true;  // in doubt: confirm nothing, and forget nothing
+    return;
+  }
+  const bool same = found && found->same_file(pack.identity);
+  if (same && found->bytes >= pack.bytes) return;
+  if (pack.bytes > 0) lost_blobs_ = true;
+  if (last_read_.first == number) last_read_ = {};
+  forget_beyond(number, found ? std::min(found->bytes, pack.bytes) : 0);
+  if (same) return;
+  // A copy in its place may still hold our blobs, but has to prove it.
+  pack = Pack{.identity = found.value_or(FileStatus{}), .bytes = pack.bytes, .inherited = true};
+  if (!found) return;
+  names_synced_ = false;
+  for (auto& [hash, place] : index_) {
+    if (place.pack == number) place.trusted_before_sync = 0;
+  }
+}
+
+void PackSet::notice_losses() {
+  for (const auto& [number, pack] : packs_) {
+    if (pack.bytes > 0) notice_loss(number);
+  }
+}
+
+bool PackSet::holds(Hash hash) {
+  const auto found = index_.find(hash);
+  return found != index_.end() && (syncs_ < found->second.trusted_before_sync || read(hash));
+}
+
+std::optional<Bytes> PackSet::read(Hash hash) {
+  const auto found = index_.find(hash);
+  if (found == index_.end()) return std::nullopt;
+  const Place& place = found->second;
+  if (last_read_.first != place.pack) {
+    File file(path_of(place.pack), O_RDONLY);
+    if (!file) return std::nullopt;  // which says nothing against the blob: descriptors run out
+    last_read_ = {place.pack, std::move(file)};
+  }
+  auto bytes = read_extent(last_read_.second, place.extent);
+  if (!bytes) index_.erase(found);
+  return bytes;
+}
+
+bool PackSet::append(std::span<const Blob> blobs) {
+  const PackNumber number = *growing_;
+  Pack& pack = packs_.at(number);
+  const auto extents = append_to_pack(pack.writer, pack.bytes, blobs);
+  if (!extents) {
+    growing_.reset();
+    pack.writer.truncate(pack.bytes);  // gives the room back
+    if (pack.bytes == 0) delete_pack(number);
+    return false;
+  }
+  for (const Extent& extent : *extents) {
+    index_[extent.hash] = Place{number, extent, syncs_ + 2};
+    pack.bytes = extent.offset + extent.bytes;
+  }
+  return true;
+}
+
+bool PackSet::sync_pack(PackNumber number, Pack& pack) {
+  if (pack.synced_bytes < pack.bytes) {
+    const bool ok = pack.inherited ? File(path_of(number), O_RDONLY).sync() : pack.writer.sync();
+    if (!ok) return false;
+    pack.synced_bytes = pack.bytes;
+  }
+  if (number != growing_) pack.writer = {};
+  return true;
+}
+
+bool PackSet::sync_names() {
+  path_synced_ = path_synced_ || sync_ancestors(dir_);
+  names_synced_ = names_synced_ || sync_directory(dir_);
+  return path_synced_ && names_synced_;
+}
+
+// After a failed sync, the kernel may go on serving pages that never reached the disk, and a second
+// sync would succeed without writing them.
+void PackSet::drop_unsynced() {
+  for (auto& [number, pack] : packs_) {
+    if (pack.synced_bytes == pack.bytes) continue;
+    if (pack.inherited) {
+      // An earlier process may have confirmed these, so they stay: the disk will say what it has.
+      ::posix_fadvise(File(path_of(number), O_RDONLY).fd(), 0, 0, POSIX_FADV_DONTNEED);
+    } else {
+      pack.writer.truncate(pack.synced_bytes);
+      forget_beyond(number, pack.synced_bytes);
+    }
+  }
+}
+
+// The sparse packs go only once their live blobs are durable in a new one. A crash in between
+// leaves both, which `load` accepts.
+void PackSet::compact(const std::vector<PackNumber>& sparse) {
+  std::vector<Place> moving;
+  for (const auto& [hash, place] : index_) {
+    if (std::ranges::binary_search(sparse, place.pack)) moving.push_back(place);
+  }
+  std::ranges::sort(moving, {},
+                    [](const Place& at) { return std::pair(at.pack, at.extent.offset); });
+  std::vector<Blob> blobs;
+  for (const Place& place : moving) {
+    const Hash hash = place.extent.hash;
+    if (auto bytes = read(hash)) {
+      blobs.push_back({hash, std::move(*bytes)});
+    } else if (index_.contains(hash)) {
+      return;  // not known to be damaged, so it must not go
+    }
+  }
+
+  const auto number = create_pack();
+  if (!number) return;
+  Pack& pack = packs_.at(*number);
+  const auto extents = append_to_pack(pack.writer, 0, blobs);
+  if (extents && !extents->empty()) pack.bytes = extents->back().offset + extents->back().bytes;
+  if (!extents || !sync_names() || !sync_pack(*number, pack)) return delete_pack(*number);
+  for (const Extent& extent : *extents) index_[extent.hash] = Place{*number, extent};
+  for (const PackNumber old : sparse) delete_pack(old);
+}
+
+}  // namespace bw::storage

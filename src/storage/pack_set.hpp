@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "storage/pack.hpp"
+
+namespace bw::storage {
+
+// The packs in one directory and an index of them: all that Store promises, but blocking and for
+// one thread. A process appends only to packs that it made, so a torn tail is never built upon.
+class PackSet {
+ public:
+  // Throws BadInput. A pack that has reached `full_pack_bytes` takes no more blobs.
+  explicit PackSet(Path dir, std::uint64_t full_pack_bytes = 64 << 20);
+
+  // Indexes what earlier processes left. Call it first.
+  void load();
+
+  bool put(std::vector<Blob> blobs);
+  std::optional<Bytes> get(Hash hash);
+  std::vector<Hash> lacking(const std::vector<Hash>& hashes);
+  bool sync();
+  void keep_only(const std::vector<Hash>& hashes);
+
+ private:
+  using PackNumber = std::uint64_t;
+
+  struct Pack {
+    FileStatus identity;
+    std::uint64_t bytes = 0;
+    std::uint64_t synced_bytes = 0;
+    bool inherited = false;
+    File writer;  // open until all is synced, since only it is sure to hear of a failed write
+  };
+  struct Place {
+    PackNumber pack = 0;
+    Extent extent;
+    std::uint64_t trusted_before_sync = 0;  // from that sync on, it is checked by reading it
+  };
+  struct HashBits {
+    std::size_t operator()(Hash hash) const noexcept { return hash.low; }
+  };
+  using Index = std::unordered_map<Hash, Place, HashBits>;
+
+  Path path_of(PackNumber number) const;
+  bool claim_directory();
+  std::optional<PackNumber> create_pack();
+  void delete_pack(PackNumber number);
+  void forget_beyond(PackNumber number, std::uint64_t bytes);
+  void notice_loss(PackNumber number);
+  void notice_losses();
+
+  bool holds(Hash hash);
+  std::optional<Bytes> read(Hash hash);
+  bool append(std::span<const Blob> blobs);
+  bool sync_pack(PackNumber number, Pack& pack);
+  bool sync_names();
+  void drop_unsynced();
+  void compact(const std::vector<PackNumber>& sparse);
+
+  Path dir_;
+  std::uint64_t full_pack_bytes_;
+  File lock_;
+  std::map<PackNumber, Pack> packs_;
+  Index index_;
+  PackNumber next_pack_ = 1;
+  std::optional<PackNumber> growing_;
+  std::pair<PackNumber, File> last_read_;
+  std::uint64_t syncs_ = 0;
+  bool path_synced_ = false;
+  bool names_synced_ = false;
+  bool lost_blobs_ = false;  // to someone else's hand since the last sync, so the next must fail
+};
+
+}  // namespace bw::storage

@@ -1,0 +1,118 @@
+#include <fcntl.h>
+
+#include "storage/io_thread.hpp"
+#include "storage/pack_set.hpp"
+#include "storage/storage.hpp"
+
+namespace bw {
+namespace storage {
+namespace {
+
+// Puts that arrive while the disk is busy share one write and one posted completion.
+struct PutBatch {
+  static constexpr std::uint64_t full_bytes = 4 << 20;
+
+  // False once the batch is full or begun.
+  bool add(Hash hash, Bytes& blob, std::function<void(bool)>& done) {
+    const std::lock_guard lock(mutex);
+    if (begun || bytes >= full_bytes) return false;
+    bytes += pack_header_bytes + blob.size();
+    blobs.push_back({hash, std::move(blob)});
+    completions.push_back(std::move(done));
+    return true;
+  }
+
+  std::vector<Blob> begin() {
+    const std::lock_guard lock(mutex);
+    begun = true;
+    return std::move(blobs);
+  }
+
+  std::mutex mutex;
+  bool begun = false;
+  std::uint64_t bytes = 0;
+  std::vector<Blob> blobs;
+  std::vector<std::function<void(bool)>> completions;
+};
+
+// Runs a PackSet on a thread of its own. The queue is as long as the caller makes it: each call
+// has a completion, by which the protocol limits what it has in flight.
+class DiskStore final : public Store {
+ public:
+  DiskStore(const Path& dir, Post post)
+      : packs_(std::make_shared<PackSet>(dir)), outbox_(std::make_shared<Outbox>(std::move(post))) {
+    thread_.run([packs = packs_] { packs->load(); });
+  }
+  ~DiskStore() override { outbox_->shut(); }
+
+  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
+    if (batch_ && batch_->add(hash, blob, done)) return;
+    auto batch = std::make_shared<PutBatch>();
+    batch->add(hash, blob, done);
+    call<bool>([batch](PackSet& packs) { return packs.put(batch->begin()); },
+               [batch](bool ok) {
+                 for (const auto& each : std::exchange(batch->completions, {})) each(ok);
+               });
+    batch_ = std::move(batch);
+  }
+
+  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+    call([hash](PackSet& packs) { return packs.get(hash); }, std::move(done));
+  }
+
+  void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
+    call([hashes = std::move(hashes)](PackSet& packs) { return packs.lacking(hashes); },
+         std::move(done));
+  }
+
+  void sync(std::function<void(bool)> done) override {
+    call([](PackSet& packs) { return packs.sync(); }, std::move(done));
+  }
+
+  void keep_only(std::vector<Hash> hashes) override {
+    batch_.reset();
+    thread_.run([packs = packs_, hashes = std::move(hashes)] { packs->keep_only(hashes); });
+  }
+
+ private:
+  template <class Result>
+  void call(auto work, std::function<void(Result)> done) {
+    batch_.reset();  // no later put may overtake this call
+    thread_.run([packs = packs_, outbox = outbox_, work = std::move(work),
+                 done = std::move(done)]() mutable {
+      outbox->post(
+          [done = std::move(done), result = work(*packs)]() mutable { done(std::move(result)); });
+    });
+  }
+
+  std::shared_ptr<PackSet> packs_;
+  std::shared_ptr<Outbox> outbox_;
+  std::shared_ptr<PutBatch> batch_;  // the last call, if it was a put
+  IoThread thread_;
+};
+
+}  // namespace
+}  // namespace storage
+
+std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post) {
+  return std::make_unique<storage::DiskStore>(dir, std::move(post));
+}
+
+std::optional<Bytes> read_blob(const std::filesystem::path& dir, Hash hash) {
+  using namespace storage;
+  // The owner may move the blob to a new pack while we look, so look until the packs hold still.
+  std::vector<std::uint64_t> searched;
+  for (auto packs = packs_in(dir); packs != searched;
+       searched = std::exchange(packs, packs_in(dir))) {
+    for (const std::uint64_t number : packs) {
+      const File pack(dir / numbered_name(pack_prefix, number), O_RDONLY);
+      for (const Extent& extent : scan_pack(pack)) {
+        if (extent.hash != hash) continue;
+        if (auto blob = read_extent(pack, extent)) return blob;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace bw
