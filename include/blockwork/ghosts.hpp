@@ -20,8 +20,9 @@ class GhostSwap {
   void receive(BlockId block, std::span<const Cells> arrays, std::span<const Letter> letters) const;
 
  private:
-  Decomposition decomposition_;
-  Neighbors neighbors_;
+  class Geometry;
+
+  std::shared_ptr<const Geometry> geometry_;
   Links links_;
 };
 

@@ -67,8 +67,9 @@ class Decomposition {
   std::uint32_t block_count() const { return block_count_; }
 
   Coords position(BlockId block) const;  // in the grid of blocks
+  // These wrap along periodic axes, and throw std::out_of_range past the ends of the others.
   BlockId block_at(const Coords& position) const;
-  BlockId owner(const Coords& cell) const;  // wraps along periodic axes
+  BlockId owner(const Coords& cell) const;
 
   Box bounds(BlockId block) const;
   // The bounds widened by the ghost layer on every side, also past the edges of the grid.

@@ -42,6 +42,9 @@ class Links {
     std::span<const BlockId> of(BlockId block) const {
       return {blocks.data() + starts[block.value], blocks.data() + starts[block.value + 1]};
     }
+    Table reversed() const;
+    Table united(const Table& other) const;
+    friend bool operator==(const Table&, const Table&) = default;
   };
 
   std::shared_ptr<const Table> targets_;

@@ -43,11 +43,25 @@ struct Placement {
     BlockRange blocks;
     WorkerId worker;
     Epoch since;  // when these blocks were last loaded or restored
+
+    friend bool operator==(const Run&, const Run&) = default;
   };
 
   std::vector<Run> runs;  // rising, covering every block; empty before the job starts
 
   const Run& find(BlockId block) const;
+  std::uint32_t block_count() const { return runs.empty() ? 0 : runs.back().blocks.end.value; }
+
+  // A placement travels in every ledger record, so it takes about two bytes for a run. Whatever
+  // unpacks has no gap, overlap or empty run; anything else throws Malformed.
+  std::vector<std::uint8_t> packed() const;
+  void unpack(std::span<const std::uint8_t> bytes);
+  void serialize(Reader& archive) {
+    std::vector<std::uint8_t> bytes;
+    archive(bytes);
+    unpack(bytes);
+  }
+  void serialize(auto& archive) const { archive(packed()); }
 };
 
 // A machine that can be given blocks.
@@ -55,6 +69,9 @@ struct Capacity {
   MachineId machine;
   std::uint16_t workers = 0;
 };
+
+// Throws BadInput unless the hints suit a job of this many blocks.
+void check_hints(const PlacementHints& hints, std::uint32_t block_count);
 
 // Places every block anew: by machine first, so that most links stay inside one.
 Placement place(std::uint32_t block_count, const PlacementHints& hints,

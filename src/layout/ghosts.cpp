@@ -1,0 +1,203 @@
+#include <fmt/format.h>
+
+#include <blockwork/ghosts.hpp>
+#include <cstring>
+
+#include "core/require.hpp"
+#include "layout/axis.hpp"
+
+namespace bw::detail {
+namespace {
+
+// Along one axis, consecutive cells of a block's ghost bounds that have one owner.
+struct Stretch {
+  std::int64_t owner;   // its position
+  std::int64_t lower;   // the first cell, as the block sees it
+  std::int64_t source;  // the same cell as its owner sees it, which differs across a periodic edge
+  std::int64_t length;
+  bool ghost;
+};
+
+// Cells of one owner, and the ghost cells that mirror them.
+struct Patch {
+  Box source;
+  Box ghost;
+};
+
+std::vector<Stretch> stretches_of(const Grid& grid, int axis, std::int64_t position) {
+  const Axis along(grid, axis);
+  std::int64_t cell = along.lower(position) - grid.ghost[axis];
+  const std::int64_t end = along.upper(position) + grid.ghost[axis];
+  if (!along.has(cell)) cell = 0;
+  std::vector<Stretch> stretches;
+  while (cell < end && along.has(cell)) {
+    const std::int64_t source = wrap(cell, grid.cells[axis]);
+    const std::int64_t owner = along.owner(source);
+    const std::int64_t length = std::min(along.upper(owner) - source, end - cell);
+    stretches.push_back({owner, cell, source, length, cell != along.lower(position)});
+    cell += length;
+  }
+  return stretches;
+}
+
+// Calls `visit` with the address and size of each contiguous part of `box` in `array`.
+void for_each_row(const Cells& array, const Box& box, const auto& visit) {
+  // Padded to max_axes in front, and with axes that `box` spans fully merged into one long row.
+  std::array<std::int64_t, max_axes - 1> counts{1, 1, 1};
+  std::array<std::int64_t, max_axes - 1> strides{};
+  auto stride = static_cast<std::int64_t>(array.cell_bytes);
+  std::int64_t row_bytes = stride;
+  std::int64_t first = 0;
+  for (int axis = box.upper.size() - 1, loop = max_axes - 2; axis >= 0; --axis) {
+    const std::int64_t count = box.upper[axis] - box.lower[axis];
+    first += (box.lower[axis] - array.box.lower[axis]) * stride;
+    if (row_bytes == stride) {
+      row_bytes *= count;
+    } else {
+      counts[loop] = count;
+      strides[loop--] = stride;
+    }
+    stride *= array.box.upper[axis] - array.box.lower[axis];
+  }
+  for (std::int64_t i = 0; i < counts[0]; ++i) {
+    for (std::int64_t j = 0; j < counts[1]; ++j) {
+      std::byte* rows = array.data + first + i * strides[0] + j * strides[1];
+      for (std::int64_t k = 0; k < counts[2]; ++k) visit(rows + k * strides[2], row_bytes);
+    }
+  }
+}
+
+std::uint64_t message_bytes(std::span<const Patch> patches, std::span<const Cells> arrays) {
+  std::uint64_t bytes = 0;
+  for (const Cells& array : arrays) {
+    for (const Patch& patch : patches) bytes += patch.ghost.cells() * array.cell_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// Which cells each block mirrors. Kept for each axis, so its size is that of the grid's edges.
+class GhostSwap::Geometry {
+ public:
+  Geometry(Decomposition decomposition, Neighbors neighbors)
+      : decomposition_(std::move(decomposition)), neighbors_(neighbors) {
+    const Grid& grid = decomposition_.grid();
+    for (int axis = 0; axis < decomposition_.axes(); ++axis) {
+      for (std::int64_t position = 0; position < grid.blocks[axis]; ++position) {
+        stretches_[axis].push_back(stretches_of(grid, axis, position));
+      }
+    }
+  }
+
+  // A layer is equally wide on all sides, so these are also the blocks that mirror `block`.
+  std::vector<BlockId> owners(BlockId block) const {
+    std::vector<BlockId> owners;
+    const Coords position = decomposition_.position(block);
+    Choices all;
+    for (int axis = 0; axis < position.size(); ++axis) all[axis] = stretches_[axis][position[axis]];
+    for_each_patch(all, [&](const Coords& index) {
+      Coords owner = position;
+      for (int axis = 0; axis < owner.size(); ++axis) owner[axis] = all[axis][index[axis]].owner;
+      owners.push_back(decomposition_.block_at(owner));
+    });
+    return owners;
+  }
+
+  // Both ends compute the same patches in the same order, so a message holds only cells.
+  std::vector<Patch> patches(BlockId from, BlockId to) const {
+    const Coords owner = decomposition_.position(from);
+    const Coords position = decomposition_.position(to);
+    std::array<std::vector<Stretch>, max_axes> owned;
+    for (int axis = 0; axis < position.size(); ++axis) {
+      std::ranges::copy_if(stretches_[axis][position[axis]], std::back_inserter(owned[axis]),
+                           [&](const Stretch& stretch) { return stretch.owner == owner[axis]; });
+    }
+    std::vector<Patch> patches;
+    for_each_patch({owned[0], owned[1], owned[2], owned[3]}, [&](const Coords& index) {
+      Patch& patch = patches.emplace_back(Patch{{index, index}, {index, index}});
+      for (int axis = 0; axis < index.size(); ++axis) {
+        const Stretch& stretch = owned[axis][index[axis]];
+        patch.source.lower[axis] = stretch.source;
+        patch.source.upper[axis] = stretch.source + stretch.length;
+        patch.ghost.lower[axis] = stretch.lower;
+        patch.ghost.upper[axis] = stretch.lower + stretch.length;
+      }
+    });
+    return patches;
+  }
+
+  void check_covered(BlockId block, std::span<const Cells> arrays) const {
+    const Box needed = decomposition_.ghost_bounds(block);
+    for (const Cells& array : arrays) {
+      if (array.box.upper.size() == needed.upper.size() && needed.intersect(array.box) == needed) {
+        continue;
+      }
+      throw std::invalid_argument(fmt::format(
+          "it swapped the ghosts of an array from {} to {}: make it over Block::ghost_bounds()",
+          fmt::join(array.box.lower, ","), fmt::join(array.box.upper, ",")));
+    }
+  }
+
+ private:
+  using Choices = std::array<std::span<const Stretch>, max_axes>;
+
+  // A patch is one stretch from each axis. Calls `visit` with the index of each.
+  void for_each_patch(const Choices& choices, const auto& visit) const {
+    Coords counts = decomposition_.grid().blocks;
+    for (int axis = 0; axis < counts.size(); ++axis) counts[axis] = std::ssize(choices[axis]);
+    for_each_index(counts, [&](const Coords& index) {
+      int outside = 0;
+      for (int axis = 0; axis < index.size(); ++axis) outside += choices[axis][index[axis]].ghost;
+      if (outside == 1 || (outside > 1 && neighbors_ == Neighbors::all)) visit(index);
+    });
+  }
+
+  Decomposition decomposition_;
+  Neighbors neighbors_;
+  std::array<std::vector<std::vector<Stretch>>, max_axes> stretches_;  // by axis, then position
+};
+
+GhostSwap::GhostSwap(const Decomposition& decomposition, Neighbors neighbors)
+    : geometry_(std::make_shared<const Geometry>(decomposition, neighbors)),
+      links_(decomposition.block_count(), [&](BlockId block) { return geometry_->owners(block); }) {
+}
+
+void GhostSwap::send(BlockId block, std::span<const Cells> arrays, Drafts& drafts) const {
+  geometry_->check_covered(block, arrays);
+  for (const BlockId to : links_.targets(block)) {
+    const std::vector<Patch> patches = geometry_->patches(block, to);
+    std::byte* out = drafts.append(to, message_bytes(patches, arrays));
+    for (const Cells& array : arrays) {
+      for (const Patch& patch : patches) {
+        for_each_row(array, patch.source, [&](const std::byte* row, std::size_t bytes) {
+          std::memcpy(out, row, bytes);
+          out += bytes;
+        });
+      }
+    }
+  }
+}
+
+void GhostSwap::receive(BlockId block, std::span<const Cells> arrays,
+                        std::span<const Letter> letters) const {
+  geometry_->check_covered(block, arrays);
+  std::size_t received = 0;
+  for (const auto [from, message] : Inbox<std::span<const std::byte>>(letters)) {
+    const std::vector<Patch> patches = geometry_->patches(from, block);
+    BW_REQUIRE(message.size() == message_bytes(patches, arrays));
+    const std::byte* in = message.data();
+    for (const Cells& array : arrays) {
+      for (const Patch& patch : patches) {
+        for_each_row(array, patch.ghost, [&](std::byte* row, std::size_t bytes) {
+          std::memcpy(row, in, bytes);
+          in += bytes;
+        });
+      }
+    }
+    ++received;
+  }
+  BW_REQUIRE(received == links_.targets(block).size());
+}
+
+}  // namespace bw::detail

@@ -1,0 +1,227 @@
+// Chooses a worker for each block. See journal/placement.md.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <queue>
+
+#include "core/require.hpp"
+#include "layout/placement.hpp"
+
+namespace bw {
+namespace {
+
+// More runs spread a hot region over more workers. Fewer keep more links and merges inside one.
+constexpr std::uint32_t most_runs_per_worker = 4;
+constexpr std::uint32_t least_run_blocks = 4;
+
+// A worker that holds nothing replays this many times as much as the busiest.
+constexpr double idle_worker_share = 1.5;
+
+// The weight of each block, all of them positive.
+std::vector<double> weights_of(const PlacementHints& hints, std::uint32_t block_count) {
+  check_hints(hints, block_count);
+  std::vector<double> weights(hints.weights.begin(), hints.weights.end());
+  const double total = std::reduce(weights.begin(), weights.end());
+  if (total == 0) weights.assign(block_count, 1);
+  // No block is free: each takes memory and a letter in every round.
+  for (double& weight : weights) weight = std::max(weight, total / block_count / 100);
+  return weights;
+}
+
+// Weighs and cuts a sequence of blocks.
+class Scale {
+ public:
+  explicit Scale(std::span<const double> weights) : before_(weights.size() + 1) {
+    std::partial_sum(weights.begin(), weights.end(), before_.begin() + 1);
+  }
+
+  double weigh(BlockRange range) const {
+    return before_[range.end.value] - before_[range.first.value];
+  }
+
+  // Consecutive pieces of `whole`, perhaps empty, whose weights are in proportion to `shares`.
+  std::vector<BlockRange> cut(BlockRange whole, std::span<const double> shares) const {
+    const double total = std::reduce(shares.begin(), shares.end());
+    BW_REQUIRE(total > 0);
+    std::vector<BlockRange> pieces;
+    BlockId next = whole.first;
+    double given = 0;
+    for (const double share : shares) {
+      given += share;
+      const double goal = before_[whole.first.value] + weigh(whole) * given / total;
+      const BlockId first = next;
+      while (next < whole.end && before_[next.value] + before_[next.value + 1] <= 2 * goal) {
+        ++next.value;
+      }
+      pieces.push_back({first, next});
+    }
+    pieces.back().end = whole.end;
+    return pieces;
+  }
+
+ private:
+  std::vector<double> before_;  // the weight of all blocks before each
+};
+
+void append(Placement& placement, const Placement::Run& run) {
+  if (run.blocks.size() == 0) return;
+  Placement::Run* last = placement.runs.empty() ? nullptr : &placement.runs.back();
+  if (last != nullptr && last->worker == run.worker && last->since == run.since) {
+    last->blocks.end = run.blocks.end;
+  } else {
+    placement.runs.push_back(run);
+  }
+}
+
+// Blocks for one slot of a machine.
+struct Deal {
+  BlockRange blocks;
+  std::uint16_t slot;
+};
+
+// Goes round the workers a few times. Each lap makes up for the rounding of those before it.
+std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint16_t workers) {
+  const std::vector<double> laps(
+      std::clamp(blocks.size() / workers / least_run_blocks, 1U, most_runs_per_worker), 1);
+  std::vector<Deal> deals;
+  std::vector<double> owed(workers);
+  for (const BlockRange lap : scale.cut(blocks, laps)) {
+    if (lap.size() == 0) continue;
+    std::vector<double> shares;
+    for (double& weight : owed) {
+      weight += scale.weigh(lap) / workers;
+      shares.push_back(std::max(weight, 0.0));
+    }
+    std::uint16_t slot = 0;
+    for (const BlockRange piece : scale.cut(lap, shares)) {
+      owed[slot] -= scale.weigh(piece);
+      deals.push_back({piece, slot++});
+    }
+  }
+  return deals;
+}
+
+// Each stripe goes to the worker that has least so far, which is round-robin for equal weights.
+std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
+                               std::uint32_t stripe) {
+  std::vector<Deal> deals;
+  std::vector<double> loads(workers);
+  for (BlockId first = blocks.first; first < blocks.end; first = deals.back().blocks.end) {
+    const BlockRange piece{first, first + std::min(stripe, blocks.end.value - first.value)};
+    const auto least = std::ranges::min_element(loads);
+    *least += scale.weigh(piece);
+    deals.push_back({piece, static_cast<std::uint16_t>(least - loads.begin())});
+  }
+  return deals;
+}
+
+// How many of `count` lost blocks each worker takes, given the weight that it keeps.
+std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::uint32_t count) {
+  struct Taker {
+    double cost;         // if it takes one more
+    std::uint16_t slot;  // settles ties, so that a few blocks go to different machines
+    std::size_t index;
+    double cost_per_block;
+    auto operator<=>(const Taker&) const = default;
+  };
+  double most = 0;
+  for (const auto& [worker, weight] : kept) most = std::max(most, weight);
+  std::priority_queue<Taker, std::vector<Taker>, std::greater<>> takers;
+  for (const auto& [worker, weight] : kept) {
+    const double cost = 1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0);
+    takers.push({cost, worker.slot, takers.size(), cost});
+  }
+  std::vector<double> shares(kept.size());
+  for (; count > 0; --count) {
+    Taker taker = takers.top();
+    takers.pop();
+    ++shares[taker.index];
+    taker.cost += taker.cost_per_block;
+    takers.push(taker);
+  }
+  return shares;
+}
+
+}  // namespace
+
+void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
+  if (!hints.weights.empty() && hints.weights.size() != block_count) {
+    throw BadInput(fmt::format("the job has {} blocks but {} weights: give one for each block",
+                               block_count, hints.weights.size()));
+  }
+  for (std::size_t block = 0; block < hints.weights.size(); ++block) {
+    if (std::isfinite(hints.weights[block]) && hints.weights[block] >= 0) continue;
+    throw BadInput(fmt::format("block {} has weight {}: give a finite number, 0 or more", block,
+                               hints.weights[block]));
+  }
+}
+
+Placement place(std::uint32_t block_count, const PlacementHints& hints,
+                std::span<const Capacity> machines, Epoch epoch) {
+  const Scale scale(weights_of(hints, block_count));
+  std::vector<double> shares;
+  for (const Capacity& machine : machines) {
+    BW_REQUIRE(machine.workers > 0);
+    shares.push_back(machine.workers);
+  }
+  const std::vector<BlockRange> pieces = scale.cut({BlockId(0), BlockId(block_count)}, shares);
+
+  Placement placement;
+  for (std::size_t i = 0; i < machines.size(); ++i) {
+    const auto [machine, workers] = machines[i];
+    for (const Deal& deal : hints.stripe > 0 ? deal_stripes(scale, pieces[i], workers, hints.stripe)
+                                             : deal_in_laps(scale, pieces[i], workers)) {
+      append(placement, {deal.blocks, {machine, deal.slot}, epoch});
+    }
+  }
+  return placement;
+}
+
+Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
+                 std::span<const Capacity> machines, Epoch epoch) {
+  const std::vector<double> weights = weights_of(hints, placement.block_count());
+  std::map<WorkerId, double> kept;
+  for (const auto [machine, workers] : machines) {
+    for (std::uint16_t slot = 0; slot < workers; ++slot) kept[{machine, slot}] = 0;
+  }
+
+  std::vector<Placement::Run> singles;  // a run for each block
+  std::vector<BlockId> moving;
+  std::vector<double> moving_weights;
+  auto range = lost.begin();
+  for (const Placement::Run& run : placement.runs) {
+    const auto holder = kept.find(run.worker);
+    for (BlockId block = run.blocks.first; block < run.blocks.end; ++block.value) {
+      singles.push_back({{block, block + 1}, run.worker, run.since});
+      while (range != lost.end() && range->end <= block) ++range;
+      if (range != lost.end() && range->contains(block)) {
+        moving.push_back(block);
+        moving_weights.push_back(weights[block.value]);
+      } else if (holder != kept.end()) {
+        holder->second += weights[block.value];
+      }
+    }
+  }
+  if (moving.empty()) return placement;
+  BW_REQUIRE(!kept.empty());
+
+  // These pieces count places in `moving`, and not block ids.
+  const BlockRange all{BlockId(0), BlockId(moving.size())};
+  auto taker = kept.begin();
+  for (const BlockRange piece : Scale(moving_weights).cut(all, replay_shares(kept, all.size()))) {
+    for (const BlockId block : std::span(moving).subspan(piece.first.value, piece.size())) {
+      singles[block.value] = {{block, block + 1}, taker->first, epoch};
+    }
+    ++taker;
+  }
+
+  Placement after;
+  for (const Placement::Run& run : singles) append(after, run);
+  return after;
+}
+
+}  // namespace bw

@@ -1,0 +1,110 @@
+#include "layout/placement.hpp"
+
+#include <algorithm>
+
+#include "core/require.hpp"
+
+namespace bw {
+namespace {
+
+void put(std::vector<std::uint8_t>& out, std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<std::uint8_t>(number | 0x80));
+  out.push_back(static_cast<std::uint8_t>(number));
+}
+
+std::uint64_t take(std::span<const std::uint8_t>& in, std::uint64_t most) {
+  std::uint64_t number = 0;
+  for (int shift = 0; shift < 40 && !in.empty(); shift += 7) {
+    const std::uint64_t byte = in.front();
+    in = in.subspan(1);
+    number |= (byte & 0x7f) << shift;
+    if (byte < 0x80 && number <= most) return number;
+    if (byte < 0x80) break;
+  }
+  throw Malformed("a placement holds a number that is cut off or too large");
+}
+
+}  // namespace
+
+BlockRanges normalized(std::vector<BlockRange> ranges) {
+  std::ranges::sort(ranges);
+  BlockRanges joined;
+  for (const BlockRange& range : ranges) {
+    if (range.end <= range.first) continue;
+    if (joined.empty() || joined.back().end < range.first) joined.push_back(range);
+    joined.back().end = std::max(joined.back().end, range.end);
+  }
+  return joined;
+}
+
+BlockRanges intersection(const BlockRanges& a, const BlockRanges& b) {
+  BlockRanges both;
+  for (auto x = a.begin(), y = b.begin(); x != a.end() && y != b.end();) {
+    const BlockRange common{std::max(x->first, y->first), std::min(x->end, y->end)};
+    if (common.first < common.end) both.push_back(common);
+    ++(x->end < y->end ? x : y);
+  }
+  return both;
+}
+
+std::uint32_t count_blocks(const BlockRanges& ranges) {
+  std::uint32_t count = 0;
+  for (const BlockRange& range : ranges) count += range.size();
+  return count;
+}
+
+const Placement::Run& Placement::find(BlockId block) const {
+  const auto run =
+      std::ranges::upper_bound(runs, block, {}, [](const Run& each) { return each.blocks.end; });
+  BW_REQUIRE(run != runs.end() && run->blocks.contains(block));
+  return *run;
+}
+
+// For each run: its size, with a bit that says whether a machine and an epoch follow (they are
+// mostly those of the run before), and then its slot.
+std::vector<std::uint8_t> Placement::packed() const {
+  std::vector<std::uint8_t> out;
+  Run last{};
+  for (const Run& run : runs) {
+    BW_REQUIRE(run.blocks.first == last.blocks.end && run.blocks.first < run.blocks.end);
+    const bool changes = run.worker.machine != last.worker.machine || run.since != last.since;
+    put(out, std::uint64_t{run.blocks.size()} * 2 + (changes ? 1 : 0));
+    if (changes) {
+      put(out, run.worker.machine.value);
+      put(out, run.since.value);
+    }
+    put(out, run.worker.slot);
+    last = run;
+  }
+  return out;
+}
+
+void Placement::unpack(std::span<const std::uint8_t> bytes) {
+  runs.clear();
+  for (Run run{}; !bytes.empty(); runs.push_back(run)) {
+    const std::uint64_t head =
+        take(bytes, std::uint64_t{UINT32_MAX - run.blocks.end.value} * 2 + 1);
+    if (head < 2) throw Malformed("a placement holds an empty run");
+    run.blocks = {run.blocks.end, BlockId(run.blocks.end.value + head / 2)};
+    if (head % 2 == 1) {
+      run.worker.machine = MachineId(take(bytes, UINT16_MAX));
+      run.since = Epoch(take(bytes, UINT32_MAX));
+    }
+    run.worker.slot = static_cast<std::uint16_t>(take(bytes, UINT16_MAX));
+  }
+}
+
+std::uint32_t count_moved(const Placement& before, const Placement& after) {
+  std::uint32_t moved = 0;
+  auto was = before.runs.begin();
+  for (auto is = after.runs.begin(); was != before.runs.end() && is != after.runs.end();) {
+    const BlockRange common{std::max(was->blocks.first, is->blocks.first),
+                            std::min(was->blocks.end, is->blocks.end)};
+    if (was->worker != is->worker) moved += common.size();
+    if (was->blocks.end == common.end) ++was;
+    if (is->blocks.end == common.end) ++is;
+  }
+  return moved;
+}
+
+}  // namespace bw

@@ -1,0 +1,9 @@
+# The tests of real processes, in cluster/, are run by pytest and need no building.
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+foreach(folder unit simulation fuzz)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()
