@@ -1,6 +1,6 @@
 # One target for each layer, each using only those before it.
 function(add_layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cpp ${name}/*.hpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*)
   add_library(blockwork_${name} STATIC ${sources})
   set_target_properties(blockwork_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(blockwork_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
