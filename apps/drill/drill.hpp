@@ -1,0 +1,63 @@
+#pragma once
+
+// A job whose one-word answer changes if anything is lost, repeated or reordered. It is defined in
+// docs/spec/drill.md, whose names for its numbers are kept here.
+
+#include <blockwork/blockwork.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace drill {
+
+enum class Hot : std::uint8_t { none, fixed, moving };
+
+struct Options {
+  bw::Coords blocks{4, 8, 8};
+  std::int64_t rounds = 20;
+  std::uint64_t ghost_bytes = 4096;
+  Hot hot = Hot::none;
+  std::uint64_t state_bytes = 65536;
+  std::uint64_t passes = 1;
+  std::int64_t merge_every = 10;
+  std::uint64_t merge_bytes = 64;
+  std::uint64_t seed = 1;
+
+  static Options parse(const std::vector<std::string>& arguments);  // throws bw::BadInput
+};
+
+struct State {
+  std::uint64_t h = 0;
+  std::vector<std::uint64_t> s;
+};
+
+// What is merged: maps x -> x*p + q, whose composition does not commute.
+class Value {
+ public:
+  Value() = default;
+  Value(const State& state, std::size_t pairs);
+
+  void then(const Value& later);
+  std::uint64_t digest() const;  // D
+  void serialize(auto& archive) { archive(pairs_); }
+
+ private:
+  struct Pair {
+    std::uint64_t p;
+    std::uint64_t q;
+  };
+
+  std::vector<Pair> pairs_;
+  mutable std::optional<std::uint64_t> digest_;  // all of a worker's blocks ask one merged value
+};
+
+// Declares the whole plan on a job over `bw::Grid{.blocks = options.blocks}`. The digest of the
+// merge that it returns is the answer.
+bw::Merged<Value> declare(bw::Job<State>& job, const Options& options);
+
+// `blockwork drill`. Throws bw::BadInput or bw::JobFailed.
+int main(bw::RunOptions options);
+std::string help();
+
+}  // namespace drill
