@@ -1,0 +1,90 @@
+# Every target installs the Debian packages that it needs (packages.txt). CMake does the building.
+
+JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+BUNDLE ?= build/bundle
+PYTHON ?= /usr/bin/python3
+
+export BLOCKWORK := $(CURDIR)/build/bin/blockwork
+
+need = @tools/install_packages.sh $(1)
+# $(call configure,DIR,OPTIONS)
+configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
+	$$(command -v ccache >/dev/null && echo -DCMAKE_CXX_COMPILER_LAUNCHER=ccache) $(2)
+sources = $(shell find include src apps examples tests bench -name '*.[ch]pp' 2>/dev/null)
+
+# A cluster test runs about a dozen processes that mostly wait.
+PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --progress
+
+.NOTPARALLEL:
+.PHONY: blockwork everything library demo test test-release test-address test-thread lint format \
+	soak bench install bundle clean
+
+blockwork:
+	$(call need,build)
+	@test -f build/build.ninja || $(call configure,build)
+	@ninja -C build -j $(JOBS) bin/blockwork
+
+library: blockwork
+	ninja -C build -j $(JOBS) blockwork_shared
+
+everything:
+	$(call need,build python etcd bundle test)
+	$(call configure,build)
+	ninja -C build -j $(JOBS)
+
+demo: blockwork
+	$(call need,python)
+	$(PYTHON) tools/demo.py
+
+test: lint test-thread test-address test-release
+
+test-release: everything
+	$(CTEST) --test-dir build
+	$(PYTEST) tests
+
+test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
+test-address:
+	$(call need,build python etcd test)
+	$(call configure,build-address,-DBLOCKWORK_SANITIZE=address)
+	ninja -C build-address -j $(JOBS)
+	$(CTEST) --test-dir build-address
+	$(PYTEST) tests -m sanitized
+
+# Storage is the only layer with threads.
+test-thread:
+	$(call need,build etcd test)
+	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
+	ninja -C build-thread -j $(JOBS) unit_tests
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|IoThread'
+
+lint:
+	$(call need,build test format lint)
+	$(call configure,build)
+	@clang-format-14 --dry-run --Werror $(sources)
+	$(PYTHON) -m flake8
+	$(PYTHON) tools/check_layers.py
+	find src apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet \
+		--extra-arg=-fno-caret-diagnostics
+
+format:
+	$(call need,format)
+	@clang-format-14 -i $(sources)
+
+soak: everything
+	for campaign in tests/soak/*.sh; do bash $$campaign || exit; done
+
+bench: everything
+	$(call need,bench)
+	$(PYTHON) bench/run.py
+
+install: library
+	cmake --install build --prefix $(PREFIX)
+
+bundle: library
+	$(call need,etcd bundle)
+	tools/bundle.sh build $(BUNDLE)
+
+clean:
+	rm -rf build build-address build-thread

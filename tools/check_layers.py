@@ -1,0 +1,52 @@
+#!/usr/bin/python3
+"""Fails if a file includes what its place in the tree forbids."""
+
+import re
+import sys
+from pathlib import Path
+
+# Each may use only those before it.
+LAYERS = ["core", "layout", "protocol", "storage", "runtime"]
+
+# The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
+PURE_LAYERS = ["layout", "protocol"]
+IMPURE = re.compile(
+    r"asio.*|curl/.*|sys/.*|(unistd|fcntl|signal|pthread)\.h"
+    r"|filesystem|fstream|iostream|cstdio|ctime|csignal|thread|mutex|future|condition_variable"
+)
+
+INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+
+
+def objection(path, header):
+    """Why the file at `path`, relative to the root, may not include `header`; or None."""
+    top, folder = path.parts[:2]
+    used = header.split("/")[0]
+    if used == "..":
+        return "name a header from the top of src/, include/ or apps/"
+    if top == "include" and used != "blockwork" and "." in header:
+        return "public headers use only each other and the standard library"
+    if top == "src" and folder not in LAYERS:
+        return f"{folder} is not one of the layers"
+    if top == "src" and used in LAYERS[LAYERS.index(folder) + 1:]:
+        return f"{folder} comes before {used}"
+    if top == "src" and folder in PURE_LAYERS and IMPURE.fullmatch(header):
+        return f"{folder} does no I/O"
+    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS:
+        return "jobs use the public API alone"
+    return None
+
+
+def objections(root):
+    for top in ("include", "src", "apps", "examples"):
+        for file in sorted((root / top).rglob("*.[ch]pp")):
+            path = file.relative_to(root)
+            for number, line in enumerate(file.read_text().splitlines(), 1):
+                include = INCLUDE.match(line)
+                if include and (why := objection(path, include[1])):
+                    yield f"{path}:{number}: includes {include[1]}, but {why}"
+
+
+if __name__ == "__main__":
+    found = list(objections(Path(sys.argv[1]) if sys.argv[1:] else Path(__file__).parents[1]))
+    sys.exit("\n".join(found) or 0)

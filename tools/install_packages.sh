@@ -1,0 +1,29 @@
+#!/bin/bash
+# Installs what is missing of the named groups of packages.txt.
+set -euo pipefail
+
+list="$(dirname "$0")/../packages.txt"
+wanted=$(for group in "$@"; do sed -n "s/^$group  *//p" "$list"; done | xargs -n 1 | sort -u)
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "This is not Debian, so nothing is installed. The build needs the like of:" $wanted >&2
+  exit 0
+fi
+
+installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
+  sed -n 's/^installed //p' | sort -u)
+missing=$(comm -23 <(echo "$wanted") <(echo "$installed"))
+[ -n "$missing" ] || exit 0
+
+as_root=()
+if [ "$(id -u)" != 0 ]; then
+  if ! command -v sudo >/dev/null; then
+    echo "Ask an administrator to run: apt-get install" $missing >&2
+    exit 1
+  fi
+  as_root=(sudo)
+fi
+echo "Installing" $missing >&2
+apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+"${apt_get[@]}" update
+"${apt_get[@]}" install --yes --no-install-recommends $missing
