@@ -1,20 +1,38 @@
 cmake_minimum_required(VERSION 3.25)
 project(Blockwork VERSION 0.1.0 LANGUAGES C CXX)
 
+set(BLOCKWORK_SANITIZE "" CACHE STRING "address (with undefined behavior), thread, or nothing")
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
-if(NOT CMAKE_BUILD_TYPE)
+set(CMAKE_INSTALL_RPATH $ORIGIN/../lib)
+if(NOT CMAKE_BUILD_TYPE AND NOT BLOCKWORK_SANITIZE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# Position-independent code would otherwise forbid inlining a file's own functions.
+add_compile_options(-fno-semantic-interposition -Wall -Wextra -Wno-missing-field-initializers)
 
-enable_testing()
+if(BLOCKWORK_SANITIZE)
+  string(REPLACE address address,undefined sanitizers -fsanitize=${BLOCKWORK_SANITIZE})
+  add_compile_options(${sanitizers} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_link_options(${sanitizers})
+endif()
+
 add_subdirectory(src)
-foreach(folder apps examples tests)
+foreach(folder apps examples)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()
 endforeach()
+include(cmake/install.cmake)
+
+# A plain `make` does not install GoogleTest.
+find_package(GTest QUIET)
+if(GTest_FOUND)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,10 +1,11 @@
-# One target for each layer, each using only those before it.
+# One target for each layer, each using only those before it (tools/check_layers.py sees to that).
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*)
   add_library(blockwork_${name} STATIC ${sources})
   set_target_properties(blockwork_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(blockwork_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(blockwork_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_${name})
 endfunction()
 
 find_package(fmt REQUIRED)
@@ -16,6 +17,8 @@ add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol Threads::Threads)
 add_layer(runtime blockwork_storage)
 
+# What a job inside this tree links: all layers, but only the public headers.
 add_library(blockwork INTERFACE)
-target_link_libraries(blockwork INTERFACE blockwork_runtime)
+target_include_directories(blockwork INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(blockwork INTERFACE $<LINK_ONLY:blockwork_runtime>)
 add_library(Blockwork::blockwork ALIAS blockwork)

@@ -1,5 +1,4 @@
-# The tests of real processes, in cluster/, are run by pytest and need no building.
-find_package(GTest REQUIRED)
+# The tests of real processes, in cluster/ and packaging/, are run by pytest and need no building.
 include(GoogleTest)
 
 foreach(folder unit simulation fuzz)

@@ -89,12 +89,15 @@ class Job {
       return std::make_shared<Held>(Held{detail::call(make, block)});
     };
     plan_.save = [](const void* held, Writer& out) { out(*static_cast<const Held*>(held)); };
-    plan_.restore = [](const Bytes& saved) { return std::make_shared<Held>(from_bytes<Held>(saved)); };
+    plan_.restore = [](const Bytes& saved) {
+      return std::make_shared<Held>(from_bytes<Held>(saved));
+    };
   }
 
   // void work(State&)
   void each(auto work) {
-    add(detail::Work{[work](void* held, const Block& block) { detail::call(work, block, state(held)); }});
+    add(detail::Work{
+        [work](void* held, const Block& block) { detail::call(work, block, state(held)); }});
   }
 
   // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
@@ -107,7 +110,8 @@ class Job {
   void swap_ghosts(auto members, Neighbors neighbors = Neighbors::all) {
     const auto swap = std::make_shared<const detail::GhostSwap>(decomposition(), neighbors);
     const auto arrays = [all = as_tuple(members)](void* held) {
-      return std::apply([&](auto... member) { return std::array{(state(held).*member).cells()...}; }, all);
+      return std::apply(
+          [&](auto... member) { return std::array{(state(held).*member).cells()...}; }, all);
     };
     add(detail::Exchange{
         swap->links(),

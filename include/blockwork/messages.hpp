@@ -61,9 +61,7 @@ class Outbox {
   }
 
   // Sends `count` elements, all of which the caller fills in before its next message to `to`.
-  auto make(BlockId to, std::size_t count)
-    requires detail::is_view<Message>
-  {
+  auto make(BlockId to, std::size_t count) requires detail::is_view<Message> {
     using T = typename Message::value_type;
     static_assert(detail::is_packed<T>() && alignof(T) <= detail::alignment);
     return std::span(reinterpret_cast<T*>(drafts_.append(to, count * sizeof(T))), count);
@@ -92,7 +90,8 @@ class Inbox {
       const std::size_t start = offset_ + sizeof(std::uint64_t);
       if constexpr (detail::is_view<Message>) {
         using T = typename Message::element_type;
-        return {letter.from, {reinterpret_cast<T*>(letter.body.data() + start), size() / sizeof(T)}};
+        return {letter.from,
+                {reinterpret_cast<T*>(letter.body.data() + start), size() / sizeof(T)}};
       } else {
         return {letter.from, from_bytes<Message>(letter.body.slice(start, size()))};
       }

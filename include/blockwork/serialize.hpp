@@ -34,9 +34,13 @@ struct AnyArchive {
   void operator()(auto&&...) {}
 };
 template <class T>
-concept SerializesItself = requires(T& value, AnyArchive& archive) { value.serialize(archive); };
+concept SerializesItself = requires(T& value, AnyArchive& archive) {
+  value.serialize(archive);
+};
 template <class T>
-concept TupleLike = requires { std::tuple_size<T>::value; };
+concept TupleLike = requires {
+  std::tuple_size<T>::value;
+};
 template <class T>
 concept Nullable = is_a<T, std::optional> || is_a<T, std::unique_ptr> || is_a<T, std::shared_ptr>;
 
@@ -61,7 +65,8 @@ constexpr bool is_packed() {
 }
 
 template <class T>
-concept PackedRange = std::ranges::contiguous_range<T> && is_packed<std::ranges::range_value_t<T>>();
+concept PackedRange = std::ranges::contiguous_range<T> &&
+    is_packed<std::ranges::range_value_t<T>>();
 
 // Nested Bytes start at a multiple of this, so that they can be viewed in place as arrays.
 inline constexpr std::size_t alignment = 8;
@@ -192,7 +197,8 @@ class Reader {
     if (index >= sizeof...(Choices)) throw Malformed("a variant holds an unknown choice");
     [&]<std::size_t... I>(std::index_sequence<I...>) {
       ((I == index ? read(value.template emplace<I>()) : void()), ...);
-    }(std::index_sequence_for<Choices...>{});
+    }
+    (std::index_sequence_for<Choices...>{});
   }
 
   template <detail::Nullable T>

@@ -21,7 +21,7 @@ struct Rereadable {
 // What a job knows about its blocks before they are placed.
 struct PlacementHints {
   std::vector<float> weights{};  // the relative cost of each block; by default, equal
-  std::uint32_t stripe = 0;      // deal out runs of this many blocks; by default, the library's choice
+  std::uint32_t stripe = 0;  // deal out runs of this many blocks; by default, the library's choice
 };
 
 namespace detail {

@@ -1,0 +1,27 @@
+"""The check that keeps the layers apart."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+CHECK = Path(__file__).parents[2] / "tools/check_layers.py"
+
+
+@pytest.mark.parametrize("file, header, allowed", [
+    ("src/storage/a.cpp", '"layout/placement.hpp"', True),
+    ("src/layout/a.cpp", '"storage/storage.hpp"', False),
+    ("src/layout/a.cpp", '"../storage/storage.hpp"', False),
+    ("src/runtime/a.cpp", "<thread>", True),
+    ("src/protocol/a.cpp", "<thread>", False),
+    ("include/blockwork/a.hpp", "<vector>", True),
+    ("include/blockwork/a.hpp", "<fmt/format.h>", False),
+    ("apps/blockwork/a.cpp", '"core/hash.hpp"', True),
+    ("apps/drill/a.cpp", '"core/hash.hpp"', False),
+])
+def test_what_a_file_may_include(tmp_path, file, header, allowed):
+    (tmp_path / file).parent.mkdir(parents=True)
+    (tmp_path / file).write_text(f"#include {header}\n")
+    done = subprocess.run([CHECK, tmp_path], capture_output=True, text=True)
+    assert (done.returncode == 0) == allowed
+    assert (file in done.stderr) != allowed
