@@ -8,13 +8,15 @@ function(add_layer name)
   set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_${name})
 endfunction()
 
+find_package(CURL REQUIRED)
 find_package(fmt REQUIRED)
+find_package(OpenSSL REQUIRED)
 find_package(Threads REQUIRED)
 
 add_layer(core xxhash fmt::fmt)
 add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
-add_layer(storage blockwork_protocol Threads::Threads)
+add_layer(storage blockwork_protocol Threads::Threads CURL::libcurl OpenSSL::Crypto)
 add_layer(runtime blockwork_storage)
 
 # What a job inside this tree links: all layers, but only the public headers.

@@ -4,6 +4,8 @@
 
 namespace bw::storage {
 
+inline constexpr Clock::duration ledger_deadline = std::chrono::seconds(2);
+
 // What a kind of ledger implements: the calls of Ledger, but blocking. Each of the three is called
 // from a thread of its own, so they may overlap with each other but not with themselves.
 class BlockingLedger {
@@ -19,6 +21,7 @@ class BlockingLedger {
 };
 
 std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir);
+std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place);
 
 // Adds the threads, and completes a call that outlasts `deadline` as unanswered.
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,

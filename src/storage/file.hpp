@@ -68,7 +68,10 @@ std::optional<std::uint64_t> number_in(std::string_view name, std::string_view p
 Path scratch_name(const Path& path);
 
 // Readers see the old content or the new. Not durable.
-bool replace_file(const Path& path, std::string_view content, unsigned mode = 0666);
+bool replace_file(const Path& path, std::string_view content);
+
+// The same, but durable, and only its owner can read it.
+bool save_private_file(const Path& path, std::string_view content);
 
 bool sync_directory(const Path& dir);
 

@@ -83,9 +83,9 @@ std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
 }  // namespace storage
 
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post) {
-  if (!place.endpoints.empty()) throw BadInput("this build has no etcd ledger: use a directory");
-  return storage::with_deadlines(storage::directory_ledger(place.dir), std::chrono::seconds(2),
-                                 std::move(post));
+  using namespace storage;
+  return with_deadlines(place.endpoints.empty() ? directory_ledger(place.dir) : etcd_ledger(place),
+                        ledger_deadline, std::move(post));
 }
 
 }  // namespace bw

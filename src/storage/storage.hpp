@@ -26,13 +26,20 @@ struct LedgerPlace {
   std::filesystem::path ca, certificate, private_key;  // for https
 };
 
+// Throws BadInput for a malformed URL or an unreadable certificate. An etcd cluster that is not
+// ours should run with --auto-compaction-retention, or the pulse fills its quota in the end.
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
 
 // Three etcd members for one job, on loopback and with client certificates. They keep their data
-// in `dir`, start again from it, and end with this object or its process.
+// in `dir`, start again from it, and end with this object or with the thread that calls it, which
+// should be the main one. It starts no threads. `dir`/members.json lists their pids, URLs and
+// disks.
 class EtcdCluster {
  public:
   virtual ~EtcdCluster() = default;
+
+  // Waits for a quorum. Throws BadInput if there is no etcd or `dir` is unusable, and JobFailed if
+  // the members do not start or two have lost their disks.
   static std::unique_ptr<EtcdCluster> start(const std::filesystem::path& dir);
 
   virtual LedgerPlace place() const = 0;

@@ -1,0 +1,32 @@
+#pragma once
+
+// etcd cannot tell that its disk has gone back in time, and would vote as if it had not.
+
+#include "storage/file.hpp"
+
+namespace bw::storage {
+
+// Differs for any copy of the file, even one put under the same name. Empty if there is no file.
+std::string birthmark_of(const Path& path);
+
+// Watches the write-ahead log in a member's data directory.
+class DiskWitness {
+ public:
+  // Notes how far the log has come. Cheap, and meant for while the member runs.
+  void observe(const Path& data_dir);
+
+  // The log is not missing, and is not a copy.
+  bool is_same_log(const Path& data_dir) const;
+
+  // It also still holds all that was observed.
+  bool vouches_for(const Path& data_dir) const;
+
+  // Only this may be kept across a loss of power: the rest may describe what was never synced.
+  std::string birthmark;
+
+ private:
+  std::string segment_;
+  std::uint64_t last_frame_ = 0;
+};
+
+}  // namespace bw::storage

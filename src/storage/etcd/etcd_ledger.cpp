@@ -1,0 +1,131 @@
+// The record is one key, and the ledger's version is etcd's count of the writes to it. Safety rests
+// on transactions that compare that count, never on leases or locks. The pulse is a second key.
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <blockwork/errors.hpp>
+
+#include "storage/blocking_ledger.hpp"
+#include "storage/etcd/gateway.hpp"
+#include "storage/etcd/wire.hpp"
+#include "storage/seal.hpp"
+
+namespace bw::storage {
+namespace {
+
+// Leaves time to hand back what was learned before the ledger's own deadline.
+constexpr Clock::duration call_time = ledger_deadline * 9 / 10;
+
+// Members that lost their disks can form a quorum that has forgotten what it acknowledged.
+bool follows(const EtcdReply& reply, const EtcdReply& earlier) {
+  if (earlier.cluster == 0) return true;
+  if (reply.cluster != earlier.cluster || reply.revision < earlier.revision) return false;
+  if (reply.record.version > earlier.record.version)
+    return reply.record.revision > earlier.revision;
+  return reply.record.version == earlier.record.version &&
+         reply.record.revision == earlier.record.revision;
+}
+
+std::optional<Ledger::Entry> entry_in(const EtcdReply& reply, std::uint64_t known_version) {
+  const std::uint64_t version = reply.record.version;
+  const bool wanted = version != known_version && version != 0;
+  const auto record = wanted ? unseal(version, reply.record.bytes) : Bytes();
+  if (!record) return std::nullopt;
+  return Ledger::Entry{version, *record,
+                       unseal(pulse_version, reply.pulse.bytes).value_or(Bytes())};
+}
+
+class EtcdLedger final : public BlockingLedger {
+ public:
+  explicit EtcdLedger(const LedgerPlace& place)
+      : keys_(place.key),
+        reads_(place),
+        swaps_(place),
+        pulses_(place),
+        members_(place.endpoints.size()) {}
+
+  std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
+    const auto deadline = Clock::now() + call_time;
+    const EtcdReply earlier = latest();
+    const std::string request = read_request(keys_, known_version);
+    std::optional<EtcdReply> reply;
+    for (std::size_t asked = 0; asked < members_; ++asked) {
+      const auto answer = reads_.call(transaction_path, request, deadline);
+      if (!answer.body) return std::nullopt;
+      reply = parse_reply(*answer.body);
+      if (reply && accept(*reply, earlier)) return entry_in(*reply, known_version);
+      reads_.turn_to_next_member();
+    }
+    // None is where the ledger was. An older version tells the protocol to refuse it.
+    if (reply && reply->record.version < std::min(known_version, earlier.record.version)) {
+      return entry_in(*reply, known_version);
+    }
+    return std::nullopt;
+  }
+
+  Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) override {
+    const EtcdReply earlier = latest();
+    if (expected_version < earlier.record.version) return Ledger::Swap::lost;
+    const EtcdValue expected =
+        expected_version == earlier.record.version ? earlier.record : EtcdValue{expected_version};
+    const auto request = swap_request(keys_, expected, seal(expected_version + 1, record));
+    const auto answer = swaps_.call(transaction_path, request, Clock::now() + call_time);
+    if (!answer.body) return Ledger::Swap::unknown;
+    const auto reply = parse_reply(*answer.body);
+    if (!reply || !accept(*reply, earlier)) {
+      swaps_.turn_to_next_member();
+      return Ledger::Swap::unknown;
+    }
+    if (reply->succeeded) return Ledger::Swap::won;
+    return answer.repeated ? Ledger::Swap::unknown : Ledger::Swap::lost;  // maybe to itself
+  }
+
+  void write_pulse(const Bytes& pulse) override {
+    pulses_.call(transaction_path, pulse_request(keys_, seal(pulse_version, pulse)),
+                 Clock::now() + call_time);
+  }
+
+  void abandon() override {
+    for (Gateway* gateway : {&reads_, &swaps_, &pulses_}) gateway->abandon();
+  }
+
+ private:
+  EtcdReply latest() {
+    const std::lock_guard lock(mutex_);
+    return latest_;
+  }
+
+  // `earlier` was the latest before the request left: replies to calls that overlap may cross.
+  bool accept(const EtcdReply& reply, const EtcdReply& earlier) {
+    if (!follows(reply, earlier)) return false;
+    const std::lock_guard lock(mutex_);
+    if (follows(reply, latest_)) {
+      latest_ = reply;
+      latest_.record.bytes = latest_.pulse.bytes = {};
+    }
+    return true;
+  }
+
+  const EtcdKeys keys_;
+  Gateway reads_, swaps_, pulses_;
+  const std::size_t members_;
+  std::mutex mutex_;
+  EtcdReply latest_;
+};
+
+}  // namespace
+
+std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place) {
+  for (const auto& url : place.endpoints) {
+    if (url.starts_with("http://") || url.starts_with("https://")) continue;
+    throw BadInput(fmt::format("'{}' is not an etcd URL: write https://HOST:PORT", url));
+  }
+  for (const auto& file : {place.ca, place.certificate, place.private_key}) {
+    if (file.empty() || ::access(file.c_str(), R_OK) == 0) continue;
+    throw BadInput(fmt::format("cannot read {}, which etcd needs: check the path", file.native()));
+  }
+  return std::make_shared<EtcdLedger>(place);
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,137 @@
+#include "storage/etcd/gateway.hpp"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+
+#include "core/require.hpp"
+
+namespace bw::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A request that meets the death of the leader hangs for seconds, though a new one would succeed
+// much sooner. So tries start short, and grow only as far as a slow network or disk demands.
+constexpr Clock::duration least_patience = 300ms;
+constexpr Clock::duration most_patience = 2s;
+constexpr std::size_t most_reply_bytes = 64 << 20;
+
+std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* text) {
+  auto& reply = *static_cast<std::string*>(text);
+  if (reply.size() + size > most_reply_bytes) return 0;
+  reply.append(data, size);
+  return size;
+}
+
+}  // namespace
+
+struct Gateway::Curl {
+  explicit Curl(const LedgerPlace& place) {
+    static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
+    multi = curl_multi_init();
+    easy = curl_easy_init();
+    BW_REQUIRE(initialised == CURLE_OK && multi != nullptr && easy != nullptr);
+    // The last makes a member without a leader say so at once, instead of waiting for one.
+    for (const char* header :
+         {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
+      headers = curl_slist_append(headers, header);
+    }
+    curl_easy_setopt(easy, CURLOPT_HTTPHEADER, headers);
+    curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+    curl_easy_setopt(easy, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(easy, CURLOPT_NOPROXY, "*");
+    curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, append_to);
+    curl_easy_setopt(easy, CURLOPT_WRITEDATA, &reply);
+    curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(place.endpoints.size()));
+    if (!place.ca.empty()) {
+      curl_easy_setopt(easy, CURLOPT_CAINFO, place.ca.c_str());
+      curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+    }
+    if (!place.certificate.empty()) {
+      curl_easy_setopt(easy, CURLOPT_SSLCERT, place.certificate.c_str());
+    }
+    if (!place.private_key.empty()) {
+      curl_easy_setopt(easy, CURLOPT_SSLKEY, place.private_key.c_str());
+    }
+  }
+  Curl(const Curl&) = delete;
+  ~Curl() {
+    curl_easy_cleanup(easy);
+    curl_multi_cleanup(multi);
+    curl_slist_free_all(headers);
+  }
+
+  CURLcode perform(Clock::time_point deadline, const std::atomic<bool>& abandoned) {
+    reply.clear();
+    curl_multi_add_handle(multi, easy);
+    int running = 0;
+    while (curl_multi_perform(multi, &running) == CURLM_OK && running > 0 && !abandoned &&
+           Clock::now() < deadline) {
+      constexpr int poll_ms = 20;
+      curl_multi_poll(multi, nullptr, 0, poll_ms, nullptr);
+    }
+    const CURLMsg* finished = curl_multi_info_read(multi, &running);
+    const CURLcode result = finished != nullptr ? finished->data.result : CURLE_OPERATION_TIMEDOUT;
+    curl_multi_remove_handle(multi, easy);
+    return result;
+  }
+
+  long info(CURLINFO what) const {
+    long value = 0;
+    curl_easy_getinfo(easy, what, &value);
+    return value;
+  }
+
+  CURLM* multi = nullptr;
+  CURL* easy = nullptr;
+  curl_slist* headers = nullptr;
+  std::string reply;
+};
+
+Gateway::Gateway(LedgerPlace place) : place_(std::move(place)), patience_(least_patience) {
+  BW_REQUIRE(!place_.endpoints.empty());
+}
+
+Gateway::~Gateway() = default;
+
+Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
+                              Clock::time_point deadline) {
+  Answer answer;
+  for (std::size_t tries = 1; !abandoned_ && Clock::now() < deadline; ++tries) {
+    const auto start = Clock::now();
+    const Outcome outcome = attempt(path, request, std::min(deadline, start + patience_));
+    if (outcome == Outcome::answered) {
+      patience_ = std::clamp(3 * (Clock::now() - start), least_patience, most_patience);
+      answer.body = std::move(curl_->reply);
+      break;
+    }
+    if (outcome == Outcome::timed_out) patience_ = std::min(patience_ * 4 / 3, most_patience);
+    answer.repeated |= outcome != Outcome::not_sent;
+    turn_to_next_member();
+    if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(25ms);
+  }
+  return answer;
+}
+
+void Gateway::turn_to_next_member() { member_ = (member_ + 1) % place_.endpoints.size(); }
+
+Gateway::Outcome Gateway::attempt(std::string_view path, const std::string& request,
+                                  Clock::time_point deadline) {
+  if (!curl_) curl_ = std::make_unique<Curl>(place_);
+  std::string url = place_.endpoints[member_];
+  if (url.ends_with('/')) url.pop_back();
+  url += path;
+  curl_easy_setopt(curl_->easy, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(curl_->easy, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.size()));
+  curl_easy_setopt(curl_->easy, CURLOPT_POSTFIELDS, request.data());
+  const CURLcode result = curl_->perform(deadline, abandoned_);
+  if (result == CURLE_OK && curl_->info(CURLINFO_RESPONSE_CODE) == 200) return Outcome::answered;
+  if (result == CURLE_OPERATION_TIMEDOUT) return Outcome::timed_out;
+  // When an old connection breaks, libcurl tries a new one by itself: the error alone does not say.
+  const bool sent = result != CURLE_COULDNT_CONNECT || curl_->info(CURLINFO_REQUEST_SIZE) > 0;
+  return sent ? Outcome::failed : Outcome::not_sent;
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,48 @@
+#pragma once
+
+// Speaks HTTP to the JSON gateway of an etcd cluster.
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "storage/io_thread.hpp"
+
+namespace bw::storage {
+
+// Keeps its connections open, and stays with one member until that one fails it. For one thread
+// at a time. It starts no thread, except to look up a host's name.
+class Gateway {
+ public:
+  struct Answer {
+    std::optional<std::string> body;
+    bool repeated = false;  // an earlier try may have taken effect, or may still
+  };
+
+  explicit Gateway(LedgerPlace place);
+  ~Gateway();
+
+  // Tries the members in turn until one answers or time is up. Every request must therefore be one
+  // that is safe to repeat.
+  Answer call(std::string_view path, const std::string& request, Clock::time_point deadline);
+
+  void turn_to_next_member();
+
+  // From any thread: ends the call in hand, and all later ones.
+  void abandon() { abandoned_ = true; }
+
+ private:
+  enum class Outcome : std::uint8_t { answered, not_sent, failed, timed_out };
+  struct Curl;
+
+  Outcome attempt(std::string_view path, const std::string& request, Clock::time_point deadline);
+
+  const LedgerPlace place_;
+  std::unique_ptr<Curl> curl_;  // made on first use
+  std::size_t member_ = 0;
+  Clock::duration patience_;  // with one try
+  std::atomic<bool> abandoned_ = false;
+};
+
+}  // namespace bw::storage

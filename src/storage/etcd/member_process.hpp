@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "storage/file.hpp"
+
+namespace bw::storage {
+
+// Beside the running executable, or on PATH. Throws BadInput.
+Path find_etcd();
+
+bool loopback_port_is_free(std::uint16_t port);
+
+// One that the kernel does not hand to outgoing connections, so it stays free while unused.
+std::uint16_t pick_loopback_port();
+
+// A child that ends with this object, or with the thread that started it.
+class MemberProcess {
+ public:
+  MemberProcess() = default;
+  MemberProcess(const MemberProcess&) = delete;
+  ~MemberProcess() { kill(); }
+
+  void start(const std::vector<std::string>& command, const Path& log);
+  void kill();
+
+  // Notices an end.
+  void poll();
+
+  pid_t pid() const { return pid_; }
+  bool running() const { return pid_ != 0; }
+  bool gave_up() const { return gave_up_; }  // its last run ended of its own accord
+
+ private:
+  pid_t pid_ = 0;
+  bool gave_up_ = false;
+};
+
+}  // namespace bw::storage

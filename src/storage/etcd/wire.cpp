@@ -1,0 +1,123 @@
+#include "storage/etcd/wire.hpp"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <blockwork/errors.hpp>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+namespace bw::storage {
+namespace {
+
+using nlohmann::json;
+
+const unsigned char* unsigned_chars(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_base64(std::string_view text) {
+  std::string encoded((text.size() + 2) / 3 * 4 + 1, '\0');
+  encoded.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(encoded.data()),
+                                 unsigned_chars(text), static_cast<int>(text.size())));
+  return encoded;
+}
+
+Bytes from_base64(std::string_view text) {
+  if (text.empty()) return {};
+  const Bytes bytes(text.size());
+  const int padding = text.ends_with("==") ? 2 : static_cast<int>(text.ends_with('='));
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                                   unsigned_chars(text), static_cast<int>(text.size()));
+  if (size < padding) throw Malformed("not base64");
+  return bytes.slice(0, size - padding);
+}
+
+std::string get(const std::string& key, bool with_bytes) {
+  return fmt::format(R"({{"request_range":{{"key":"{}","keys_only":{}}}}})", to_base64(key),
+                     !with_bytes);
+}
+
+std::string put(const std::string& key, const Bytes& bytes) {
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key),
+                     to_base64(bytes.text()));
+}
+
+std::string is_at(const std::string& key, const EtcdValue& expected) {
+  constexpr auto compare = R"({{"key":"{}","result":"EQUAL","target":"{}","{}":"{}"}})";
+  auto tests = fmt::format(compare, to_base64(key), "VERSION", "version", expected.version);
+  if (expected.revision == 0) return tests;
+  return tests + "," +
+         fmt::format(compare, to_base64(key), "MOD", "mod_revision", expected.revision);
+}
+
+std::uint64_t number_at(const json& object, const char* name) {
+  const auto& text = object.at(name).get_ref<const std::string&>();
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) throw Malformed("not a number");
+  return number;
+}
+
+EtcdValue value_in(const json& response) {
+  const json& range = response.at("response_range");
+  if (!range.is_object()) throw Malformed("not a range");
+  if (!range.contains("kvs")) return {};
+  const json& found = range.at("kvs").at(0);
+  return {number_at(found, "version"), number_at(found, "mod_revision"),
+          from_base64(found.value("value", ""))};
+}
+
+template <class Result>
+std::optional<Result> parse(std::string_view body, Result (*read)(const json&)) {
+  try {
+    return read(json::parse(body));
+  } catch (const json::exception&) {
+    return std::nullopt;
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+// The last response to a read or a swap is always the record. A read's first is the pulse.
+std::string read_request(const EtcdKeys& keys, std::uint64_t known_version) {
+  return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{1},{3}]}})",
+                     is_at(keys.record, {.version = known_version}), get(keys.pulse, true),
+                     get(keys.record, false), get(keys.record, true));
+}
+
+std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record) {
+  return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{2}]}})",
+                     is_at(keys.record, expected), put(keys.record, record),
+                     get(keys.record, false));
+}
+
+std::string pulse_request(const EtcdKeys& keys, const Bytes& pulse) {
+  return fmt::format(R"({{"success":[{}]}})", put(keys.pulse, pulse));
+}
+
+std::optional<EtcdReply> parse_reply(std::string_view body) {
+  return parse<EtcdReply>(body, [](const json& root) {
+    const json& responses = root.at("responses");
+    const bool with_pulse = responses.size() == 2 && responses.at(0).contains("response_range");
+    return EtcdReply{.cluster = number_at(root.at("header"), "cluster_id"),
+                     .revision = number_at(root.at("header"), "revision"),
+                     .succeeded = root.value("succeeded", false),
+                     .record = value_in(responses.at(responses.size() == 2 ? 1 : 0)),
+                     .pulse = with_pulse ? value_in(responses.at(0)) : EtcdValue{}};
+  });
+}
+
+std::optional<std::vector<EtcdPeer>> parse_peers(std::string_view body) {
+  return parse<std::vector<EtcdPeer>>(body, [](const json& root) {
+    std::vector<EtcdPeer> peers;
+    for (const json& member : root.at("members")) {
+      peers.push_back({number_at(member, "ID"), member.at("peerURLs").at(0).get<std::string>()});
+    }
+    return peers;
+  });
+}
+
+}  // namespace bw::storage

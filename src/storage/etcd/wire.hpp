@@ -1,0 +1,53 @@
+#pragma once
+
+// The JSON that we exchange with etcd 3.4. It writes bytes in base64 and 64-bit numbers as strings,
+// and leaves out whatever is zero, false or empty.
+
+#include <blockwork/bytes.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace bw::storage {
+
+inline constexpr std::string_view transaction_path = "/v3/kv/txn";
+
+// A job's two keys.
+struct EtcdKeys {
+  explicit EtcdKeys(const std::string& prefix)
+      : record(prefix + "/record"), pulse(prefix + "/pulse") {}
+  std::string record;
+  std::string pulse;
+};
+
+struct EtcdValue {
+  std::uint64_t version = 0;   // counts the writes to the key: 0 if there were none
+  std::uint64_t revision = 0;  // the cluster's, at the last of them
+  Bytes bytes;
+};
+
+struct EtcdReply {
+  std::uint64_t cluster = 0;
+  std::uint64_t revision = 0;
+  bool succeeded = false;
+  EtcdValue record;  // as it is after the transaction
+  EtcdValue pulse;
+};
+
+// Transactions. The reply to a read leaves out the record's bytes if they are known.
+std::string read_request(const EtcdKeys& keys, std::uint64_t known_version);
+// `expected.revision` is compared too, unless it is 0.
+std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record);
+std::string pulse_request(const EtcdKeys& keys, const Bytes& pulse);
+
+// For the reply to a read or a swap. Nothing if it is anything else.
+std::optional<EtcdReply> parse_reply(std::string_view body);
+
+struct EtcdPeer {
+  std::uint64_t id = 0;
+  std::string url;
+};
+std::optional<std::vector<EtcdPeer>> parse_peers(std::string_view body);
+
+}  // namespace bw::storage

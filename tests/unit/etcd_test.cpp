@@ -1,0 +1,222 @@
+// Real etcd members, which are killed, stopped and robbed of their disks.
+
+#include <blockwork/errors.hpp>
+#include <nlohmann/json.hpp>
+
+#include "ledger_rig.hpp"
+#include "storage/etcd/member_process.hpp"
+
+namespace bw::storage_rig {
+namespace {
+
+nlohmann::json member_in(const fs::path& dir, int seat) {
+  return nlohmann::json::parse(content_of(dir / "members.json")).at("members").at(seat);
+}
+
+class Etcd : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int seat = 0; seat < 3; ++seat) ASSERT_TRUE(serves(seat));
+    advance();
+  }
+
+  nlohmann::json member(int seat) const { return member_in(dir, seat); }
+  fs::path disk(int seat) const { return member(seat).at("data_dir").get<std::string>(); }
+  int peer_port(int seat) const { return member(seat).at("peer_port"); }
+
+  // Waits until it has taken effect.
+  void signal(int seat, int number) const {
+    const pid_t pid = member(seat).at("pid");
+    ASSERT_EQ(::kill(pid, number), 0);
+    siginfo_t ignored;
+    if (number != SIGCONT) ::waitid(P_PID, pid, &ignored, WEXITED | WSTOPPED | WNOWAIT);
+  }
+
+  void advance() {
+    ASSERT_TRUE(ledger.wins(version, std::to_string(version + 1)));
+    ++version;
+  }
+
+  // Tends the cluster until that member answers, and checks that it has forgotten nothing.
+  bool serves(int seat) {
+    std::optional<Entry> entry;
+    eventually([&] {
+      cluster->tend();
+      if (member(seat).at("pid").is_null()) return false;
+      LedgerPlace place = cluster->place();
+      place.endpoints = {place.endpoints[seat]};
+      return (entry = OpenLedger(place).read()).has_value();
+    });
+    return entry && entry->version == version;
+  }
+
+  void copy_disk(int seat, const fs::path& to) const {
+    signal(seat, SIGSTOP);
+    fs::create_directories(to);
+    for (const char* part : {"wal", "snap"}) fs::copy(disk(seat) / "member" / part, to / part);
+    signal(seat, SIGCONT);
+  }
+
+  void restart_cluster() {
+    cluster.reset();
+    cluster = EtcdCluster::start(dir);
+  }
+
+  Scratch scratch;
+  fs::path dir = scratch / "etcd";
+  std::unique_ptr<EtcdCluster> cluster = EtcdCluster::start(dir);
+  OpenLedger ledger{cluster->place()};
+  std::uint64_t version = 0;
+};
+
+TEST_F(Etcd, AdmitsOnlyClientsWithItsCertificate) {
+  LedgerPlace place = cluster->place();
+  EXPECT_EQ(fs::status(place.private_key).permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+  place.certificate = place.private_key = "";
+  EXPECT_FALSE(OpenLedger(place).read());
+  place.private_key = dir / "absent";
+  EXPECT_THROW(OpenLedger{place}, BadInput);
+  EXPECT_THROW(OpenLedger(LedgerPlace{.endpoints = {"nowhere"}}), BadInput);
+}
+
+TEST_F(Etcd, RidesOutThePauseAndTheDeathOfEachMember) {
+  for (int seat = 0; seat < 3; ++seat) {
+    const int port = peer_port(seat);
+    signal(seat, SIGSTOP);
+    advance();
+    signal(seat, SIGKILL);
+    advance();
+    ASSERT_TRUE(serves(seat));
+    EXPECT_EQ(peer_port(seat), port) << "a member with a sound disk was replaced";
+  }
+}
+
+TEST_F(Etcd, WaitsOutTheLossOfAQuorum) {
+  signal(0, SIGKILL);
+  signal(1, SIGKILL);
+  EXPECT_FALSE(ledger.read());
+  EXPECT_EQ(ledger.swap(version + 5, "lonely"), Swap::unknown);
+  signal(2, SIGKILL);
+  for (int seat = 0; seat < 3; ++seat) ASSERT_TRUE(serves(seat));
+  advance();
+}
+
+TEST_F(Etcd, ReplacesAMemberWhoseDiskIsDeletedUnderIt) {
+  const int port = peer_port(0);
+  fs::remove_all(disk(0) / "member/wal");
+  ASSERT_TRUE(serves(0));
+  EXPECT_NE(peer_port(0), port);
+  signal(1, SIGKILL);  // the new member must now vote
+  advance();
+}
+
+TEST_F(Etcd, ReplacesAMemberThatCannotStartOnItsDisk) {
+  const int port = peer_port(0);
+  signal(0, SIGKILL);
+  overwrite(disk(0) / "member/snap/db", random_bytes(0, 100'000).text());
+  ASSERT_TRUE(serves(0));
+  EXPECT_NE(peer_port(0), port);
+}
+
+// Only members 0 and 1 hold the last write. With 1 away, 2 and an old 0 would forget it.
+TEST_F(Etcd, NeverLetsAnOldDiskVote) {
+  const int port = peer_port(0);
+  signal(2, SIGKILL);
+  copy_disk(0, scratch / "old");
+  advance();
+  signal(1, SIGSTOP);
+  cluster->tend();
+  signal(0, SIGKILL);
+  // File by file and in place, so that only the content gives it away.
+  fs::copy(scratch / "old", disk(0) / "member",
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  for (int tries = 0; tries < 2; ++tries) {
+    cluster->tend();
+    EXPECT_FALSE(OpenLedger(cluster->place()).read());
+  }
+  EXPECT_TRUE(member(0).at("pid").is_null());
+  signal(1, SIGCONT);
+  ASSERT_TRUE(serves(0));
+  EXPECT_NE(peer_port(0), port);
+}
+
+TEST_F(Etcd, ResumesWithoutADiskThatWasSwappedMeanwhile) {
+  const int port = peer_port(0);
+  copy_disk(0, scratch / "old");
+  advance();
+  cluster.reset();
+  fs::remove_all(disk(0) / "member");
+  fs::rename(scratch / "old", disk(0) / "member");
+  restart_cluster();
+  EXPECT_TRUE(member(0).at("pid").is_null());
+  ASSERT_TRUE(eventually([&] {
+    cluster->tend();
+    return peer_port(0) != port;
+  }));
+  restart_cluster();  // in the middle of the replacement
+  EXPECT_TRUE(serves(0));
+}
+
+TEST_F(Etcd, WaitsForADiskWhenTwoAreGone) {
+  for (const int seat : {0, 1}) {
+    signal(seat, SIGKILL);
+    fs::rename(disk(seat), scratch / std::to_string(seat));
+  }
+  cluster->tend();
+  EXPECT_FALSE(ledger.read());
+  EXPECT_THROW(restart_cluster(), JobFailed);
+  fs::rename(scratch / "1", disk(1));
+  restart_cluster();
+  EXPECT_TRUE(serves(1));
+}
+
+TEST_F(Etcd, AClientRefusesAClusterThatWentBackInTime) {
+  cluster.reset();
+  fs::copy(dir, scratch / "old", fs::copy_options::recursive);
+  restart_cluster();
+  advance();
+  cluster.reset();
+  fs::remove_all(dir);
+  fs::rename(scratch / "old", dir);
+  restart_cluster();
+  EXPECT_EQ(ledger.newest(version).version, version - 1);
+
+  // Another history catches up, and even overtakes the revision that our client saw.
+  OpenLedger stranger(cluster->place());
+  ASSERT_TRUE(eventually([&] {
+    stranger.ledger->write_pulse(to_bytes(1));
+    return !stranger.newest().pulse.empty();
+  }));
+  ASSERT_TRUE(stranger.wins(version - 1, "other"));
+  EXPECT_FALSE(ledger.read(version));
+  EXPECT_NE(ledger.swap(version, "ours"), Swap::won);
+  EXPECT_EQ(stranger.newest().record.text(), "other");
+}
+
+TEST(EtcdCluster, EndsWithAKilledOwnerAndStartsAgainFromItsDirectory) {
+  const Scratch scratch;
+  const fs::path dir = scratch / "etcd";
+  Child owner([&] {
+    const auto cluster = EtcdCluster::start(dir);
+    if (OpenLedger(cluster->place()).wins(0, "kept")) overwrite(scratch / "ready", "yes");
+    return eventually([] { return false; });
+  });
+  ASSERT_TRUE(eventually([&] { return fs::exists(scratch / "ready"); }));
+  EXPECT_THROW(EtcdCluster::start(dir), BadInput);
+  owner.kill();
+  for (int seat = 0; seat < 3; ++seat) {
+    const std::uint16_t port = member_in(dir, seat).at("peer_port");
+    EXPECT_TRUE(eventually([&] { return storage::loopback_port_is_free(port); }));
+  }
+  const auto count_threads = [] {
+    return std::distance(fs::directory_iterator("/proc/self/task"), {});
+  };
+  const auto threads = count_threads();
+  const auto cluster = EtcdCluster::start(dir);
+  EXPECT_LE(count_threads(), threads) << "its owner could not fork safely";
+  EXPECT_EQ(OpenLedger(cluster->place()).newest().record.text(), "kept");
+}
+
+}  // namespace
+}  // namespace bw::storage_rig

@@ -1,0 +1,193 @@
+#include <sys/mman.h>
+
+#include <atomic>
+#include <list>
+
+#include "ledger_rig.hpp"
+#include "storage/blocking_ledger.hpp"
+
+namespace bw::storage_rig {
+namespace {
+
+// What every kind of ledger promises.
+class LedgerContract : public testing::TestWithParam<std::string> {
+ protected:
+  Scratch scratch;
+  std::unique_ptr<EtcdCluster> etcd =
+      GetParam() == "etcd" ? EtcdCluster::start(scratch / "etcd") : nullptr;
+  LedgerPlace place = etcd ? etcd->place() : LedgerPlace{.dir = scratch / "job/ledger"};
+};
+INSTANTIATE_TEST_SUITE_P(Each, LedgerContract, testing::Values("directory", "etcd"),
+                         [](const auto& kind) { return kind.param; });
+
+TEST_P(LedgerContract, SwapsOnlyFromTheNewestVersion) {
+  OpenLedger first(place);
+  EXPECT_EQ(first.newest().version, 0);
+  EXPECT_FALSE(first.wins(1, "ahead"));
+  for (std::uint64_t version = 0; version < 40; ++version) {
+    ASSERT_TRUE(first.wins(version, std::to_string(version + 1)));
+  }
+  for (const std::uint64_t version : {0, 1, 20, 39, 41}) {
+    EXPECT_FALSE(OpenLedger(place).wins(version, "wrong")) << version;
+  }
+  OpenLedger second(place);
+  EXPECT_EQ(second.newest(39).record.text(), "40");
+  EXPECT_EQ(second.newest(40).version, 40);
+  EXPECT_TRUE(second.newest(40).record.empty());
+}
+
+TEST_P(LedgerContract, CarriesAnyBytes) {
+  OpenLedger ledger(place);
+  std::uint64_t version = 0;
+  for (const std::size_t size : {0, 1, 2, 3, 2'000'000}) {
+    const Bytes record = random_bytes(size, size);
+    ASSERT_TRUE(ledger.wins(version++, record.text()));
+    EXPECT_TRUE(ledger.newest().record == record) << size;
+  }
+}
+
+TEST_P(LedgerContract, ShowsTheLastPulseAndKeepsItsVersion) {
+  OpenLedger writer(place);
+  OpenLedger reader(place);
+  ASSERT_TRUE(writer.wins(0, "record"));
+  EXPECT_TRUE(reader.newest().pulse.empty());
+  for (int beat = 0; beat < 1000; ++beat) writer.ledger->write_pulse(to_bytes(beat));
+  EXPECT_TRUE(eventually([&] {
+    writer.ledger->write_pulse(to_bytes(1000));
+    return reader.newest(1).pulse == to_bytes(1000);
+  }));
+  EXPECT_EQ(reader.newest().version, 1);
+}
+
+// Each writer adds its letter to the record, which so tells who made each version. What writers
+// were told is kept in memory that they share.
+struct Race {
+  static constexpr std::size_t versions = 300;
+
+  bool write_as(char letter, const LedgerPlace& place) {
+    OpenLedger ledger(place);
+    for (;;) {
+      const std::uint64_t at_least = confirmed;
+      const Entry entry = ledger.newest();
+      if (entry.version < at_least || entry.record.size() != entry.version) return false;
+      if (entry.version >= versions) return true;
+      const Swap outcome = ledger.swap(entry.version, std::string(entry.record.text()) + letter);
+      if (outcome == Swap::lost) losers[entry.version] |= 1 << (letter - 'a');
+      if (outcome == Swap::unknown) doubters[entry.version] |= 1 << (letter - 'a');
+      if (outcome != Swap::won) continue;
+      if (winners[entry.version].exchange(letter) != 0) return false;
+      confirmed = entry.version + 1;
+    }
+  }
+
+  std::atomic<std::uint64_t> confirmed;
+  std::array<std::atomic<char>, versions> winners;
+  std::array<std::atomic<int>, versions> losers, doubters;  // a bit for each writer
+};
+
+TEST_P(LedgerContract, RacingWritersWinEachVersionOnceAndAPausedOneDelaysNobody) {
+  void* shared =
+      ::mmap(nullptr, sizeof(Race), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  Race& race = *new (shared) Race{};
+  std::list<Child> writers;
+  for (const char letter : {'a', 'b', 'c', 'd'}) {
+    writers.emplace_back([&] { return race.write_as(letter, place); });
+  }
+  // Each pause outlasts the versions that the directory ledger keeps whole.
+  while (race.confirmed < Race::versions - 50) {
+    writers.splice(writers.end(), writers, writers.begin());
+    writers.front().stop();
+    const std::uint64_t goal = std::min(race.confirmed + 20, Race::versions - 50);
+    ASSERT_TRUE(eventually([&] { return race.confirmed >= goal; }));
+    writers.front().resume();
+  }
+  for (Child& writer : writers) EXPECT_TRUE(writer.succeeded());
+
+  const std::string history(OpenLedger(place).newest().record.text());
+  ASSERT_EQ(history.size(), Race::versions);
+  for (std::size_t version = 0; version < Race::versions; ++version) {
+    const int maker = 1 << (history[version] - 'a');
+    if (race.doubters[version] & maker) continue;
+    EXPECT_EQ(race.winners[version], history[version]) << version;
+    EXPECT_FALSE(race.losers[version] & maker) << version;
+  }
+  ::munmap(shared, sizeof(Race));
+}
+
+class DirectoryLedger : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(ledger.wins(0, "one") && ledger.wins(1, "two")); }
+
+  Scratch scratch;
+  LedgerPlace place{.dir = scratch / "ledger"};
+  OpenLedger ledger{place};
+};
+
+TEST_F(DirectoryLedger, GivesNoAnswerWhileItsNewestRecordIsDamaged) {
+  const fs::path newest = place.dir / "record-00000002";
+  const std::string sound = content_of(newest);
+  std::string flipped = sound;
+  flipped.back() ^= 1;
+  for (const auto& damaged : {flipped, sound.substr(0, 20), std::string(), sound + "x",
+                              content_of(place.dir / "record-00000001")}) {
+    overwrite(newest, damaged);
+    EXPECT_FALSE(ledger.read());
+    EXPECT_FALSE(OpenLedger(place).read());
+  }
+  overwrite(newest, sound);
+  EXPECT_EQ(ledger.newest().record.text(), "two");
+}
+
+TEST_F(DirectoryLedger, LooksPastAMissingRecordAndADamagedPulse) {
+  fs::remove(place.dir / "record-00000001");
+  overwrite(place.dir / "pulse", "noise");
+  const Entry entry = OpenLedger(place).newest();
+  EXPECT_EQ(entry.version, 2);
+  EXPECT_TRUE(entry.pulse.empty());
+}
+
+TEST_F(DirectoryLedger, ShowsThatItWentBackInTimeAndIsNotWrittenThen) {
+  fs::remove(place.dir / "record-00000002");
+  EXPECT_EQ(ledger.newest(2).version, 1);
+  EXPECT_NE(ledger.swap(1, "again"), Swap::won);
+  EXPECT_NE(ledger.swap(2, "three"), Swap::won);
+  EXPECT_EQ(OpenLedger(place).newest().version, 1);
+}
+
+// A file system that takes calls and never returns them.
+struct HangingLedger : storage::BlockingLedger {
+  std::optional<Entry> read(std::uint64_t /*known_version*/) override {
+    released.wait(false);
+    return Entry{};
+  }
+  Swap swap(std::uint64_t /*expected_version*/, const Bytes& /*record*/) override {
+    released.wait(false);
+    return Swap::won;
+  }
+  void write_pulse(const Bytes& /*pulse*/) override { pulsed = true; }
+
+  std::atomic<bool> released = false;
+  std::atomic<bool> pulsed = false;
+};
+
+TEST(LedgerDeadline, CompletesEveryHungCallOnceAndLetsThePulseAndTheOwnerGo) {
+  const auto hanging = std::make_shared<HangingLedger>();
+  Loop loop;
+  auto ledger = storage::with_deadlines(hanging, 50ms, loop.post());
+  int unanswered = 0;
+  for (int call = 0; call < 500; ++call) {
+    ledger->read(0, [&](const auto& entry) { unanswered += entry ? 1'000'000 : 1; });
+    ledger->swap(0, {}, [&](Swap swap) { unanswered += swap != Swap::unknown ? 1'000'000 : 1; });
+  }
+  ledger->write_pulse({});
+  loop.run_until([&] { return unanswered >= 1000; });
+  EXPECT_EQ(unanswered, 1000);
+  EXPECT_TRUE(eventually([&] { return hanging->pulsed.load(); }));
+  ledger.reset();
+  hanging->released = true;
+  hanging->released.notify_all();
+  EXPECT_TRUE(eventually([&] { return hanging.use_count() == 1; }));
+}
+
+}  // namespace
+}  // namespace bw::storage_rig
