@@ -89,8 +89,10 @@ class Job {
       return std::make_shared<Held>(Held{detail::call(make, block)});
     };
     plan_.save = [](const void* held, Writer& out) { out(*static_cast<const Held*>(held)); };
-    plan_.restore = [](const Bytes& saved) {
-      return std::make_shared<Held>(from_bytes<Held>(saved));
+    plan_.restore = [](Reader& in) {
+      auto held = std::make_shared<Held>();
+      in(*held);
+      return held;
     };
   }
 
@@ -140,7 +142,8 @@ class Job {
   void repeat(std::int64_t count, const auto& declare) {
     const std::uint32_t loop = add(detail::Loop{});
     declare();
-    close(loop, [count](const Moment& now) { return now.iteration() < count; });
+    close(
+        loop, [count](const Moment& now) { return now.iteration() < count; }, count);
   }
 
   // The steps that `Merged<T> declare()` declares: once, and then while `bool again(const T&)`.
@@ -247,9 +250,9 @@ class Job {
     return next_step() - 1;
   }
 
-  void close(std::uint32_t loop, detail::Condition again) {
+  void close(std::uint32_t loop, detail::Condition again, std::optional<std::int64_t> count = {}) {
     const std::uint32_t end = add(detail::EndLoop{loop});
-    plan_.steps[loop] = detail::Loop{std::move(again), end};
+    plan_.steps[loop] = detail::Loop{std::move(again), end, count};
   }
 
   RunOptions options_;

@@ -55,8 +55,10 @@ class Ledger {
 
   // Sees every swap that took effect before the call, and only durable ones. Nothing if the ledger
   // does not answer in a second or two.
-  virtual void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) = 0;
-  virtual void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) = 0;
+  virtual void read(std::uint64_t known_version,
+                    std::function<void(std::optional<Entry>)> done) = 0;
+  virtual void swap(std::uint64_t expected_version, Bytes record,
+                    std::function<void(Swap)> done) = 0;
 
   // Best effort. A later one may replace one that has not been written yet.
   virtual void write_pulse(Bytes pulse) = 0;

@@ -32,9 +32,11 @@ struct ValueGiven {
 };
 
 struct PeerMessage {
+  using Body = std::variant<Letters, ValueWanted, ValueGiven>;
+
   Epoch epoch;  // the sender's
   WorkerId from;
-  std::variant<Letters, ValueWanted, ValueGiven> body;
+  Body body;
 };
 
 // ---- From the coordinator, through nodes, to workers
@@ -63,7 +65,7 @@ struct Failure {
 // What a worker has to tell, or all the workers of a machine taken together.
 struct Progress {
   Generation generation;          // the rest is about this one
-  Round slowest;                  // the round that the slowest block is in
+  std::optional<Round> slowest;   // the last round that every block has finished, if it has any
   float fraction = 1;             // of the plan that it has done
   std::optional<Round> limit;     // the answer to Cut::Stage::asking
   bool recovering = false;        // blocks are being restored, or replayed letters are awaited
@@ -75,6 +77,12 @@ struct Progress {
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
   std::optional<Failure> failure;
 };
+
+// Whether they differ in something that a decision may be waiting for.
+bool is_news(const Progress& now, const Progress& before);
+
+// Takes in the progress of others. The total is of the oldest generation among them.
+void combine(Progress& total, const Progress& more);
 
 // ---- Between a node and its workers, on a channel that breaks only when one of them dies
 
@@ -123,16 +131,19 @@ using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted>;
 // A node's heartbeat to the coordinator.
 struct Report {
   NodeInfo node;
+  std::uint64_t serial = 0;          // rises with each report
+  bool deaf = false;                 // it does not hear the coordinator
   std::shared_ptr<const Crew> crew;  // null once its life has been admitted
   Life life;
-  Hash fingerprint;
   std::uint64_t version = 0;  // of the record that it knows
   Progress progress;
-  std::optional<std::vector<Part>> parts;  // its blocks in this generation's cut, once all are saved
+  std::optional<std::vector<Part>>
+      parts;  // its blocks in this generation's cut, once all are saved
   std::optional<Part> result;
-  std::set<Hash> holds;       // manifests that it has synced, along with all that they name
-  std::set<Hash> needs;       // manifests that its workers are waiting to be restored from
-  bool checking = false;      // it is still going through the copies that it found on its disk
+  std::set<Hash> holds;        // manifests that it has synced, along with all that they name
+  std::set<Hash> needs;        // manifests that its workers are waiting to be restored from
+  std::set<Life> unreachable;  // by its workers, or for copies
+  bool checking = false;       // it is still going through the copies that it found on its disk
   bool store_failing = false;
   bool save_soon = false;
   std::vector<Crash> crashes;
@@ -150,10 +161,9 @@ struct Errand {
 struct Directive {
   std::uint64_t version = 0;  // of the record that the rest belongs to
   std::uint64_t serial = 0;   // rises with each directive
-  // Sent when the node is behind. The view and the commit are null if they are the same as in
-  // version `base`, which the node must then have.
-  std::optional<Record> record;
-  std::uint64_t base = 0;
+  Boot to;
+  std::optional<Record> record;  // if the node is behind; without the view if it has that already
+  bool same_commit = false;      // the commit is left out too
   Cut cut;
   std::vector<Errand> errands;
 };

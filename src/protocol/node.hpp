@@ -1,9 +1,10 @@
 #pragma once
 
-#include <blockwork/detail/plan.hpp>
-
-#include "protocol/host.hpp"
-#include "protocol/settings.hpp"
+#include "protocol/coordinator.hpp"
+#include "protocol/node/ledger_view.hpp"
+#include "protocol/node/restorer.hpp"
+#include "protocol/node/saver.hpp"
+#include "protocol/node/succession.hpp"
 
 namespace bw {
 
@@ -14,7 +15,6 @@ class Node {
   // `founder` makes the first record at once; the others give it a moment to.
   Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool founder,
        NodeHost& host);
-  ~Node();
 
   void start();
   void tick();  // every pace::tick
@@ -28,6 +28,44 @@ class Node {
 
   // Asks for one commit as soon as can be, because the job is about to be stopped.
   void save_soon();
+
+ private:
+  struct Outage {
+    Time first;
+    Time last;
+  };
+
+  void on_record(const Record& before);
+  void on_directive(Directive directive);
+  void on_blob(BlobGiven given);
+  void for_each_transfer(const std::function<void(Transfer&)>& visit);
+  void begin_life();
+  void give_orders();
+  Report make_report() const;
+  void report();
+
+  const Record& record() const { return ledger_.record(); }
+
+  NodeContext context_;
+  LedgerView ledger_;
+  Succession succession_;
+  Keeper keeper_;
+  Saver saver_;
+  Restorer restorer_;
+  std::optional<Coordinator> coordinator_;
+
+  std::shared_ptr<const Crew> crew_;
+  bool admitted_ = false;
+  Epoch workers_epoch_;             // the last that they were told of
+  std::vector<Progress> progress_;  // by slot
+  std::vector<Crash> crashes_;
+
+  std::pair<std::uint64_t, std::uint64_t> directive_seen_;  // its version and serial
+  Cut cut_;
+  std::map<Address, Outage> outages_;  // of the bulk lane
+  std::optional<std::uint64_t> save_after_commits_;
+  Report reported_;
+  Time reported_at_{};
 };
 
 }  // namespace bw

@@ -26,9 +26,10 @@ using namespace std::chrono_literals;
 
 inline constexpr Duration tick = 25ms;  // between calls of Node::tick
 inline constexpr Duration heartbeat = 200ms;
-inline constexpr Duration silence = 1500ms;          // a machine not heard for this long is dead
+inline constexpr Duration pulse = 100ms;
+inline constexpr Duration silence = 1500ms;             // a machine not heard for this long is dead
 inline constexpr Duration silence_after_break = 300ms;  // or this long, once its connection broke
-inline constexpr Duration wait_for_members = 10s;    // at the start, and after everything stopped
+inline constexpr Duration wait_for_members = 10s;  // at the start, and after everything stopped
 inline constexpr Duration longest_without_commit = 10min;
 
 }  // namespace pace

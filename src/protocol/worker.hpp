@@ -4,6 +4,10 @@
 
 #include "protocol/host.hpp"
 #include "protocol/settings.hpp"
+#include "protocol/worker/itinerary.hpp"
+#include "protocol/worker/replay_log.hpp"
+#include "protocol/worker/residents.hpp"
+#include "protocol/worker/value_tree.hpp"
 
 namespace bw {
 
@@ -15,7 +19,6 @@ class Worker {
  public:
   Worker(const detail::Plan& plan, const Settings& settings, Life life, std::uint16_t slot,
          WorkerHost& host);
-  ~Worker();
 
   void on_node_message(ToWorker message);
   void on_peer_message(PeerMessage message);
@@ -26,6 +29,99 @@ class Worker {
 
   // Sends what has gathered. Returns when to call it again if nothing else happens.
   std::optional<Time> flush();
+
+ private:
+  // All that is thrown away when no block here survives an epoch.
+  struct Journey {
+    Journey(Round start, ValueTree::Send send)
+        : log(start), values(start, std::move(send)), furthest(start) {}
+
+    std::optional<Itinerary> itinerary;  // waits for the bookmark
+    ReplayLog log;
+    ValueTree values;
+    Round furthest;  // that any block has begun
+    Bytes result;    // the last bookmark, on the root's worker
+    bool doubt = false;
+    std::optional<Failure> failure;
+  };
+
+  // worker/rounds.cpp: running blocks.
+  void run(Resident& block);
+  void load(Resident& block);
+  bool prepare(Resident& block, const Leg& leg);
+  bool send(Resident& block, const Leg& leg);
+  bool receive(Resident& block, const Leg& leg);
+  void post(Letter&& letter);
+  void deliver(Resident& block, Letter&& letter);
+  void on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters);
+  void on_value(Round round, const Bytes& value);
+  void send_letters();
+  void send_to(WorkerId worker, PeerMessage::Body body);
+  void guard(BlockId block, Round round, const std::function<void()>& callbacks);
+  Block context(const Resident& block, const Leg& leg, std::int64_t iteration) const;
+
+  // worker/epochs.cpp: following orders, and recovery.
+  void on_orders(Orders orders);
+  void on_epoch(std::shared_ptr<const View> view);
+  void prepare_replay(Epoch known);
+  bool is_replayed(const Letter& letter);
+  void ask_for_saved_state();
+  void on_restored(Restored restored);
+  void begin_itinerary(const Bytes* bookmark);
+  void raise_doubt(std::string_view why);
+
+  // worker/cuts.cpp: saving blocks.
+  void drop_cut();
+  void set_limit();
+  bool pass_cut(Resident& block, const Leg& leg);
+  void save(BlockId block, Bytes state, bool is_result);
+  void on_written(std::uint64_t bytes);
+  std::size_t write(const Resident& block, std::byte* out) const;
+  Bytes encode(const Resident& block) const;
+  void forget_through(Round round);
+  void trim_history();
+
+  // worker/reports.cpp
+  std::optional<Time> report();
+  void sample_merge();
+  void sample_state_size();
+
+  Round committed() const { return commit_ ? commit_->round : Round(); }
+  BlockId bookmark_id() const { return BlockId(order_.size()); }
+  bool halted() const { return !journey_ || journey_->doubt || journey_->failure; }
+  bool verified() const { return !journey_->log.awaiting() && journey_->values.confirmed(); }
+
+  const detail::Plan& plan_;
+  const Settings settings_;
+  const Life life_;
+  WorkerHost& host_;
+  const BlockOrder order_;
+
+  WorkerId self_;
+  std::shared_ptr<const View> view_;
+  Generation generation_;
+  std::optional<CommitName> commit_;
+  Schedules schedules_;
+
+  Residents residents_;
+  std::optional<Journey> journey_;
+  std::size_t unloaded_ = 0;
+  std::size_t finished_ = 0;
+  std::vector<Letter> drafted_;  // kept only for its capacity
+  std::map<WorkerId, std::vector<Letter>> outgoing_;
+  std::vector<PeerMessage> from_later_epochs_;
+
+  Cut cut_;
+  std::optional<Round> limit_;  // the last round that a block may begin
+  std::size_t in_cut_ = 0;
+  bool told_all_saved_ = false;
+  std::uint64_t unwritten_bytes_ = 0;
+
+  Progress progress_;
+  Progress reported_;
+  Time reported_at_{};
+  Time next_size_sample_{};
+  std::size_t size_samples_ = 0;
 };
 
 }  // namespace bw

@@ -50,6 +50,7 @@ struct Merge {
 struct Loop {
   Condition again;
   std::uint32_t end;
+  std::optional<std::int64_t> count;  // if known, for the progress bar
 };
 struct EndLoop {
   std::uint32_t begin;
@@ -74,7 +75,7 @@ struct Plan {
   std::function<State(const Block&)> load;
   std::optional<Rereadable> rereadable;
   std::function<void(const void* state, Writer&)> save;
-  std::function<State(const Bytes&)> restore;
+  std::function<State(Reader&)> restore;
 
   std::vector<Step> steps;
   std::uint32_t merge_count = 0;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <blockwork/detail/plan.hpp>
+
+#include "protocol/host.hpp"
+#include "protocol/settings.hpp"
+
+namespace bw {
+
+// What every piece of a node shares, the coordinator included.
+struct NodeContext {
+  const detail::Plan& plan;
+  const Settings settings;
+  const NodeInfo self;
+  NodeHost& host;
+
+  // Counts only the time for which this node has been awake, so that one which was paused or
+  // starved does not take its own absence for everyone else's silence.
+  Time now{};
+  Time host_time{};
+
+  void wind_clock() {
+    const Time latest = host.now();
+    now += std::clamp<Duration>(latest - host_time, Duration::zero(), pace::heartbeat);
+    host_time = latest;
+  }
+
+  std::uint32_t block_count() const { return plan.decomposition.block_count(); }
+  BlockId bookmark_id() const { return BlockId(block_count()); }
+};
+
+// Lets a completion from the store find out whether the object that asked for it still exists.
+class Lifeline {
+ public:
+  template <class Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto... results) {
+      if (!alive.expired()) callback(std::move(results)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace bw

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "protocol/coordinator/copies.hpp"
+#include "protocol/node/ledger_view.hpp"
+
+namespace bw {
+
+// The role that decides membership, placement and commits. It remembers nothing that matters: each
+// decision follows from the record and the latest reports, and counts only once the ledger has it.
+class Coordinator {
+ public:
+  // `before` is the record that named the last coordinator, if there was one.
+  Coordinator(NodeContext& context, LedgerView& ledger, const Record& before);
+
+  void on_record(const Record& before);
+  void on_report(Report report);
+  void on_broken(const Address& node) { roll_.on_broken(node); }
+  void tick();
+
+ private:
+  // A candidate for the next epoch, before its blocks are placed.
+  struct Change {
+    View view;
+    std::vector<bool> lost;  // by machine
+    bool rollback = false;
+    std::string why{};  // empty if nothing calls for a new epoch
+
+    void evict(MachineId machine, std::string_view reason);
+    void explain(std::string_view reason);
+  };
+
+  // coordinator/coordinator.cpp
+  void decide();
+  std::optional<Record> next_record();
+  std::optional<Progress> total_progress() const;
+  const Report* current_report(const Member& member) const;
+  std::optional<Record> end_in_failure() const;
+  std::optional<Record> choose_schedules() const;
+  void direct(Contact& contact);
+  void beat();
+
+  // coordinator/commits.cpp
+  std::optional<Record> finish(Copies& copies, const Progress& total);
+  std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
+  std::optional<Record> repair(Copies& copies);
+  std::size_t copies_needed(std::size_t keepers) const;
+  bool commit_is_due(const Copies& copies, const Progress& total) const;
+  std::uint64_t largest_state_bytes() const;
+
+  // coordinator/epochs.cpp
+  std::optional<Record> change_epoch();
+  Change survey(const std::vector<MachineId>& silent);
+  void evict_troublemakers(Change& change);
+  void admit_newcomers(Change& change) const;
+  bool may_start() const;
+  bool must_roll_back() const;
+  bool is_cut_stuck() const;
+  bool is_anything_needed() const;
+  BlockRanges find_missing(const Copies& copies, const BlockRanges& to_restore) const;
+  std::vector<Capacity> capacities(const View& view) const;
+  Record begin_epoch(Change change, const BlockRanges& lost, const Copies& copies) const;
+
+  const Record& record() const { return ledger_.record(); }
+  const View& view() const { return *record().view; }
+
+  NodeContext& context_;
+  LedgerView& ledger_;
+  Roll roll_;
+  bool has_news_ = false;
+  Time decided_at_{};
+
+  Cut cut_;
+  Copies::Errands errands_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t view_version_;    // the first version with the present view
+  std::uint64_t commit_version_;  // and with the present commit
+  Time generation_began_at_;
+  Time saved_at_;  // or when the job last started from what was saved
+  std::optional<Time> copying_since_;
+  double save_seconds_per_byte_;
+  Time holders_updated_at_{};
+
+  BlockRanges missing_;  // not empty while the job is paused
+  Pulse pulse_;
+  Time pulsed_at_{};
+};
+
+// The commit with its lists of holders brought up to date, or the same one if none has grown.
+std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit,
+                                           const Copies& copies);
+
+}  // namespace bw

@@ -1,0 +1,234 @@
+#include "protocol/coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A decision looks at every machine, so in a larger job it is made once a tick, not once a report.
+constexpr std::size_t most_machines_for_instant_decisions = 32;
+constexpr Duration between_ledger_reads = 500ms;
+constexpr Duration resend_record_after = 1s;
+constexpr int fatal_crashes = 3;
+
+std::optional<std::string> find_fatal_crash(const std::vector<Crash>& crashes) {
+  for (const Crash& crash : crashes) {
+    // Being killed may be anyone's doing, unless it keeps happening at the same block.
+    const auto is_alike = [&](const Crash& other) {
+      return other.round == crash.round &&
+             (other.block == crash.block || (other.signal != SIGKILL && crash.signal != SIGKILL));
+    };
+    if (std::ranges::count_if(crashes, is_alike) < fatal_crashes) continue;
+    return fmt::format("block {} crashed in round {} ({}), where workers have now died {} times",
+                       crash.block.value, crash.round.value,
+                       crash.signal != 0 ? strsignal(crash.signal) : "it exited", fatal_crashes);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, const Record& before)
+    : context_(context),
+      ledger_(ledger),
+      roll_(context, view(), before.view ? before.view->coordinator.boot : Boot()),
+      view_version_(record().version),
+      commit_version_(record().version),
+      generation_began_at_(context.now),
+      saved_at_(context.now),
+      save_seconds_per_byte_(1 / context.settings.save_bytes_per_second) {
+  if (record().commit) pulse_.round = record().commit->round;
+}
+
+void Coordinator::on_record(const Record& before) {
+  // One that was read back has new pointers, and may well be our own.
+  if (!before.view || before.view->epoch != view().epoch) view_version_ = record().version;
+  if (before.commit != record().commit) commit_version_ = record().version;
+  if (before.generation != record().generation) {
+    cut_ = {};
+    errands_.clear();
+    copying_since_.reset();
+    generation_began_at_ = context_.now;
+  }
+  if (before.tally.commits != record().tally.commits || view().rolled_back == view().epoch) {
+    saved_at_ = generation_began_at_;
+  }
+  roll_.on_view(view());
+  decide();
+}
+
+void Coordinator::on_report(Report report) {
+  if (report.version > record().version) ledger_.refresh({});
+  roll_.on_report(std::move(report));
+  has_news_ = true;
+  if (roll_.contacts().size() <= most_machines_for_instant_decisions) decide();
+}
+
+void Coordinator::tick() {
+  // It may have been deposed, or the operator may have spoken.
+  ledger_.refresh(ledger_.can_propose() ? between_ledger_reads : pace::pulse);
+  if (has_news_ || context_.now - decided_at_ >= pace::pulse / 2) decide();
+}
+
+void Coordinator::decide() {
+  has_news_ = false;
+  decided_at_ = context_.now;
+  if (!record().ending && ledger_.can_propose()) {
+    if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
+  }
+  for (auto& [name, contact] : roll_.contacts()) direct(contact);
+  beat();
+}
+
+// Work that is complete counts before the loss of the machine that did it.
+std::optional<Record> Coordinator::next_record() {
+  if (!view().started()) return change_epoch();
+  const std::optional<Progress> total = total_progress();
+  Copies copies(roll_, view(), record().generation);
+
+  std::optional<Record> next = end_in_failure();
+  if (!next && total) next = finish(copies, *total);
+  if (!next && !record().start_over) next = commit(copies, total);
+  if (!next) next = change_epoch();
+  if (!next) next = choose_schedules();
+  if (!next) next = repair(copies);
+  errands_ = copies.take_errands();
+  return next;
+}
+
+// Its latest report, if that speaks for all of its workers in this generation.
+const Report* Coordinator::current_report(const Member& member) const {
+  const std::optional<Report>& report = roll_.of(member).report;
+  const bool is_current = member.alive && report && report->life == member.crew.life &&
+                          report->progress.generation == record().generation;
+  return is_current ? &*report : nullptr;
+}
+
+// Nothing unless every member has been heard in this generation.
+std::optional<Progress> Coordinator::total_progress() const {
+  std::optional<Progress> total;
+  for (const Member& member : view().members) {
+    if (!member.alive) continue;
+    const Report* report = current_report(member);
+    if (report == nullptr) return std::nullopt;
+    if (total) {
+      combine(*total, report->progress);
+    } else {
+      total = report->progress;
+    }
+  }
+  return total;
+}
+
+std::optional<Record> Coordinator::end_in_failure() const {
+  std::optional<Failure> failure;
+  if (auto crash = find_fatal_crash(record().crashes)) failure = {Verdict::failed, *crash};
+  for (const Member& member : view().members) {
+    const Report* report = current_report(member);
+    if (failure || report == nullptr || !report->progress.failure) continue;
+    // After a replay it may stem from a callback that is not deterministic: roll back and see.
+    if (!record().replayed || report->progress.failure->verdict == Verdict::bad_input) {
+      failure = report->progress.failure;
+    }
+  }
+  if (!failure) return std::nullopt;
+  Record next = record();
+  next.ending = Ending{failure->verdict, failure->reason};
+  return next;
+}
+
+std::optional<Record> Coordinator::choose_schedules() const {
+  Progress asked;
+  for (const Member& member : view().members) {
+    if (const Report* report = current_report(member)) combine(asked, report->progress);
+  }
+  std::erase_if(asked.samples,
+                [&](auto& entry) { return record().schedules.contains(entry.first); });
+  if (asked.samples.empty()) return std::nullopt;
+
+  Record next = record();
+  for (const auto& [merge, sample] : asked.samples) {
+    next.schedules[merge] = choose_schedule(sample, view().placement, context_.plan.order);
+    context_.host.note("schedule",
+                       fmt::format("merge {}: {}", merge, fmt::join(next.schedules[merge], ",")));
+  }
+  return next;
+}
+
+void Coordinator::direct(Contact& contact) {
+  const Time now = context_.now;
+  const std::optional<MachineId> machine = contact.machine;
+  const bool is_member = machine && view().member(*machine).alive;
+  if (!is_member && (!contact.report || now - contact.spoke_at > pace::silence)) return;
+
+  Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut_};
+  if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
+  const bool is_new_version = contact.told.version != directive.version;
+  if (!is_new_version && contact.told.cut == cut_ && contact.told.errands == directive.errands &&
+      now - contact.told_at < pace::heartbeat) {
+    return;
+  }
+  directive.serial = ++serial_;
+  contact.told = directive;
+  contact.told_at = now;
+
+  const std::uint64_t known = contact.report ? contact.report->version : 0;
+  if (known < record().version &&
+      (is_new_version || contact.broken || now - contact.record_sent_at > resend_record_after)) {
+    contact.record_sent_at = now;
+    directive.record = record();
+    directive.same_commit = known >= commit_version_;
+    if (directive.same_commit) directive.record->commit = nullptr;
+    if (known >= view_version_) directive.record->view = nullptr;
+  }
+  context_.host.send(contact.node.address, Lane::control, std::move(directive));
+}
+
+void Coordinator::beat() {
+  Progress total;
+  bool recovering = false;
+  std::uint32_t reached = 0;
+  for (const auto& [name, contact] : roll_.contacts()) reached += roll_.present(contact) ? 1 : 0;
+  for (const Member& member : view().members) {
+    if (!member.alive) continue;
+    const Report* report = current_report(member);
+    if (report != nullptr) combine(total, report->progress);
+    recovering = recovering || report == nullptr || report->progress.recovering;
+    if (report == nullptr)
+      total.slowest = std::min(total.slowest.value_or(pulse_.round), pulse_.round);
+  }
+
+  const JobState before = pulse_.state;
+  const bool is_fresh_epoch = pulse_.epoch != view().epoch;
+  pulse_.silent = roll_.absences(view()).silent;
+  if (record().ending) {
+    pulse_.state = record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
+  } else if (!missing_.empty()) {
+    pulse_.state = JobState::paused;
+  } else if (!view().started()) {
+    pulse_.state = JobState::starting;
+  } else if (!pulse_.silent.empty() || (recovering && record().tally.recoveries > 0 &&
+                                        (is_fresh_epoch || before != JobState::running))) {
+    pulse_.state = JobState::recovering;
+  } else {
+    pulse_.state = JobState::running;
+  }
+  if (pulse_.state == before && !is_fresh_epoch && context_.now - pulsed_at_ < pace::pulse) return;
+
+  pulsed_at_ = context_.now;
+  ++pulse_.beat;
+  pulse_.epoch = view().epoch;
+  pulse_.round = total.slowest.value_or(pulse_.round);
+  if (!recovering && total.slowest) pulse_.progress = total.fraction;
+  pulse_.saving = cut_.stage != Cut::Stage::never;
+  pulse_.missing = missing_;
+  pulse_.reached = reached;
+  context_.host.ledger().write_pulse(to_bytes(pulse_));
+}
+
+}  // namespace bw

@@ -1,0 +1,55 @@
+#include "protocol/coordinator/copies.hpp"
+
+namespace bw {
+
+Copies::Copies(const Roll& roll, const View& view, Generation generation)
+    : up_to_date_(view.members.size()) {
+  for (std::size_t i = 0; i < view.members.size(); ++i) {
+    const Contact& contact = roll.of(view.members[i]);
+    if (!roll.present(contact)) continue;
+    const Report& report = *contact.report;
+    for (const Hash manifest : report.holds) holders_[manifest].emplace_back(i);
+    up_to_date_[i] = report.progress.generation == generation;
+    if (!view.members[i].alive || report.store_failing) continue;
+    keepers_.emplace_back(i);
+    if (!roll.shunned(contact)) preferred_.emplace_back(i);
+  }
+}
+
+const std::vector<MachineId>& Copies::holders(Hash manifest) const {
+  static const std::vector<MachineId> nobody;
+  const auto found = holders_.find(manifest);
+  return found == holders_.end() ? nobody : found->second;
+}
+
+bool Copies::secure(Part& part, std::size_t needed, std::size_t index, std::size_t count) {
+  const MachineId origin = part.holders.at(0);
+  // A node that is behind may hold the same content for a cut that it is about to throw away.
+  part.holders = holders(part.manifest);
+  std::erase_if(part.holders, [&](MachineId holder) { return !up_to_date_[holder.value]; });
+  if (part.holders.size() >= needed) return true;
+  if (needed > 1) send_for(part.manifest, origin, index, count);
+  return false;
+}
+
+void Copies::repair(const Part& part) {
+  const std::vector<MachineId>& now = holders(part.manifest);
+  if (now.size() == 1) send_for(part.manifest, now.front(), part.manifest.low % 3, 3);
+}
+
+// Copies go to machines evenly spaced around the roster from their source. Machines thus fall into
+// small groups that back each other up, and neighbors in a rack are in different groups.
+void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count) {
+  const auto others_in = [&](const std::vector<MachineId>& machines) {
+    return machines.size() - (std::ranges::binary_search(machines, source) ? 1 : 0);
+  };
+  const std::vector<MachineId>& ring = others_in(preferred_) > 0 ? preferred_ : keepers_;
+  const std::size_t others = others_in(ring);
+  if (others == 0) return;
+  const std::size_t after = std::ranges::upper_bound(ring, source) - ring.begin();
+  const std::size_t steps =
+      std::clamp<std::size_t>((others + 1) * (index + 1) / (count + 1), 1, others);
+  errands_[ring[(after + steps - 1) % ring.size()]].push_back({manifest, {source}});
+}
+
+}  // namespace bw

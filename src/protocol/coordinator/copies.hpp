@@ -1,0 +1,39 @@
+#pragma once
+
+// Where the copies are at this moment, going by what the nodes that are present say, and where more
+// should go. The ledger's lists of holders are only a guide for fetching.
+
+#include "protocol/coordinator/roll.hpp"
+
+namespace bw {
+
+class Copies {
+ public:
+  Copies(const Roll& roll, const View& view, Generation generation);
+
+  const std::vector<MachineId>& holders(Hash manifest) const;
+
+  // How many machines can take copies.
+  std::size_t keepers() const { return keepers_.size(); }
+
+  // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
+  // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
+  bool secure(Part& part, std::size_t needed, std::size_t index, std::size_t count);
+
+  // Sends someone for a second copy of a committed part that has only one.
+  void repair(const Part& part);
+
+  using Errands = std::map<MachineId, std::vector<Errand>>;
+  Errands take_errands() { return std::move(errands_); }
+
+ private:
+  void send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count);
+
+  std::map<Hash, std::vector<MachineId>> holders_;
+  std::vector<bool> up_to_date_;      // by machine: it knows this generation
+  std::vector<MachineId> keepers_;    // rising
+  std::vector<MachineId> preferred_;  // those of them that are not shunned
+  Errands errands_;
+};
+
+}  // namespace bw

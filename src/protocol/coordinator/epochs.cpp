@@ -1,0 +1,249 @@
+// Starting, recovering and resuming are one operation: a new epoch, with its members, its placement
+// and the blocks to restore.
+
+#include <fmt/format.h>
+
+#include "protocol/coordinator.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration stuck_after = 2s;
+constexpr std::size_t crashes_remembered = 32;
+
+BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines) {
+  std::vector<BlockRange> blocks;
+  for (const Placement::Run& run : placement.runs) {
+    if (machines[run.worker.machine.value]) blocks.push_back(run.blocks);
+  }
+  return normalized(std::move(blocks));
+}
+
+}  // namespace
+
+std::optional<Record> Coordinator::change_epoch() {
+  if (!view().started() && !may_start()) return std::nullopt;
+  const Roll::Absences absences = roll_.absences(view());
+  if (!absences.settled) return std::nullopt;
+
+  Change change = survey(absences.silent);
+  if (change.why.empty() && !is_anything_needed()) {
+    missing_.clear();
+    return std::nullopt;
+  }
+  const BlockRanges everything{{BlockId(), context_.bookmark_id()}};
+  const BlockRanges lost = view().started() ? blocks_on(view().placement, change.lost) : everything;
+  change.rollback = change.rollback || lost == everything ||
+                    (!lost.empty() && context_.settings.recovery == Recovery::rollback);
+
+  // Copies count wherever a node that is present has them, even one that has never been a member.
+  const Copies copies(roll_, change.view, record().generation);
+  const BlockRanges missing = find_missing(copies, change.rollback ? everything : lost);
+  if (!missing.empty()) {
+    const bool is_checking = std::ranges::any_of(roll_.contacts(), [&](const auto& entry) {
+      const Contact& contact = entry.second;
+      return roll_.present(contact) &&
+             (contact.report->checking || contact.report->version < commit_version_);
+    });
+    if (is_checking || missing == missing_) return std::nullopt;
+    context_.host.note("pause", fmt::format("{} blocks have no live copy", count_blocks(missing)));
+    missing_ = missing;
+    return std::nullopt;
+  }
+  if (!std::exchange(missing_, {}).empty()) context_.host.note("unpause", "every block has a copy");
+  if (change.why.empty() || change.view.count_alive() == 0) return std::nullopt;
+  return begin_epoch(std::move(change), lost, copies);
+}
+
+bool Coordinator::may_start() const {
+  return roll_.contacts().size() >= context_.settings.machines ||
+         context_.now - roll_.last_arrival() > pace::wait_for_members;
+}
+
+// Finds every reason for a new epoch.
+Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
+  Change change{view(), std::vector<bool>(view().members.size())};
+  change.view.placement = {};  // not worth copying yet
+  for (const MachineId machine : silent) change.evict(machine, "is silent");
+  for (std::size_t i = 0; i < view().members.size(); ++i) {
+    const Member& member = view().members[i];
+    const std::optional<Report>& report = roll_.of(member).report;
+    if (report && report->life != member.crew.life) change.evict(MachineId(i), "lost its workers");
+  }
+  evict_troublemakers(change);
+  admit_newcomers(change);
+
+  change.rollback = must_roll_back();
+  if (change.rollback) {
+    change.explain(record().start_over ? "the operator asked to start again"
+                                       : "replay is in doubt");
+  }
+  if (is_cut_stuck()) change.explain("the open cut cannot be saved");
+  return change;
+}
+
+void Coordinator::Change::evict(MachineId machine, std::string_view reason) {
+  Member& member = view.members[machine.value];
+  if (!std::exchange(member.alive, false)) return;
+  lost[machine.value] = true;
+  explain(fmt::format("{} {}", member.node.name, reason));
+}
+
+void Coordinator::Change::explain(std::string_view reason) {
+  constexpr std::size_t longest = 200;
+  if (why.size() < longest) why += fmt::format("{}{}", why.empty() ? "" : "; ", reason);
+}
+
+// They come straight back as newcomers, so that their copies stay within reach.
+void Coordinator::evict_troublemakers(Change& change) {
+  const auto expel = [&](MachineId machine, std::string_view why) {
+    roll_.shun(view().member(machine).node.name);
+    change.evict(machine, why);
+  };
+  for (const MachineId machine : roll_.outcasts(view())) expel(machine, "is cut off from another");
+
+  std::vector<MachineId> unable;
+  std::size_t able = 0;
+  for (std::size_t i = 0; i < view().members.size(); ++i) {
+    const Report* report = current_report(change.view.members[i]);
+    if (report == nullptr) continue;
+    able += report->store_failing ? 0 : 1;
+    if (report->store_failing && report->progress.slowest) unable.emplace_back(i);
+  }
+  if (able == 0) return;
+  for (const MachineId machine : unable) expel(machine, "cannot write to its disk");
+}
+
+void Coordinator::admit_newcomers(Change& change) const {
+  std::vector<Member>& members = change.view.members;
+  for (const auto& [name, contact] : roll_.contacts()) {
+    if (!roll_.present(contact) || !contact.report->crew) continue;
+    const Member newcomer{contact.node, *contact.report->crew};
+    if (!contact.machine) {
+      members.push_back(newcomer);
+    } else if (members[contact.machine->value].crew.life != newcomer.crew.life) {
+      members[contact.machine->value] = newcomer;
+    } else {
+      continue;
+    }
+    change.explain(name + " joins");
+  }
+}
+
+bool Coordinator::must_roll_back() const {
+  return record().start_over || std::ranges::any_of(view().members, [&](const Member& member) {
+           const Report* report = current_report(member);
+           return report != nullptr && (report->progress.doubt || report->progress.failure);
+         });
+}
+
+// A disk has failed, or too few machines are left to take copies.
+bool Coordinator::is_cut_stuck() const {
+  if (context_.now - generation_began_at_ < stuck_after) return false;
+  const bool is_open = cut_.stage == Cut::Stage::asking || cut_.stage == Cut::Stage::saving;
+  std::size_t keepers = 0;
+  for (const Member& member : view().members) {
+    const Report* report = current_report(member);
+    if (report != nullptr && report->store_failing && report->progress.slowest &&
+        (is_open || report->progress.finished)) {
+      return true;
+    }
+    const Contact& contact = roll_.of(member);
+    keepers += member.alive && contact.report && !contact.report->store_failing ? 1 : 0;
+  }
+  return is_open && copies_needed(keepers) == 0;
+}
+
+bool Coordinator::is_anything_needed() const {
+  return std::ranges::any_of(roll_.contacts(), [&](const auto& entry) {
+    return roll_.present(entry.second) && !entry.second.report->needs.empty();
+  });
+}
+
+// If anything that has to be restored has no live copy: all the blocks that have none.
+BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& to_restore) const {
+  if (!record().commit || record().start_over) return {};
+  const BlockRange bookmark{context_.bookmark_id(), context_.bookmark_id() + 1};
+  std::vector<BlockRange> without_copy;
+  bool is_wanted = false;
+  for (const Part& part : record().commit->parts) {
+    if (!copies.holders(part.manifest).empty()) continue;
+    without_copy.insert(without_copy.end(), part.blocks.begin(), part.blocks.end());
+    is_wanted = is_wanted || !intersection(part.blocks, to_restore).empty() ||
+                (!to_restore.empty() && part.blocks.back().contains(bookmark.first)) ||
+                std::ranges::any_of(view().members, [&](const Member& member) {
+                  const Report* report = current_report(member);
+                  return report != nullptr && report->needs.contains(part.manifest);
+                });
+  }
+  if (!is_wanted) return {};
+  const BlockRanges everything{{BlockId(), bookmark.first}};
+  const BlockRanges blocks = intersection(normalized(std::move(without_copy)), everything);
+  return blocks.empty() ? everything : blocks;  // without the bookmark, no block can go on
+}
+
+std::vector<Capacity> Coordinator::capacities(const View& view) const {
+  std::vector<Capacity> best;
+  int best_rank = 0;
+  for (std::size_t i = 0; i < view.members.size(); ++i) {
+    const Member& member = view.members[i];
+    if (!member.alive) continue;
+    const Contact& contact = roll_.of(member);
+    const int rank = contact.report->store_failing ? 0 : roll_.shunned(contact) ? 1 : 2;
+    if (rank > best_rank) best.clear();
+    best_rank = std::max(best_rank, rank);
+    if (rank == best_rank) {
+      best.push_back({MachineId(i), static_cast<std::uint16_t>(member.crew.ports.size())});
+    }
+  }
+  return best;
+}
+
+Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
+                                const Copies& copies) const {
+  View& next_view = change.view;
+  const Epoch epoch = next_view.epoch = view().epoch + 1;
+  const std::vector<Capacity> machines = capacities(next_view);
+  const PlacementHints& hints = context_.plan.hints;
+  Placement& placement = next_view.placement;
+  if (count_blocks(lost) == context_.block_count()) {
+    placement = place(context_.block_count(), hints, machines, epoch);
+  } else {
+    placement =
+        lost.empty() ? view().placement : spread(view().placement, lost, hints, machines, epoch);
+  }
+
+  Record next = record();
+  next.generation = next.generation + 1;
+  next.commit = next.start_over ? nullptr : with_holders(next.commit, copies);
+  next.start_over = false;
+  if (change.rollback) {
+    next_view.rolled_back = epoch;
+    for (Placement::Run& run : placement.runs) run.since = epoch;
+  }
+  next.replayed = !change.rollback && (next.replayed || !lost.empty());
+  if (view().started() && !lost.empty()) {
+    ++next.tally.recoveries;
+    next.tally.blocks_moved += count_moved(view().placement, placement);
+  }
+  for (const auto& [name, contact] : roll_.contacts()) {
+    const std::optional<MachineId> machine = contact.machine;
+    if (!contact.report || !machine || !change.lost[machine->value]) continue;
+    for (const Crash& crash : contact.report->crashes) {
+      if (crash.life == view().member(*machine).crew.life) next.crashes.push_back(crash);
+    }
+  }
+  while (next.crashes.size() > crashes_remembered) next.crashes.erase(next.crashes.begin());
+
+  const std::string_view event = !view().started() ? "start"
+                                 : change.rollback ? "rollback"
+                                 : lost.empty()    ? "epoch"
+                                                   : "replay";
+  context_.host.note(event, change.why);
+  next.view = std::make_shared<View>(std::move(next_view));
+  return next;
+}
+
+}  // namespace bw

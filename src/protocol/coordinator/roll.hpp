@@ -1,0 +1,73 @@
+#pragma once
+
+// The coordinator's roll call: what each node last said, and which are to be taken for dead.
+
+#include "protocol/context.hpp"
+
+namespace bw {
+
+struct Contact {
+  NodeInfo node;
+  std::optional<MachineId> machine;  // once it has been admitted
+  std::optional<Report> report;      // none from a member that only the ledger tells of
+  Time heard_at{};                   // or when the wait for it began
+  Time spoke_at{};                   // even if it was deaf
+  bool broken = false;
+
+  // A machine that has caused trouble gets no blocks or copies for a while, if others can.
+  Time shunned_until{};
+  int offences = 0;
+
+  // The last directive sent to it.
+  Directive told;
+  Time told_at{};
+  Time record_sent_at{};
+};
+
+class Roll {
+ public:
+  // Numbers in names count as numbers: m2 comes before m10.
+  struct ByName {
+    bool operator()(const std::string& a, const std::string& b) const {
+      return a.size() != b.size() ? a.size() < b.size() : a < b;
+    }
+  };
+  using Contacts = std::map<std::string, Contact, ByName>;
+
+  // `deposed` has been silent for a while already.
+  Roll(NodeContext& context, const View& view, Boot deposed);
+
+  void on_view(const View& view);
+  void on_report(Report report);
+  void on_broken(const Address& node);
+
+  Contacts& contacts() { return contacts_; }
+  const Contacts& contacts() const { return contacts_; }
+  const Contact& of(const Member& member) const { return contacts_.at(member.node.name); }
+  Time last_arrival() const { return last_arrival_; }
+
+  // It has reported, and lately.
+  bool present(const Contact& contact) const;
+  bool shunned(const Contact& contact) const { return context_.now < contact.shunned_until; }
+  void shun(const std::string& name);
+
+  struct Absences {
+    std::vector<MachineId> silent;
+    bool settled = true;  // nobody else is about to be added, and no grace is running
+  };
+  Absences absences(const View& view) const;
+
+  // Machines that must go so that all the rest can reach each other.
+  std::vector<MachineId> outcasts(const View& view);
+
+ private:
+  Duration time_left(const Contact& contact) const;
+
+  NodeContext& context_;
+  Contacts contacts_;
+  Time began_at_;
+  Time last_arrival_;
+  std::map<std::pair<Life, Life>, Time> complaints_;  // who, about whom, and since when
+};
+
+}  // namespace bw

@@ -1,0 +1,35 @@
+#include "protocol/messages.hpp"
+
+#include <algorithm>
+
+namespace bw {
+
+bool is_news(const Progress& now, const Progress& before) {
+  const auto key = [](const Progress& p) {
+    return std::tuple(p.generation, p.limit, p.recovering, p.finished, p.doubt,
+                      p.unreachable.size(), p.samples.size(), p.failure.has_value());
+  };
+  return key(now) != key(before);
+}
+
+void combine(Progress& total, const Progress& more) {
+  total.generation = std::min(total.generation, more.generation);
+  if (more.slowest && (!total.slowest || more.slowest < total.slowest)) {
+    total.slowest = more.slowest;
+    total.fraction = more.fraction;
+  }
+  total.limit = total.limit && more.limit ? std::max(total.limit, more.limit) : std::nullopt;
+  total.recovering = total.recovering || more.recovering;
+  total.finished = total.finished && more.finished;
+  total.doubt = total.doubt || more.doubt;
+  total.state_bytes += more.state_bytes;
+  total.read_seconds = std::max(total.read_seconds, more.read_seconds);
+  total.unreachable.insert(more.unreachable.begin(), more.unreachable.end());
+  for (const auto& [merge, sample] : more.samples) {
+    MergeSample& kept = total.samples.try_emplace(merge, sample).first->second;
+    if (sample.value_bytes > kept.value_bytes) kept = sample;
+  }
+  if (!total.failure) total.failure = more.failure;
+}
+
+}  // namespace bw

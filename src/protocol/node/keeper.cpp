@@ -1,0 +1,258 @@
+#include "protocol/node/keeper.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_probes = 2s;
+constexpr std::size_t probe_bytes = 4096;
+
+}  // namespace
+
+std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
+                                   const NodeInfo& self) {
+  std::vector<const Member*> members;
+  for (const MachineId machine : machines) members.push_back(&view.member(machine));
+  // Each node starts at another of them, to share out the reading.
+  if (!members.empty()) {
+    std::ranges::rotate(members, members.begin() + self.boot.value % members.size());
+  }
+  std::ranges::stable_sort(members, {}, [&](const Member* member) {
+    return std::pair(member->node.name != self.name, !member->alive);
+  });
+  std::vector<Address> sources;
+  for (const Member* member : members) {
+    sources.push_back(member->node.name == self.name ? self.address : member->node.address);
+  }
+  return sources;
+}
+
+void Keeper::on_record(const Record& record) {
+  const bool is_new_generation = record.generation != record_.generation;
+  record_ = record;
+  if (!is_new_generation) return;
+  loose_.clear();
+  spoiled_ = false;
+
+  // The ledger has moved on, so a cut of an earlier generation is the commit or never will be.
+  std::set<Hash> named;
+  if (record.commit) {
+    for (const Part& part : record.commit->parts) named.insert(part.manifest);
+  }
+  if (record.ending) named.insert(record.ending->result.manifest);
+  std::erase_if(holdings_, [&](const auto& entry) { return !named.contains(entry.first); });
+  has_garbage_ = true;
+
+  look_for_copies();
+  const std::optional<MachineId> self = record.view->find(context_.self.name);
+  fenced_ = fenced_ || (self && record.view->member(*self).node.boot == context_.self.boot);
+}
+
+// Whatever an earlier process left on this disk is worth something only if the commit names it.
+void Keeper::look_for_copies() {
+  if (!record_.commit) return;
+  const std::optional<MachineId> self = record_.view->find(context_.self.name);
+  for (const Part& part : record_.commit->parts) {
+    const bool listed = self && std::ranges::count(part.holders, *self) > 0;
+    if ((listed || !fenced_) && !holdings_.contains(part.manifest)) {
+      begin(part.manifest, Holding::Origin::found);
+    }
+  }
+}
+
+void Keeper::put(Hash hash, Bytes blob, std::function<void()> done) {
+  loose_.push_back(hash);
+  context_.host.store().put(hash, std::move(blob), [this, done = std::move(done)](bool ok) {
+    if (!ok) on_write_failed();
+    done();
+  });
+}
+
+Hash Keeper::hold_own(const Manifest& manifest) {
+  const Bytes blob = to_bytes(manifest);
+  const Hash hash = hash_of(blob);
+  put(hash, blob, [] {});
+  begin(hash, Holding::Origin::own);
+  return hash;
+}
+
+void Keeper::on_errands(const std::vector<Errand>& errands) {
+  std::erase_if(holdings_, [&](const auto& entry) {
+    return entry.second.transfer && !entry.second.held &&
+           std::ranges::count(errands, entry.first, &Errand::manifest) == 0;
+  });
+  for (const Errand& errand : errands) {
+    const Hash manifest = errand.manifest;
+    if (!holdings_.contains(manifest) && writable_) {
+      begin(manifest, Holding::Origin::errand)
+          .transfer.emplace(context_, [this, manifest](Hash hash, Bytes blob, const auto& done) {
+            on_fetched(manifest, hash, std::move(blob), done);
+          });
+    }
+    const auto holding = holdings_.find(manifest);
+    if (holding != holdings_.end() && holding->second.transfer) {
+      holding->second.transfer->set_sources(
+          sources_among(errand.sources, *record_.view, context_.self));
+    }
+  }
+}
+
+Keeper::Holding& Keeper::begin(Hash manifest, Holding::Origin origin) {
+  holdings_.erase(manifest);
+  Holding& holding = holdings_[manifest];
+  holding.origin = origin;
+  read_manifest(manifest);
+  return holding;
+}
+
+void Keeper::read_manifest(Hash manifest) {
+  Holding& holding = holdings_.at(manifest);
+  context_.host.store().get(
+      manifest, holding.lifeline.guard([this, manifest, &holding](std::optional<Bytes> blob) {
+        if (!blob) return on_lacking(manifest, {manifest});
+        holding.manifest = from_bytes<Manifest>(*blob);
+        check(manifest);
+      }));
+}
+
+void Keeper::check(Hash manifest) {
+  Holding& holding = holdings_.at(manifest);
+  std::vector<Hash> hashes{manifest};
+  for (const ManifestEntry& entry : *holding.manifest) hashes.push_back(entry.state);
+  context_.host.store().lacking(
+      std::move(hashes),
+      holding.lifeline.guard([this, manifest, &holding](const std::vector<Hash>& lacking) {
+        if (!lacking.empty()) return on_lacking(manifest, lacking);
+        sync(manifest);
+      }));
+}
+
+void Keeper::sync(Hash manifest) {
+  Holding& holding = holdings_.at(manifest);
+  const auto on_synced = holding.lifeline.guard([this, manifest, &holding](bool ok) {
+    if (!ok) return give_up(manifest);
+    holding.held = true;
+    changed_();
+  });
+  context_.host.store().sync([this, on_synced](bool ok) {
+    on_synced(ok);
+    if (!ok) on_write_failed();
+  });
+}
+
+void Keeper::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
+  Holding& holding = holdings_.at(manifest);
+  if (!holding.transfer) return give_up(manifest);
+  const std::set<Hash> wanted(lacking.begin(), lacking.end());
+  holding.fetching = wanted.size();
+  if (wanted.contains(manifest)) holding.transfer->want(manifest, 0);
+  for (const ManifestEntry& entry : holding.manifest.value_or(Manifest())) {
+    if (wanted.contains(entry.state)) holding.transfer->want(entry.state, entry.bytes);
+  }
+  holding.transfer->ask();
+}
+
+void Keeper::on_fetched(Hash manifest, Hash hash, Bytes blob, const std::function<void()>& done) {
+  context_.host.store().put(hash, std::move(blob),
+                            [this, done](bool ok) { ok ? done() : on_write_failed(); });
+  if (--holdings_.at(manifest).fetching == 0) read_manifest(manifest);
+}
+
+void Keeper::give_up(Hash manifest) {
+  const Holding& holding = holdings_.at(manifest);
+  if (holding.manifest) context_.host.note("copy-damaged", "a copy on this disk is incomplete");
+  spoiled_ = spoiled_ || holding.origin == Holding::Origin::own;
+  holdings_.erase(manifest);
+  changed_();
+}
+
+// What had not been synced may be gone, and the disk is not used again until it passes a probe.
+void Keeper::on_write_failed() {
+  if (std::exchange(writable_, false)) {
+    context_.host.note("store-failing", "cannot write to " + context_.self.store);
+    probe_at_ = context_.now + between_probes;
+  }
+  std::erase_if(holdings_, [&](const auto& entry) {
+    const Holding& holding = entry.second;
+    spoiled_ = spoiled_ || (!holding.held && holding.origin == Holding::Origin::own);
+    return !holding.held && holding.origin != Holding::Origin::found;
+  });
+  changed_();
+}
+
+void Keeper::serve(const BlobsWanted& request) {
+  for (const Hash hash : request.hashes) {
+    context_.host.store().get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
+      if (!blob) distrust(hash);
+      context_.host.send(to, Lane::bulk, BlobGiven{hash, std::move(blob)});
+    });
+  }
+}
+
+// A blob has turned out to be missing, so no part that names it is held any more.
+void Keeper::distrust(Hash blob) {
+  std::vector<Hash> damaged;
+  for (const auto& [manifest, holding] : holdings_) {
+    if (!holding.held) continue;
+    if (manifest == blob ||
+        std::ranges::count(*holding.manifest, blob, &ManifestEntry::state) > 0) {
+      damaged.push_back(manifest);
+    }
+  }
+  for (const Hash manifest : damaged) give_up(manifest);
+}
+
+void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
+  for (auto& [manifest, holding] : holdings_) {
+    if (holding.transfer) visit(*holding.transfer);
+  }
+}
+
+void Keeper::tick() {
+  if (has_garbage_ && fenced_ && !record_.ending) collect_garbage();
+  if (probe_at_ && context_.now >= *probe_at_) probe();
+}
+
+void Keeper::probe() {
+  probe_at_.reset();
+  const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
+  context_.host.store().put(hash_of(blob), blob, [this](bool written) {
+    context_.host.store().sync([this, written](bool synced) {
+      writable_ = written && synced;
+      if (!writable_) probe_at_ = context_.now + between_probes;
+      // Copies that a failure made it drop may be whole after all.
+      if (writable_) look_for_copies();
+      changed_();
+    });
+  });
+}
+
+void Keeper::collect_garbage() {
+  std::vector<Hash> kept = loose_;
+  for (const auto& [manifest, holding] : holdings_) {
+    if (!holding.manifest && holding.origin != Holding::Origin::own) return;  // soon, then
+    kept.push_back(manifest);
+    for (const ManifestEntry& entry : holding.manifest.value_or(Manifest())) {
+      kept.push_back(entry.state);
+    }
+  }
+  has_garbage_ = false;
+  context_.host.store().keep_only(std::move(kept));
+}
+
+std::set<Hash> Keeper::holds() const {
+  std::set<Hash> held;
+  for (const auto& [manifest, holding] : holdings_) {
+    if (holding.held) held.insert(manifest);
+  }
+  return held;
+}
+
+bool Keeper::checking() const {
+  return std::ranges::any_of(holdings_, [](const auto& entry) {
+    return entry.second.origin == Holding::Origin::found && !entry.second.held;
+  });
+}
+
+}  // namespace bw

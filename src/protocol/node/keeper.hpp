@@ -1,0 +1,73 @@
+#pragma once
+
+// Keeps this machine's copies. It says that it holds a part only once it has checked and synced
+// every blob of it, however they came to be there, and deletes only what no commit can come to
+// name.
+
+#include "protocol/node/transfer.hpp"
+
+namespace bw {
+
+class Keeper {
+ public:
+  Keeper(NodeContext& context, std::function<void()> changed)
+      : context_(context), changed_(std::move(changed)) {}
+
+  void on_record(const Record& record);
+
+  // Stores a blob that a part of this generation will name.
+  void put(Hash hash, Bytes blob, std::function<void()> done);
+  // Holds a part whose blobs have all been put.
+  Hash hold_own(const Manifest& manifest);
+  void on_errands(const std::vector<Errand>& errands);
+
+  void serve(const BlobsWanted& request);
+  void for_each_transfer(const std::function<void(Transfer&)>& visit);
+  void tick();
+
+  std::set<Hash> holds() const;
+  bool checking() const;
+  bool failing() const { return spoiled_ || !writable_; }
+
+ private:
+  struct Holding {
+    enum class Origin : std::uint8_t { found, own, errand };
+
+    Origin origin = Origin::found;
+    bool held = false;
+    std::optional<Manifest> manifest;
+    std::optional<Transfer> transfer;  // of an errand
+    std::size_t fetching = 0;
+    Lifeline lifeline;
+  };
+
+  void look_for_copies();
+  Holding& begin(Hash manifest, Holding::Origin origin);
+  void read_manifest(Hash manifest);
+  void check(Hash manifest);
+  void sync(Hash manifest);
+  void on_lacking(Hash manifest, const std::vector<Hash>& lacking);
+  void on_fetched(Hash manifest, Hash hash, Bytes blob, const std::function<void()>& done);
+  void give_up(Hash manifest);
+  void on_write_failed();
+  void distrust(Hash blob);
+  void probe();
+  void collect_garbage();
+
+  NodeContext& context_;
+  std::function<void()> changed_;
+  Record record_;
+  std::map<Hash, Holding> holdings_;  // by manifest
+  std::vector<Hash> loose_;           // put in this generation
+  bool fenced_ = false;               // no commit that an earlier process took part in can land now
+  bool has_garbage_ = true;
+  bool spoiled_ = false;  // this generation's own parts cannot be completed
+  bool writable_ = true;
+  std::optional<Time> probe_at_;
+};
+
+// The addresses of `machines`: this node's first, and then those of the living.
+std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
+                                   const NodeInfo& self);
+
+}  // namespace bw

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/context.hpp"
+
+namespace bw {
+
+// The newest record that this node knows the ledger to hold, and the way to change it. A record
+// counts only once it is known to be there, so a swap of unknown outcome needs no special care:
+// whatever is read next is the truth.
+class LedgerView {
+ public:
+  using Changed = std::function<void(const Record& before)>;
+
+  LedgerView(NodeContext& context, Changed changed)
+      : context_(context), changed_(std::move(changed)) {}
+
+  // Version 0, with no view, until there is one.
+  const Record& record() const { return record_; }
+  bool was_read() const { return read_at_.has_value(); }
+
+  // Takes in a record that is known to be in the ledger, if it is newer.
+  void learn(Record record);
+
+  // Reads the ledger, unless a read is under way or began less than `age` ago.
+  void refresh(Duration age);
+
+  // Tries to make `next` the record after the present one.
+  void propose(Record next);
+  bool can_propose() const { return !swapping_ && !unsure_; }
+
+  // The present coordinator's last pulse, and for how long it has been seen not to change.
+  const Pulse& pulse() const { return pulse_; }
+  Duration pulse_stalled_for() const { return pulse_stalled_for_; }
+
+ private:
+  void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
+  void on_pulse(const Bytes& bytes, Time asked_at);
+
+  NodeContext& context_;
+  Changed changed_;
+  Record record_;
+  bool reading_ = false;
+  std::optional<Time> asked_at_;
+  std::optional<Time> read_at_;
+  bool swapping_ = false;
+  bool unsure_ = false;  // a swap did not win, and nothing has been read since
+
+  Pulse pulse_;
+  std::optional<Time> pulse_seen_at_;
+  Duration pulse_stalled_for_{};
+};
+
+}  // namespace bw

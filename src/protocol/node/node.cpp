@@ -1,0 +1,243 @@
+#include "protocol/node.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_progress_reports = 50ms;
+constexpr std::size_t crashes_remembered = 8;
+
+// Connections for copies that keep breaking for this long, with no long gap, are a cut.
+constexpr Duration outage_is_cut_after = 3s;
+constexpr Duration outage_ends_after = 15s;
+
+bool is_news(const Report& now, const Report& before) {
+  const auto key = [](const Report& r) {
+    return std::tuple(r.life, r.version, r.deaf, r.parts.has_value(), r.result.has_value(),
+                      r.checking, r.store_failing, r.save_soon, r.unreachable.size());
+  };
+  return key(now) != key(before) || now.holds != before.holds || now.needs != before.needs ||
+         is_news(now.progress, before.progress);
+}
+
+}  // namespace
+
+Node::Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool founder,
+           NodeHost& host)
+    : context_{plan, settings, std::move(self), host},
+      ledger_(context_, [this](const Record& before) { on_record(before); }),
+      succession_(context_, ledger_, founder),
+      keeper_(context_, [this] { report(); }),
+      saver_(context_, keeper_),
+      restorer_(context_) {}
+
+void Node::start() {
+  context_.host_time = context_.host.now();
+  begin_life();
+  tick();
+}
+
+void Node::tick() {
+  context_.wind_clock();
+  if (record().ending) return;
+  succession_.tick();
+  keeper_.tick();
+  for_each_transfer([](Transfer& transfer) { transfer.tick(); });
+  std::erase_if(outages_,
+                [&](auto& one) { return context_.now - one.second.last > outage_ends_after; });
+  if (coordinator_) coordinator_->tick();
+  report();
+}
+
+void Node::on_message(NodeMessage message) {
+  context_.wind_clock();
+  if (record().ending) return;
+  if (auto* report = std::get_if<Report>(&message)) {
+    if (coordinator_) coordinator_->on_report(std::move(*report));
+  } else if (auto* directive = std::get_if<Directive>(&message)) {
+    on_directive(std::move(*directive));
+  } else if (const auto* support = std::get_if<Support>(&message)) {
+    succession_.on_support(*support);
+  } else if (const auto* wanted = std::get_if<BlobsWanted>(&message)) {
+    keeper_.serve(*wanted);
+  } else {
+    on_blob(std::get<BlobGiven>(std::move(message)));
+  }
+}
+
+void Node::on_broken(const Address& node, Lane lane) {
+  context_.wind_clock();
+  if (lane == Lane::bulk) {
+    for_each_transfer([&](Transfer& transfer) { transfer.on_broken(node); });
+    outages_.try_emplace(node, Outage{context_.now, {}}).first->second.last = context_.now;
+  } else if (coordinator_) {
+    coordinator_->on_broken(node);
+  } else if (record().view && node == record().view->coordinator.address) {
+    succession_.on_coordinator_broken();
+  }
+}
+
+void Node::on_record(const Record& before) {
+  const View& view = *record().view;
+  if (!before.view || before.view->coordinator.boot != view.coordinator.boot) {
+    succession_.on_coordinator_heard();
+    coordinator_.reset();
+    if (view.coordinator.boot == context_.self.boot)
+      coordinator_.emplace(context_, ledger_, before);
+  }
+  if (record().ending) {
+    if (coordinator_) coordinator_->on_record(before);
+    if (!before.ending) context_.host.ended(record());
+    return;
+  }
+
+  keeper_.on_record(record());
+  restorer_.on_record(record());
+  if (record().generation != before.generation) {
+    cut_ = {};
+    saver_.begin(record(), *crew_);
+  }
+  if (before.view && before.view->epoch != view.epoch) outages_.clear();
+
+  const bool named = std::ranges::count(view.members, crew_->life,
+                                        [](const Member& member) { return member.crew.life; }) > 0;
+  if (view.find_alive(crew_->life)) {
+    admitted_ = true;
+    give_orders();
+  } else if (admitted_ || named) {
+    context_.host.note("rejoin", "this machine was evicted, and starts afresh");
+    begin_life();
+  }
+  if (coordinator_) coordinator_->on_record(before);
+  report();
+}
+
+void Node::on_directive(Directive directive) {
+  if (directive.to != context_.self.boot) return;
+  if (directive.record && directive.version > record().version) {
+    Record& next = *directive.record;
+    if (!next.view) next.view = record().view;
+    if (directive.same_commit) next.commit = record().commit;
+    ledger_.learn(std::move(next));
+  }
+  const std::pair stamp(directive.version, directive.serial);
+  if (directive.version != record().version || stamp <= directive_seen_ || record().ending) return;
+  directive_seen_ = stamp;
+  succession_.on_coordinator_heard();
+  keeper_.on_errands(directive.errands);
+  if (std::exchange(cut_, directive.cut) != directive.cut) give_orders();
+  report();
+}
+
+void Node::on_blob(BlobGiven given) {
+  if (given.blob && hash_of(*given.blob) != given.hash) given.blob.reset();
+  for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+}
+
+void Node::for_each_transfer(const std::function<void(Transfer&)>& visit) {
+  keeper_.for_each_transfer(visit);
+  restorer_.for_each_transfer(visit);
+}
+
+void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
+  context_.wind_clock();
+  if (record().ending) return;
+  if (auto* saved = std::get_if<Saved>(&message)) {
+    const bool is_result = saved->is_result;
+    saver_.on_saved(slot, std::move(*saved));
+    if (!is_result) return;
+  } else if (const auto* all = std::get_if<AllSaved>(&message)) {
+    saver_.on_all_saved(*all);
+  } else if (const auto* wanted = std::get_if<RestoreWanted>(&message)) {
+    restorer_.on_wanted(slot, *wanted);
+  } else {
+    progress_[slot] = std::get<Progress>(std::move(message));
+    if (progress_[slot].unreachable.contains(crew_->life)) return on_worker_lost(std::nullopt);
+  }
+  report();
+}
+
+void Node::on_worker_lost(std::optional<Crash> crash) {
+  context_.wind_clock();
+  if (record().ending) return;
+  context_.host.note("worker-lost",
+                     "a worker died or stopped, so all of this machine's start afresh");
+  if (crash) {
+    crash->life = crew_->life;
+    crashes_.push_back(*crash);
+    if (crashes_.size() > crashes_remembered) crashes_.erase(crashes_.begin());
+  }
+  begin_life();
+  report();
+}
+
+void Node::save_soon() {
+  save_after_commits_ = record().tally.commits;
+  report();
+}
+
+void Node::begin_life() {
+  crew_ = std::make_shared<Crew>(context_.host.start_workers(Life(context_.host.random())));
+  admitted_ = false;
+  workers_epoch_ = {};
+  progress_.assign(crew_->ports.size(), {});
+  saver_.begin(record(), *crew_);
+  restorer_.forget_workers();
+}
+
+void Node::give_orders() {
+  if (!admitted_) return;
+  Orders orders{nullptr, record().generation, std::nullopt, record().schedules, cut_};
+  if (std::exchange(workers_epoch_, record().view->epoch) != record().view->epoch) {
+    orders.view = record().view;
+  }
+  if (record().commit) orders.commit = {record().commit->generation, record().commit->round};
+  for (std::size_t slot = 0; slot < progress_.size(); ++slot)
+    context_.host.tell_worker(slot, orders);
+}
+
+Report Node::make_report() const {
+  Report report;
+  report.node = context_.self;
+  report.serial = reported_.serial + 1;
+  report.deaf = !coordinator_ && succession_.deaf();
+  report.crew = admitted_ ? nullptr : crew_;
+  report.life = crew_->life;
+  report.version = record().version;
+  report.progress = progress_.front();
+  for (const Progress& progress : std::span(progress_).subspan(1))
+    combine(report.progress, progress);
+  report.parts = saver_.parts();
+  report.result = saver_.result();
+  report.holds = keeper_.holds();
+  report.needs = restorer_.needs();
+  report.unreachable = std::exchange(report.progress.unreachable, {});
+  for (const auto& [address, outage] : outages_) {
+    if (outage.last - outage.first < outage_is_cut_after) continue;
+    for (const Member& member : record().view->members) {
+      if (member.node.address == address) report.unreachable.insert(member.crew.life);
+    }
+  }
+  report.checking = keeper_.checking();
+  report.store_failing = keeper_.failing();
+  report.save_soon = save_after_commits_ == record().tally.commits;
+  report.crashes = crashes_;
+  return report;
+}
+
+void Node::report() {
+  if (!record().view || record().ending) return;
+  Report report = make_report();
+  const Duration age = context_.now - reported_at_;
+  const bool has_moved = report.progress.slowest != reported_.progress.slowest;
+  if (!is_news(report, reported_) &&
+      age < (has_moved ? between_progress_reports : pace::heartbeat)) {
+    return;
+  }
+  reported_ = report;
+  reported_at_ = context_.now;
+  context_.host.send(record().view->coordinator.address, Lane::control, std::move(report));
+}
+
+}  // namespace bw

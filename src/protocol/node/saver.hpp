@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/node/keeper.hpp"
+
+namespace bw {
+
+// Gathers what this machine's workers save in one generation into parts.
+class Saver {
+ public:
+  Saver(NodeContext& context, Keeper& keeper) : context_(context), keeper_(keeper) {}
+
+  void begin(const Record& record, const Crew& crew);
+  void on_saved(std::uint16_t slot, Saved saved);
+  void on_all_saved(const AllSaved& all);
+
+  const std::optional<std::vector<Part>>& parts() const { return parts_; }
+  const std::optional<Part>& result() const { return result_; }
+
+ private:
+  Part hold(std::span<const ManifestEntry> entries);
+  void acknowledge(Life life, std::uint16_t slot, std::uint64_t bytes);
+
+  NodeContext& context_;
+  Keeper& keeper_;
+  Generation generation_;
+  Life life_;
+  std::size_t part_count_ = 1;
+  std::size_t workers_left_ = 0;
+  Manifest entries_;
+  std::optional<std::vector<Part>> parts_;
+  std::optional<Part> result_;
+  std::vector<std::uint64_t> unacknowledged_bytes_;  // by slot
+};
+
+}  // namespace bw

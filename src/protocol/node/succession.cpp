@@ -1,0 +1,114 @@
+#include "protocol/node/succession.hpp"
+
+#include <bit>
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration founder_head_start = 2s;
+constexpr Duration uneasy_after = 3 * pace::heartbeat;
+constexpr Duration stalled_after = 4 * pace::pulse;
+constexpr Duration turn = 200ms;  // between one class of successors and the next, twice as large
+constexpr Duration support_lasts = 4 * pace::heartbeat;
+constexpr std::size_t challengers = 5;
+
+}  // namespace
+
+void Succession::on_coordinator_heard() {
+  heard_at_ = context_.now;
+  broken_ = false;
+  supporters_.clear();
+}
+
+void Succession::on_support(const Support& support) {
+  const auto& view = ledger_.record().view;
+  if (view && support.against == view->coordinator.boot) supporters_[support.from] = context_.now;
+}
+
+void Succession::tick() {
+  const auto& view = ledger_.record().view;
+  if (!view) return found();
+  if (view->coordinator.boot == context_.self.boot) return;
+  if (view->coordinator.name == context_.self.name &&
+      view->coordinator.address == context_.self.address) {
+    return take_over("it was this machine, before it restarted");
+  }
+  if (!broken_ && silence() < uneasy_after) return;
+
+  // Thousands may be watching, so those far down the line look less often.
+  const Duration wait = turn * std::bit_width(rank());
+  ledger_.refresh(pace::pulse / 2 + wait / 4);
+  if (silence() > pace::silence - uneasy_after) give_support();
+  if (silence() < (broken_ ? pace::silence_after_break : pace::silence) + wait) return;
+
+  std::erase_if(supporters_, [&](auto& one) { return context_.now - one.second > support_lasts; });
+  if (ledger_.pulse_stalled_for() >= stalled_after + wait) {
+    take_over("its pulse has stopped");
+  } else if (ledger_.pulse().reached > 0 && supporters_.size() + 1 > ledger_.pulse().reached) {
+    take_over("this side of a cut is the larger");
+  }
+}
+
+// Its place in line: live members by their order, and then everyone else.
+std::size_t Succession::rank() const {
+  const View& view = *ledger_.record().view;
+  std::size_t ahead = 0;
+  for (const Member& member : view.members) {
+    if (!member.alive || member.node.boot == view.coordinator.boot) continue;
+    if (member.node.name == context_.self.name) break;
+    ++ahead;
+  }
+  return ahead;
+}
+
+void Succession::found() {
+  ledger_.refresh(std::min<Duration>(context_.now / 8, pace::heartbeat));
+  if (!ledger_.can_propose()) return;
+  if (!founder_ && (context_.now < founder_head_start || !ledger_.was_read())) return;
+
+  Record first;
+  first.fingerprint = context_.settings.fingerprint;
+  first.generation = Generation(1);
+  first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});
+  if (!context_.settings.schedule.empty() || context_.block_count() == 1) {
+    for (std::uint32_t merge = 0; merge < context_.plan.merge_count; ++merge) {
+      first.schedules[merge] = context_.settings.schedule;
+    }
+  }
+  ledger_.propose(std::move(first));
+}
+
+void Succession::take_over(std::string_view why) {
+  if (!ledger_.can_propose()) return ledger_.refresh(pace::pulse);
+  Record next = ledger_.record();
+  context_.host.note(supporters_.empty() ? "takeover" : "takeover-with-support",
+                     "from " + next.view->coordinator.name + ": " + std::string(why));
+  View view = *next.view;
+  view.epoch = view.epoch + 1;
+  view.coordinator = context_.self;
+  next.view = std::make_shared<View>(std::move(view));
+  next.generation = next.generation + 1;
+  ledger_.propose(std::move(next));
+}
+
+// To a few machines spread over the roster, so that a cut is unlikely to leave out all of them.
+void Succession::give_support() {
+  if (context_.now - supported_at_ < pace::heartbeat) return;
+  supported_at_ = context_.now;
+  const View& view = *ledger_.record().view;
+  std::vector<const NodeInfo*> others;
+  for (const Member& member : view.members) {
+    if (member.node.name != view.coordinator.name) others.push_back(&member.node);
+  }
+  const std::size_t count = std::min(challengers, others.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    const NodeInfo& challenger = *others[i * others.size() / count];
+    if (challenger.name == context_.self.name) continue;
+    context_.host.send(challenger.address, Lane::control,
+                       Support{context_.self.boot, view.coordinator.boot});
+  }
+}
+
+}  // namespace bw

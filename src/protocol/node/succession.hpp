@@ -1,0 +1,38 @@
+#pragma once
+
+// Watches the coordinator, and takes its place when it is gone. Taking over is always safe, being a
+// swap in the ledger; the care here is to do it soon, once, and not back and forth across a cut.
+
+#include "protocol/node/ledger_view.hpp"
+
+namespace bw {
+
+class Succession {
+ public:
+  Succession(NodeContext& context, LedgerView& ledger, bool founder)
+      : context_(context), ledger_(ledger), founder_(founder) {}
+
+  void on_coordinator_heard();
+  void on_coordinator_broken() { broken_ = true; }
+  void on_support(const Support& support);
+  void tick();
+
+  bool deaf() const { return silence() > pace::silence; }
+
+ private:
+  Duration silence() const { return context_.now - heard_at_; }
+  std::size_t rank() const;
+  void found();
+  void take_over(std::string_view why);
+  void give_support();
+
+  NodeContext& context_;
+  LedgerView& ledger_;
+  bool founder_;
+  Time heard_at_{};
+  bool broken_ = false;
+  Time supported_at_{};
+  std::map<Boot, Time> supporters_;
+};
+
+}  // namespace bw

@@ -1,0 +1,93 @@
+#include "protocol/node/transfer.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t window_bytes = std::uint64_t{8} << 20;
+constexpr std::uint64_t overhead_bytes = 2048;  // so that the window bounds the count as well
+constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
+
+}  // namespace
+
+void Transfer::set_sources(std::vector<Address> sources) {
+  if (sources == sources_) return;
+  const std::optional<Address> current =
+      sources_.empty() ? std::nullopt : std::optional(sources_[attempt_ % sources_.size()]);
+  sources_ = std::move(sources);
+  const auto kept = std::ranges::find(sources_, current);
+  if (kept != sources_.end()) {
+    attempt_ = kept - sources_.begin();
+  } else {
+    try_next_source();
+    attempt_ = failures_in_a_row_ = 0;
+    resume_at_ = {};
+  }
+  ask();
+}
+
+void Transfer::want(Hash hash, std::uint64_t bytes) {
+  if (wanted_.try_emplace(hash, bytes + overhead_bytes).second) to_ask_.push_back(hash);
+}
+
+void Transfer::ask() {
+  if (sources_.empty() || context_.now < resume_at_) return;
+  if (bytes_asked_ + bytes_in_sink_ > window_bytes / 2) return;
+  if (asked_.empty()) heard_at_ = context_.now;
+
+  BlobsWanted request{context_.self.address, {}};
+  while (!to_ask_.empty() && bytes_asked_ + bytes_in_sink_ < window_bytes) {
+    const Hash hash = to_ask_.front();
+    to_ask_.pop_front();
+    asked_.insert(hash);
+    bytes_asked_ += wanted_.at(hash);
+    request.hashes.push_back(hash);
+  }
+  if (request.hashes.empty()) return;
+  context_.host.send(sources_[attempt_ % sources_.size()], Lane::bulk, std::move(request));
+}
+
+void Transfer::on_blob(const BlobGiven& given) {
+  if (!awaits(given.hash)) return;
+  if (!given.blob) return try_next_source();
+
+  const std::uint64_t bytes = wanted_.extract(given.hash).mapped();
+  asked_.erase(given.hash);
+  bytes_asked_ -= bytes;
+  bytes_in_sink_ += bytes;
+  heard_at_ = context_.now;
+  failures_in_a_row_ = 0;
+  sink_(given.hash, *given.blob, lifeline_.guard([this, bytes] {
+    bytes_in_sink_ -= bytes;
+    ask();
+  }));
+}
+
+void Transfer::on_broken(const Address& node) {
+  if (!asked_.empty() && node == sources_[attempt_ % sources_.size()]) try_next_source();
+}
+
+void Transfer::tick() {
+  if (!asked_.empty() && context_.now - heard_at_ > patience()) {
+    context_.host.note("transfer-timeout", "a machine did not send the copies asked of it");
+    try_next_source();
+  }
+  ask();
+}
+
+// Grows with each failure, so that a very slow source is not asked for the same thing for ever.
+Duration Transfer::patience() const {
+  const Duration once = 1s + std::chrono::seconds(bytes_asked_ / slowest_bytes_per_second);
+  return once * std::min<std::size_t>(failures_in_a_row_ + 1, 10);
+}
+
+void Transfer::try_next_source() {
+  to_ask_.insert(to_ask_.begin(), asked_.begin(), asked_.end());
+  asked_.clear();
+  bytes_asked_ = 0;
+  ++attempt_;
+  if (++failures_in_a_row_ >= sources_.size()) resume_at_ = context_.now + pace::heartbeat;
+}
+
+}  // namespace bw

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/context.hpp"
+
+namespace bw {
+
+// Fetches blobs, a bounded amount at a time, from whichever of some nodes will give them. It never
+// gives up: its owner drops it when they are no longer wanted.
+class Transfer {
+ public:
+  // Gets each blob once, checked against its hash. It calls `done` when it has room for more.
+  using Sink = std::function<void(Hash, Bytes, std::function<void()> done)>;
+
+  Transfer(NodeContext& context, Sink sink) : context_(context), sink_(std::move(sink)) {}
+
+  // The first is tried first. It may be this node.
+  void set_sources(std::vector<Address> sources);
+  void want(Hash hash, std::uint64_t bytes);
+  void ask();  // call after want()
+  bool idle() const { return wanted_.empty() && bytes_in_sink_ == 0; }
+
+  bool awaits(Hash hash) const { return asked_.contains(hash); }
+  void on_blob(const BlobGiven& given);
+  void on_broken(const Address& node);
+  void tick();
+
+ private:
+  void try_next_source();
+  Duration patience() const;
+
+  NodeContext& context_;
+  Sink sink_;
+  std::vector<Address> sources_;
+  std::size_t attempt_ = 0;
+  std::size_t failures_in_a_row_ = 0;
+  std::map<Hash, std::uint64_t> wanted_;  // with what each counts toward the window
+  std::deque<Hash> to_ask_;
+  std::set<Hash> asked_;
+  std::uint64_t bytes_asked_ = 0;
+  std::uint64_t bytes_in_sink_ = 0;
+  Time heard_at_{};
+  Time resume_at_{};
+  Lifeline lifeline_;
+};
+
+}  // namespace bw

@@ -1,0 +1,79 @@
+#include "protocol/outcome.hpp"
+
+#include "protocol/worker/itinerary.hpp"
+
+namespace bw {
+namespace {
+
+void check_order(std::span<const BlockId> order, std::uint32_t block_count) {
+  if (order.empty()) return;
+  std::vector<bool> seen(block_count);
+  for (const BlockId block : order) {
+    if (block.value < block_count) seen[block.value] = true;
+  }
+  if (order.size() != block_count || std::ranges::count(seen, false) > 0) {
+    throw BadInput("the block order must name every block exactly once");
+  }
+}
+
+// What distinguishes a step from others of its kind.
+Bytes describe(const detail::Work& /*work*/) { return {}; }
+Bytes describe(const detail::Merge& merge) { return to_bytes(merge.index); }
+Bytes describe(const detail::Loop& loop) { return to_bytes(loop.end, loop.count); }
+Bytes describe(const detail::EndLoop& end) { return to_bytes(end.begin); }
+Bytes describe(const detail::When& when) { return to_bytes(when.end); }
+Bytes describe(const detail::Exchange& exchange) {
+  std::vector<std::uint32_t> table;
+  for (BlockId block; block.value < exchange.links.block_count(); block = block + 1) {
+    const std::span<const BlockId> targets = exchange.links.targets(block);
+    table.push_back(static_cast<std::uint32_t>(targets.size()));
+    for (const BlockId target : targets) table.push_back(target.value);
+  }
+  return to_bytes(table);
+}
+
+}  // namespace
+
+void check_plan(const detail::Plan& plan, const Settings& settings) {
+  const std::uint32_t block_count = plan.decomposition.block_count();
+  if (!plan.load) throw BadInput("the job has no input: call load() before run()");
+  check_order(plan.order, block_count);
+  if (!settings.schedule.empty()) check_schedule(settings.schedule, block_count);
+  if (!plan.hints.weights.empty() && plan.hints.weights.size() != block_count) {
+    throw BadInput("the placement hints must give one weight for each block, or none");
+  }
+  for (const detail::Step& step : plan.steps) {
+    const auto* exchange = std::get_if<detail::Exchange>(&step);
+    if (exchange != nullptr && exchange->links.block_count() != block_count) {
+      throw BadInput("an exchange uses links that were made for another number of blocks");
+    }
+  }
+}
+
+Hash fingerprint_of(const detail::Plan& plan) {
+  std::vector<std::pair<std::size_t, Hash>> steps;
+  for (const detail::Step& step : plan.steps) {
+    const Bytes description = std::visit([](const auto& kind) { return describe(kind); }, step);
+    steps.emplace_back(step.index(), hash_of(description));
+  }
+  return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity,
+                          plan.rereadable.has_value(), steps));
+}
+
+Result result_of(const detail::Plan& plan, const Record& record, const Bytes& bookmark) {
+  Result result;
+  result.values = from_bytes<Bookmark>(bookmark).values;
+  result.read_seconds = record.ending->read_seconds;
+  result.commits = record.tally.commits;
+  result.recoveries = record.tally.recoveries;
+  result.blocks_moved = record.tally.blocks_moved;
+  for (const detail::Step& step : plan.steps) {
+    const auto* merge = std::get_if<detail::Merge>(&step);
+    if (merge == nullptr || merge->internal) continue;
+    const auto schedule = record.schedules.find(merge->index);
+    if (schedule != record.schedules.end()) result.schedules.push_back(schedule->second);
+  }
+  return result;
+}
+
+}  // namespace bw

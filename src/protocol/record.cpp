@@ -1,0 +1,47 @@
+#include "protocol/record.hpp"
+
+#include <algorithm>
+
+namespace bw {
+
+std::optional<MachineId> View::find(std::string_view name) const {
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].node.name == name) return MachineId(i);
+  }
+  return std::nullopt;
+}
+
+std::optional<MachineId> View::find_alive(Life life) const {
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].alive && members[i].crew.life == life) return MachineId(i);
+  }
+  return std::nullopt;
+}
+
+std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
+
+void validate(const Record& record) {
+  const auto check = [](bool holds) {
+    if (!holds) throw Malformed("the ledger's record contradicts itself");
+  };
+  check(record.view != nullptr);
+  const View& view = *record.view;
+  BlockId covered;
+  for (const Placement::Run& run : view.placement.runs) {
+    check(run.blocks.first == covered && run.blocks.end > covered && run.since <= view.epoch);
+    check(run.worker.machine.value < view.members.size());
+    const Member& member = view.member(run.worker.machine);
+    check(member.alive && run.worker.slot < member.crew.ports.size());
+    covered = run.blocks.end;
+  }
+  const auto check_part = [&](const Part& part) {
+    for (const MachineId holder : part.holders) check(holder.value < view.members.size());
+    for (const BlockRange& range : part.blocks) {
+      check(range.first < range.end && range.end - 1 <= covered);
+    }
+  };
+  if (record.commit) std::ranges::for_each(record.commit->parts, check_part);
+  if (record.ending) check_part(record.ending->result);
+}
+
+}  // namespace bw

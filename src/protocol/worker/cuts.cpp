@@ -1,0 +1,118 @@
+// A worker's share of a commit. Blocks are at different rounds, so it first names the furthest and
+// goes no further; once the cut is announced, each block is saved as it passes it.
+
+#include <algorithm>
+
+#include "core/require.hpp"
+#include "protocol/worker.hpp"
+
+namespace bw {
+namespace {
+
+// Blocks wait at the cut while the node has this much still to write.
+constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
+
+}  // namespace
+
+void Worker::drop_cut() {
+  for (Resident& block : residents_.all()) block.in_cut = false;
+  in_cut_ = 0;
+  told_all_saved_ = false;
+  if (journey_ && !journey_->result.empty()) save(bookmark_id(), journey_->result, true);
+}
+
+void Worker::set_limit() {
+  // What has been heard from lost blocks counts as reached: the cut waits until it is confirmed.
+  Round reached = committed();
+  if (journey_) {
+    reached = std::max(
+        {journey_->furthest, journey_->log.last_awaited(), journey_->values.latest(), reached});
+  }
+  const std::uint64_t every = settings_.commit_every;
+  const Round next = std::max(reached, committed() + 1);
+
+  limit_.reset();
+  if (cut_.stage == Cut::Stage::never) return;
+  if (cut_.stage == Cut::Stage::saving) {
+    BW_REQUIRE(in_cut_ > 0 || !journey_ || journey_->furthest <= cut_.round);
+    if (cut_.hold || (!commit_ && !plan_.rereadable)) {
+      limit_ = cut_.round;
+    } else if (every > 0) {
+      limit_ = cut_.round + every;
+    }
+  } else if (!commit_ && !plan_.rereadable) {
+    limit_ = reached;
+  } else if (every > 0) {
+    limit_ = Round((next.value + every - 1) / every * every);
+  } else if (cut_.stage == Cut::Stage::asking) {
+    limit_ = next;
+  }
+  // Nobody passes the cut before all have answered, so a log begun now will cover what follows it.
+  if (journey_ && cut_.stage == Cut::Stage::asking) journey_->log.resume();
+}
+
+// Whether the block may begin its round.
+bool Worker::pass_cut(Resident& block, const Leg& leg) {
+  if (cut_.stage == Cut::Stage::saving && block.round == cut_.round + 1 && !block.in_cut) {
+    if (unwritten_bytes_ > most_unwritten_bytes) return false;
+    save(block.id, encode(block), false);
+    if (block.id == order_.root()) save(bookmark_id(), to_bytes(leg.start), false);
+    block.in_cut = true;
+    ++in_cut_;
+  }
+  return !limit_ || block.round <= *limit_;
+}
+
+void Worker::save(BlockId block, Bytes state, bool is_result) {
+  unwritten_bytes_ += state.size();
+  const Hash hash = hash_of(state);
+  host_.tell_node(Saved{generation_, block, is_result, hash, std::move(state)});
+}
+
+void Worker::on_written(std::uint64_t bytes) {
+  constexpr std::uint64_t room = most_unwritten_bytes / 2;
+  const bool was_full = unwritten_bytes_ > room;
+  unwritten_bytes_ -= bytes;
+  if (was_full && unwritten_bytes_ <= room) residents_.wake_parked();
+}
+
+std::size_t Worker::write(const Resident& block, std::byte* out) const {
+  Writer writer(out);
+  writer(block.data.carried);
+  plan_.save(block.data.state.get(), writer);
+  return writer.size();
+}
+
+Bytes Worker::encode(const Resident& block) const {
+  Bytes bytes(write(block, nullptr));
+  const std::size_t written = write(block, bytes.data());
+  BW_REQUIRE(written == bytes.size());
+  return bytes;
+}
+
+void Worker::forget_through(Round round) {
+  journey_->log.forget_through(round);
+  journey_->values.forget_through(round);
+  if (journey_->itinerary) journey_->itinerary->forget_before(round + 1);
+}
+
+void Worker::trim_history() {
+  if (!journey_->itinerary) return;
+  ReplayLog& log = journey_->log;
+  const std::size_t bytes = log.bytes() + journey_->values.bytes() + journey_->itinerary->bytes();
+  const bool may_keep = settings_.recovery == Recovery::replay;
+  if (log.keeping() && (!may_keep || bytes > settings_.log_budget_bytes)) {
+    if (may_keep) host_.note("log-over-budget", "until the next commit, recovery is by rollback");
+    log.give_up();
+  }
+  if (log.keeping()) return;
+
+  // Workers below this one may still ask for the latest value, but for none before it.
+  const Round passed = residents_.slowest() - 1;
+  const Round latest = journey_->values.latest();
+  log.forget_through(passed);
+  journey_->itinerary->forget_before(passed + 1);
+  if (latest > Round()) journey_->values.forget_through(std::min(passed, latest - 1));
+}
+
+}  // namespace bw

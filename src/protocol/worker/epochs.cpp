@@ -1,0 +1,144 @@
+// Starting, resuming, moving blocks and both paths of recovery are one thing to a worker: a new
+// epoch, in whose placement some blocks are newer than the last epoch that it knew.
+
+#include <algorithm>
+
+#include "core/require.hpp"
+#include "protocol/worker.hpp"
+
+namespace bw {
+
+using Phase = Resident::Phase;
+
+void Worker::on_node_message(ToWorker message) {
+  if (auto* orders = std::get_if<Orders>(&message)) {
+    on_orders(std::move(*orders));
+  } else if (auto* restored = std::get_if<Restored>(&message)) {
+    on_restored(std::move(*restored));
+  } else {
+    on_written(std::get<Written>(message).bytes);
+  }
+}
+
+void Worker::on_orders(Orders orders) {
+  if (view_) send_letters();  // under the epoch in which they were addressed
+  const bool is_new_generation = orders.generation != generation_;
+  generation_ = orders.generation;
+  commit_ = orders.commit;
+  schedules_ = std::move(orders.schedules);
+  cut_ = orders.cut;
+
+  if (journey_ && is_new_generation) forget_through(committed());
+  if (orders.view) on_epoch(std::move(orders.view));
+  if (journey_ && journey_->itinerary) journey_->itinerary->on_schedules();
+  if (is_new_generation) drop_cut();
+  set_limit();
+  residents_.wake_parked();
+  for (PeerMessage& early : std::exchange(from_later_epochs_, {}))
+    on_peer_message(std::move(early));
+}
+
+void Worker::on_epoch(std::shared_ptr<const View> view) {
+  const Epoch known = view_ ? view_->epoch : Epoch();
+  if (view_) {
+    for (const Member& member : view_->members) {
+      if (member.alive && !view->find_alive(member.crew.life)) host_.hang_up(member.crew.life);
+    }
+  }
+  view_ = std::move(view);
+  BW_REQUIRE(view_->find_alive(life_).has_value());
+  self_.machine = *view_->find_alive(life_);
+  std::erase_if(progress_.unreachable, [&](Life life) { return !view_->find_alive(life); });
+
+  const Placement& placement = view_->placement;
+  const bool survives = std::ranges::any_of(placement.runs, [&](const Placement::Run& run) {
+    return run.worker == self_ && run.since <= known;
+  });
+  residents_.on_epoch(placement, self_, known, committed() + 1,
+                      commit_ ? Phase::absent : Phase::unloaded);
+  unloaded_ = std::ranges::count(residents_.all(), false, &Resident::loaded);
+  finished_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);
+
+  if (!survives) journey_.reset();
+  if (residents_.size() == 0) return;
+  if (survives) {
+    prepare_replay(known);
+  } else {
+    journey_.emplace(committed(), [this](WorkerId to, auto body) { send_to(to, std::move(body)); });
+    if (!commit_) begin_itinerary(nullptr);
+  }
+  if (halted()) return;
+  const BlockId root = order_.root();
+  journey_->values.on_epoch(placement, self_, root, placement.find(root).since > known);
+  ask_for_saved_state();
+}
+
+// The fast path, as a survivor sees it: say again what the restored blocks had been told, and
+// expect them to say again what they had said.
+void Worker::prepare_replay(Epoch known) {
+  const Placement& placement = view_->placement;
+  const auto is_restored = [&](BlockId block) { return placement.find(block).since > known; };
+  if (halted() || std::ranges::none_of(placement.runs, [&](const Placement::Run& run) {
+        return run.since > known;
+      })) {
+    return;
+  }
+  if (!journey_->log.covers(committed())) return raise_doubt("log-incomplete");
+
+  journey_->log.await_replay(is_restored);
+  for (Letter letter : journey_->log.sent()) {
+    if (!is_restored(letter.to)) continue;
+    if (Resident* local = residents_.find(letter.to)) {
+      deliver(*local, std::move(letter));
+    } else {
+      outgoing_[placement.find(letter.to).worker].push_back(std::move(letter));
+    }
+  }
+}
+
+bool Worker::is_replayed(const Letter& letter) {
+  if (!journey_->log.awaiting()) return false;
+  const ReplayLog::Match match = journey_->log.match(letter);
+  if (match == ReplayLog::Match::differs) raise_doubt("letter-differs");
+  return match != ReplayLog::Match::is_new;
+}
+
+void Worker::ask_for_saved_state() {
+  if (!commit_) return;
+  RestoreWanted wanted{commit_->generation, {}};
+  if (!journey_->itinerary) wanted.blocks.push_back(bookmark_id());
+  for (const Resident& block : residents_.all()) {
+    if (block.phase == Phase::absent) wanted.blocks.push_back(block.id);
+  }
+  if (!wanted.blocks.empty()) host_.tell_node(std::move(wanted));
+}
+
+void Worker::on_restored(Restored restored) {
+  if (halted() || !commit_ || restored.commit != commit_->generation) return;
+  if (restored.block == bookmark_id()) {
+    if (!journey_->itinerary) begin_itinerary(&restored.state);
+    return;
+  }
+  Resident* block = residents_.find(restored.block);
+  if (block == nullptr || block->phase != Phase::absent) return;
+  block->saved = std::move(restored.state);
+  block->phase = Phase::unloaded;
+  residents_.wake(*block);
+}
+
+void Worker::begin_itinerary(const Bytes* bookmark) {
+  guard(residents_.all().front().id, committed(), [&] {
+    journey_->itinerary.emplace(plan_, order_, schedules_, committed(),
+                                bookmark != nullptr ? from_bytes<Bookmark>(*bookmark) : Bookmark());
+  });
+}
+
+void Worker::raise_doubt(std::string_view why) {
+  if (!std::exchange(journey_->doubt, true)) host_.note(why, "replay is in doubt");
+}
+
+void Worker::on_broken(Life peer) {
+  if (view_ && view_->find_alive(peer)) progress_.unreachable.insert(peer);
+}
+
+}  // namespace bw

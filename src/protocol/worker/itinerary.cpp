@@ -1,0 +1,143 @@
+#include "protocol/worker/itinerary.hpp"
+
+#include "core/require.hpp"
+
+namespace bw {
+namespace {
+
+// A rough count of the work in some steps, and of how much of it lies before the cursor.
+struct Effort {
+  double done = 0;
+  double total = 0;
+};
+
+Effort effort_of(const detail::Plan& plan, std::uint32_t begin, std::uint32_t end,
+                 const Cursor& cursor, std::size_t depth) {
+  Effort effort;
+  for (std::uint32_t step = begin; step < end; ++step) {
+    Effort own{step < cursor.step ? 1.0 : 0.0, 1};
+    if (const auto* loop = std::get_if<detail::Loop>(&plan.steps[step])) {
+      const Effort body = effort_of(plan, step + 1, loop->end, cursor, depth + 1);
+      const bool inside = step < cursor.step && cursor.step <= loop->end;
+      const double finished = inside ? static_cast<double>(cursor.iterations[depth]) : 0;
+      own.total = body.total * (loop->count ? static_cast<double>(*loop->count) : finished + 2);
+      own.done = inside ? finished * body.total + body.done : own.done * own.total;
+      step = loop->end;
+    }
+    effort.done += own.done;
+    effort.total += own.total;
+  }
+  return effort;
+}
+
+}  // namespace
+
+Itinerary::Itinerary(const detail::Plan& plan, const BlockOrder& order, const Schedules& schedules,
+                     Round done, Bookmark bookmark)
+    : plan_(plan), order_(order), schedules_(schedules), first_(done + 1) {
+  add_leg(std::move(bookmark));
+}
+
+void Itinerary::extend(const Bytes* value) {
+  const Leg& leg = legs_.back();
+  BW_REQUIRE(leg.kind != Leg::Kind::end && !leg.awaits_schedule());
+  Bookmark next{leg.cursor, leg.start.values};
+  if (leg.kind == Leg::Kind::hand_back) next.values.set(leg.merge->index, *value);
+  if (leg.kind == Leg::Kind::letters && leg.merge != nullptr) {
+    ++next.cursor.level;
+  } else if (leg.kind != Leg::Kind::idle) {
+    ++next.cursor.step;
+    next.cursor.level = 0;
+  }
+  add_leg(std::move(next));
+}
+
+void Itinerary::on_schedules() {
+  if (legs_.back().awaits_schedule()) classify(legs_.back());
+}
+
+void Itinerary::forget_before(Round round) {
+  for (; first_ < round && legs_.size() > 1; first_ = first_ + 1) legs_.pop_front();
+}
+
+float Itinerary::fraction(Round round) const {
+  const auto steps = static_cast<std::uint32_t>(plan_.steps.size());
+  const Effort effort = effort_of(plan_, 0, steps, at(round).start.cursor, 0);
+  return effort.total > 0 ? static_cast<float>(effort.done / effort.total) : 0;
+}
+
+void Itinerary::add_leg(Bookmark start) {
+  Leg leg;
+  leg.cursor = start.cursor;
+  leg.start = std::move(start);
+  int fresh_loops = 0;
+  while (leg.cursor.step < plan_.steps.size() && walk(leg, fresh_loops)) {
+  }
+  classify(leg);
+  legs_.push_back(std::move(leg));
+}
+
+// Passes one step that needs no round of its own, or returns false. `fresh_loops` counts the
+// enclosing loops whose present iteration began in this leg.
+bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
+  Cursor& cursor = leg.cursor;
+  const auto now = [&] { return Moment(leg.start.values, cursor.iteration()); };
+  const auto iterate = [&](std::uint32_t head) {
+    const auto& loop = std::get<detail::Loop>(plan_.steps[head]);
+    const bool again = loop.again(now());
+    cursor.step = (again ? head : loop.end) + 1;
+    fresh_loops += again ? 1 : 0;
+    if (!again) cursor.iterations.pop_back();
+  };
+
+  const detail::Step& step = plan_.steps[cursor.step];
+  if (const auto* work = std::get_if<detail::Work>(&step)) {
+    leg.chores.push_back({work, cursor.iteration()});
+    ++cursor.step;
+  } else if (const auto* when = std::get_if<detail::When>(&step)) {
+    cursor.step = when->holds(now()) ? cursor.step + 1 : when->end;
+  } else if (std::holds_alternative<detail::Loop>(step)) {
+    cursor.iterations.push_back(0);
+    iterate(cursor.step);
+  } else if (const auto* end = std::get_if<detail::EndLoop>(&step); end && fresh_loops == 0) {
+    ++cursor.iterations.back();
+    iterate(end->begin);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Itinerary::classify(Leg& leg) {
+  const Cursor& cursor = leg.cursor;
+  if (cursor.step == plan_.steps.size()) {
+    leg.kind = Leg::Kind::end;
+    return;
+  }
+  const detail::Step& step = plan_.steps[cursor.step];
+  if (std::holds_alternative<detail::EndLoop>(step)) {
+    leg.kind = Leg::Kind::idle;
+    return;
+  }
+  leg.merge = std::get_if<detail::Merge>(&step);
+  const Patterns* rounds = rounds_at(cursor.step);
+  if (rounds == nullptr || cursor.level < rounds->size()) {
+    leg.kind = Leg::Kind::letters;
+    leg.pattern = rounds == nullptr ? nullptr : (*rounds)[cursor.level].get();
+  } else {
+    leg.kind = cursor.step + 1 == plan_.steps.size() ? Leg::Kind::end : Leg::Kind::hand_back;
+  }
+}
+
+const Patterns* Itinerary::rounds_at(std::uint32_t step) {
+  if (const auto known = rounds_.find(step); known != rounds_.end()) return &known->second;
+  if (const auto* exchange = std::get_if<detail::Exchange>(&plan_.steps[step])) {
+    return &(rounds_[step] = rounds_of(*exchange));
+  }
+  const auto& merge = std::get<detail::Merge>(plan_.steps[step]);
+  const auto schedule = schedules_.find(merge.index);
+  if (schedule == schedules_.end()) return nullptr;
+  return &(rounds_[step] = rounds_of(merge, schedule->second, order_));
+}
+
+}  // namespace bw

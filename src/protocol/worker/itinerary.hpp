@@ -1,0 +1,87 @@
+#pragma once
+
+// Unrolls the plan into rounds. The sequence depends only on merged values and schedules, so every
+// worker arrives at the same one, and a block's whole position is a round number.
+
+#include <deque>
+
+#include "protocol/worker/pattern.hpp"
+
+namespace bw {
+
+struct Cursor {
+  std::uint32_t step = 0;
+  std::uint32_t level = 0;               // rounds of that step already run
+  std::vector<std::int64_t> iterations;  // of the enclosing loops, the outermost first
+
+  std::int64_t iteration() const { return iterations.empty() ? 0 : iterations.back(); }
+};
+
+// The place between two rounds: all that a commit needs besides the blocks.
+struct Bookmark {
+  Cursor cursor;
+  MergedValues values;
+};
+
+// One round: local work, and then letters or a merged value to wait for.
+struct Leg {
+  enum class Kind : std::uint8_t {
+    letters,    // by `pattern`
+    hand_back,  // the root gives out the result of `merge`, and every block waits for it
+    idle,       // an iteration of a loop that has no other round
+    end,        // the last. If there is a `merge`, its result stays with the root
+  };
+  struct Chore {
+    const detail::Work* work;
+    std::int64_t iteration;
+  };
+
+  Bookmark start;
+  std::vector<Chore> chores;
+  Cursor cursor;  // after the chores
+  Kind kind = Kind::end;
+  const detail::Merge* merge = nullptr;
+  const Pattern* pattern = nullptr;  // null for letters while `merge` has no schedule
+
+  bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
+  bool awaits_schedule() const { return kind == Kind::letters && pattern == nullptr; }
+};
+
+class Itinerary {
+ public:
+  // `bookmark` is the place after round `done`. The references outlive this.
+  Itinerary(const detail::Plan& plan, const BlockOrder& order, const Schedules& schedules,
+            Round done, Bookmark bookmark);
+
+  const Leg& at(Round round) const { return legs_[round.value - first_.value]; }
+  Round first() const { return first_; }
+  Round last() const { return first_ + (legs_.size() - 1); }
+
+  // Adds the round after the last, which handed back `value` if it is of that kind.
+  // Runs the plan's conditions, which may throw.
+  void extend(const Bytes* value);
+
+  // Call when `schedules` has grown.
+  void on_schedules();
+
+  void forget_before(Round round);
+  std::size_t bytes() const { return legs_.size() * 2 * sizeof(Leg); }
+
+  // A guess at how much of the plan comes before `round`.
+  float fraction(Round round) const;
+
+ private:
+  void add_leg(Bookmark start);
+  bool walk(Leg& leg, int& fresh_loops) const;
+  void classify(Leg& leg);
+  const Patterns* rounds_at(std::uint32_t step);
+
+  const detail::Plan& plan_;
+  const BlockOrder& order_;
+  const Schedules& schedules_;
+  std::map<std::uint32_t, Patterns> rounds_;  // by step
+  Round first_;
+  std::deque<Leg> legs_;
+};
+
+}  // namespace bw

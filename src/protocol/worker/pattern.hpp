@@ -1,0 +1,59 @@
+#pragma once
+
+// A pattern says who writes to whom in one round, and what the letters mean. Exchanges and the
+// levels of merges are all patterns, so rounds, commits and replay treat them alike.
+
+#include <blockwork/detail/plan.hpp>
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+// All that a commit saves of one block.
+struct BlockData {
+  detail::State state;
+  std::vector<Bytes> carried;  // between the rounds of a merge: its partial value
+};
+
+class Pattern {
+ public:
+  virtual ~Pattern() = default;
+
+  // How many letters `block` gets, each from a different sender.
+  virtual std::size_t expects(BlockId block) const = 0;
+
+  virtual void send(BlockData& data, const Block& block, std::vector<Letter>& out) const = 0;
+
+  // `letters` come by rising sender.
+  virtual void receive(BlockData& data, const Block& block, std::span<Letter> letters) const = 0;
+};
+
+using Patterns = std::vector<std::unique_ptr<const Pattern>>;
+
+// The declared order of the blocks, both ways.
+class BlockOrder {
+ public:
+  explicit BlockOrder(const detail::Plan& plan);
+
+  std::uint32_t size() const { return size_; }
+  BlockId at(std::uint64_t position) const {
+    return blocks_.empty() ? BlockId(position) : blocks_[position];
+  }
+  std::uint32_t position_of(BlockId block) const {
+    return blocks_.empty() ? block.value : positions_[block.value];
+  }
+  // Where every merge ends up.
+  BlockId root() const { return at(0); }
+
+ private:
+  std::uint32_t size_;
+  std::span<const BlockId> blocks_;
+  std::vector<std::uint32_t> positions_;
+};
+
+Patterns rounds_of(const detail::Exchange& exchange);
+
+// Starts with every block carrying its own value, and leaves the root carrying the result.
+Patterns rounds_of(const detail::Merge& merge, const Schedule& schedule, const BlockOrder& order);
+
+}  // namespace bw

@@ -1,0 +1,59 @@
+#include "protocol/worker/replay_log.hpp"
+
+#include <algorithm>
+
+namespace bw {
+
+void ReplayLog::on_sent(const Letter& letter) {
+  if (!keeping_) {
+    forgotten_ = std::max(forgotten_, letter.round);
+    return;
+  }
+  sent_.push_back(letter);
+  sent_bytes_ += cost_of(letter);
+}
+
+void ReplayLog::on_received(const Letter& letter) {
+  if (!keeping_) {
+    forgotten_ = std::max(forgotten_, letter.round);
+    return;
+  }
+  receipts_.push_back({letter.round, letter.from, letter.to, digest_of(letter.body)});
+}
+
+void ReplayLog::forget_through(Round round) {
+  forgotten_ = std::max(forgotten_, round);
+  std::erase_if(receipts_, [&](const Receipt& receipt) { return receipt.round <= round; });
+  std::erase_if(sent_, [&](const Letter& letter) { return letter.round <= round; });
+  sent_bytes_ = 0;
+  for (const Letter& letter : sent_) sent_bytes_ += cost_of(letter);
+}
+
+void ReplayLog::give_up() {
+  Round last = forgotten_;
+  for (const Letter& letter : sent_) last = std::max(last, letter.round);
+  for (const Receipt& receipt : receipts_) last = std::max(last, receipt.round);
+  forget_through(last);
+  keeping_ = false;
+}
+
+void ReplayLog::await_replay(const std::function<bool(BlockId)>& is_restored) {
+  std::erase_if(awaited_, [&](const Receipt& old) { return old.matched || is_restored(old.from); });
+  for (const Receipt& receipt : receipts_) {
+    if (is_restored(receipt.from)) awaited_.push_back(receipt);
+  }
+  std::ranges::sort(awaited_, {}, &Receipt::key);
+  unmatched_ = awaited_.size();
+}
+
+ReplayLog::Match ReplayLog::match(const Letter& letter) {
+  const std::tuple key(letter.round, letter.from, letter.to);
+  const auto receipt = std::ranges::lower_bound(awaited_, key, {}, &Receipt::key);
+  if (receipt == awaited_.end() || receipt->key() != key) return Match::is_new;
+  if (receipt->matched || receipt->digest != digest_of(letter.body)) return Match::differs;
+  receipt->matched = true;
+  if (--unmatched_ == 0) awaited_ = {};
+  return Match::same;
+}
+
+}  // namespace bw

@@ -1,0 +1,110 @@
+// What a worker tells its node: at once if someone may be waiting for it, otherwise now and then.
+
+#include <algorithm>
+
+#include "protocol/worker.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_reports = 40ms;
+constexpr Duration between_size_samples = 200ms;
+constexpr std::size_t blocks_in_size_sample = 4;
+
+}  // namespace
+
+std::optional<Time> Worker::report() {
+  const bool settled = !journey_ || (!halted() && unloaded_ == 0 && verified());
+  if (settled && cut_.stage == Cut::Stage::saving && in_cut_ == residents_.size() &&
+      !std::exchange(told_all_saved_, true)) {
+    host_.tell_node(AllSaved{generation_});
+  }
+  const bool running = !halted() && journey_->itinerary;
+  std::erase_if(progress_.samples, [&](auto& entry) { return schedules_.contains(entry.first); });
+  if (running && residents_.idle()) sample_merge();
+
+  progress_.generation = generation_;
+  progress_.slowest = journey_ ? std::optional(residents_.slowest() - 1) : std::nullopt;
+  progress_.limit = cut_.stage == Cut::Stage::asking ? limit_ : std::nullopt;
+  progress_.recovering = !settled;
+  progress_.finished = settled && finished_ == residents_.size();
+  progress_.doubt = journey_ && journey_->doubt;
+  progress_.failure = journey_ ? journey_->failure : std::nullopt;
+
+  const bool urgent = is_news(progress_, reported_);
+  if (!urgent && progress_.slowest == reported_.slowest) return std::nullopt;
+  const Time now = host_.now();
+  if (!urgent && now < reported_at_ + between_reports) return reported_at_ + between_reports;
+
+  progress_.fraction = running ? journey_->itinerary->fraction(residents_.slowest()) : 1;
+  if (!journey_) progress_.state_bytes = 0;
+  if (running && now >= next_size_sample_) sample_state_size();
+  reported_ = progress_;
+  reported_at_ = now;
+  host_.tell_node(progress_);
+  // Measuring runs callbacks, and one that failed is news.
+  return running && halted() ? std::optional(now) : std::nullopt;
+}
+
+// Describes the values of a merge that waits for its schedule.
+void Worker::sample_merge() {
+  const Round round = journey_->itinerary->last();
+  const Leg& leg = journey_->itinerary->at(round);
+  if (!leg.awaits_schedule() || progress_.samples.contains(leg.merge->index)) return;
+
+  const auto value_at = [&](const Resident* block) -> const Bytes* {
+    const bool has = block != nullptr && block->round == round && !block->data.carried.empty();
+    return has ? &block->data.carried.front() : nullptr;
+  };
+  std::uint64_t count = 0;
+  MergeSample sample;
+  std::vector<Bytes> pair;  // the largest that the merge itself will combine
+  BlockId first_of_pair;
+  for (const Resident& block : residents_.all()) {
+    const Bytes* value = value_at(&block);
+    if (value == nullptr) continue;
+    ++count;
+    sample.value_bytes += value->size();
+    const std::uint32_t next = order_.position_of(block.id) + 1;
+    if (next % 2 == 0 || next == order_.size()) continue;
+    const Bytes* other = value_at(residents_.find(order_.at(next)));
+    if (other != nullptr &&
+        (pair.empty() || value->size() + other->size() > pair[0].size() + pair[1].size())) {
+      pair = {*value, *other};
+      first_of_pair = block.id;
+    }
+  }
+  if (count == 0) return;
+  sample.value_bytes /= count;
+  if (!pair.empty()) {
+    guard(first_of_pair, round, [&] {
+      const Time start = host_.now();
+      const std::size_t combined = leg.merge->fold(pair).size();
+      sample.combine_time = host_.now() - start;
+      sample.growth = static_cast<float>(2 * combined + 2) /
+                      static_cast<float>(pair[0].size() + pair[1].size() + 2);
+    });
+  }
+  progress_.samples[leg.merge->index] = sample;
+}
+
+// Measures a few blocks, without copying them, so that a commit can be priced before it is made.
+void Worker::sample_state_size() {
+  if (settings_.commit_every > 0 || unloaded_ > 0) return;
+  const Time start = host_.now();
+  const std::size_t count = std::min(blocks_in_size_sample, residents_.size());
+  std::uint64_t bytes = 0;
+  ++size_samples_;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t index = (size_samples_ + i * residents_.size() / count) % residents_.size();
+    const Resident& block = residents_.all()[index];
+    guard(block.id, block.round, [&] { bytes += write(block, nullptr); });
+  }
+  progress_.state_bytes = bytes * residents_.size() / count;
+  const Time end = host_.now();
+  next_size_sample_ = end + std::max(between_size_samples, (end - start) * 200);
+}
+
+}  // namespace bw

@@ -1,0 +1,109 @@
+#include "protocol/worker/residents.hpp"
+
+#include <algorithm>
+
+#include "core/require.hpp"
+
+namespace bw {
+
+void Mailbox::put(Letter&& letter, Round now) {
+  BW_REQUIRE(letter.round >= now);
+  if (letter.round == now) {
+    current_.push_back(std::move(letter));
+  } else if (letter.round == now + 1) {
+    next_.push_back(std::move(letter));
+  } else {
+    later_.push_back(std::move(letter));
+    std::ranges::push_heap(later_, std::greater(), &Letter::round);
+  }
+}
+
+void Mailbox::turn_to(Round now) {
+  current_.clear();
+  current_.swap(next_);
+  while (!later_.empty() && later_.front().round == now + 1) {
+    std::ranges::pop_heap(later_, std::greater(), &Letter::round);
+    next_.push_back(std::move(later_.back()));
+    later_.pop_back();
+  }
+}
+
+void Residents::on_epoch(const Placement& placement, WorkerId self, Epoch known, Round next,
+                         Resident::Phase phase) {
+  Residents fresh;
+  for (const Placement::Run& run : placement.runs) {
+    if (run.worker != self) continue;
+    if (fresh.stretches_.empty() || fresh.stretches_.back().blocks.end != run.blocks.first) {
+      fresh.stretches_.push_back({run.blocks, fresh.blocks_.size()});
+    }
+    fresh.stretches_.back().blocks.end = run.blocks.end;
+    for (BlockId id = run.blocks.first; id < run.blocks.end; id = id + 1) {
+      if (run.since > known) {
+        fresh.blocks_.push_back({.id = id, .phase = phase, .round = next});
+      } else {
+        BW_REQUIRE(find(id) != nullptr);
+        fresh.blocks_.push_back(std::move(*find(id)));
+      }
+    }
+  }
+  *this = std::move(fresh);
+
+  slowest_ =
+      blocks_.empty() ? next : std::ranges::min_element(blocks_, {}, &Resident::round)->round;
+  for (Resident& block : blocks_) {
+    const std::size_t lead = block.round.value - slowest_.value;
+    if (lead >= blocks_in_round_.size()) blocks_in_round_.resize(lead + 1);
+    ++blocks_in_round_[lead];
+    block.queued = block.parked = false;
+    wake(block);
+  }
+}
+
+Resident* Residents::find(BlockId block) {
+  const auto end_of = [](const Stretch& stretch) { return stretch.blocks.end; };
+  const auto stretch = std::ranges::upper_bound(stretches_, block, {}, end_of);
+  if (stretch == stretches_.end() || block < stretch->blocks.first) return nullptr;
+  return &blocks_[stretch->index + (block.value - stretch->blocks.first.value)];
+}
+
+void Residents::wake(Resident& block) {
+  if (!std::exchange(block.queued, true))
+    (block.loaded() ? runnable_ : loadable_).push_back(&block);
+}
+
+Resident* Residents::next() {
+  if (idle()) return nullptr;
+  auto& queue = runnable_.empty() ? loadable_ : runnable_;
+  Resident* block = queue.front();
+  queue.pop_front();
+  block->queued = false;
+  return block;
+}
+
+void Residents::park(Resident& block) {
+  if (!std::exchange(block.parked, true)) parked_.push_back(&block);
+}
+
+void Residents::wake_parked() {
+  for (Resident* block : parked_) {
+    block->parked = false;
+    wake(*block);
+  }
+  parked_.clear();
+}
+
+void Residents::advance(Resident& block) {
+  const std::size_t lead = block.round.value - slowest_.value;
+  if (lead + 1 == blocks_in_round_.size()) blocks_in_round_.push_back(0);
+  --blocks_in_round_[lead];
+  ++blocks_in_round_[lead + 1];
+  if (blocks_in_round_.front() == 0) {
+    blocks_in_round_.pop_front();
+    slowest_ = slowest_ + 1;
+  }
+  block.round = block.round + 1;
+  block.phase = Resident::Phase::ready;
+  block.mailbox.turn_to(block.round);
+}
+
+}  // namespace bw

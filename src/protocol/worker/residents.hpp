@@ -1,0 +1,89 @@
+#pragma once
+
+// The blocks on one worker: where each stands, the letters that wait for it, and which can run.
+
+#include <deque>
+
+#include "protocol/worker/pattern.hpp"
+
+namespace bw {
+
+// Letters for one block, kept apart by round.
+class Mailbox {
+ public:
+  // `now` is the round that the block is in.
+  void put(Letter&& letter, Round now);
+  std::vector<Letter>& current() { return current_; }
+  // Drops the current letters; the block has gone on to `now`.
+  void turn_to(Round now);
+
+ private:
+  std::vector<Letter> current_;
+  std::vector<Letter> next_;
+  std::vector<Letter> later_;  // a heap, the earliest first. Long only in a replay
+};
+
+struct Resident {
+  enum class Phase : std::uint8_t {
+    absent,    // waits for its saved state
+    unloaded,  // can be loaded, or decoded from `saved`
+    ready,     // has finished the round before: the only phase in which it can be saved
+    prepared,  // has done the round's local work
+    sent,      // waits for the round's letters, or its merged value
+    finished,
+  };
+
+  BlockId id;
+  Phase phase = Phase::absent;
+  bool queued = false;
+  bool parked = false;
+  bool in_cut = false;  // has been saved for the open cut
+  Round round;
+  std::size_t expected = 0;  // letters, once it has sent
+  BlockData data;
+  Mailbox mailbox;
+  Bytes saved;
+
+  bool loaded() const { return phase > Phase::unloaded; }
+};
+
+class Residents {
+ public:
+  // Takes the blocks that `placement` gives to `self`. Those that have not been restored since
+  // epoch `known` stay as they are; the rest start over in round `next`, in `phase`.
+  void on_epoch(const Placement& placement, WorkerId self, Epoch known, Round next,
+                Resident::Phase phase);
+
+  std::span<Resident> all() { return blocks_; }
+  std::size_t size() const { return blocks_.size(); }
+  Resident* find(BlockId block);
+
+  // The queue of blocks that may be able to run. Loaded blocks go first: they are in the cache,
+  // and others may be waiting for them.
+  void wake(Resident& block);
+  Resident* next();
+  bool idle() const { return runnable_.empty() && loadable_.empty(); }
+
+  // For a block that waits on something other than its letters, until wake_parked().
+  void park(Resident& block);
+  void wake_parked();
+
+  void advance(Resident& block);
+  Round slowest() const { return slowest_; }
+
+ private:
+  struct Stretch {
+    BlockRange blocks;
+    std::size_t index;
+  };
+
+  std::vector<Resident> blocks_;  // by rising id
+  std::vector<Stretch> stretches_;
+  std::deque<Resident*> runnable_;
+  std::deque<Resident*> loadable_;
+  std::vector<Resident*> parked_;
+  Round slowest_;
+  std::deque<std::uint32_t> blocks_in_round_;  // from the slowest on
+};
+
+}  // namespace bw

@@ -1,0 +1,240 @@
+// A block goes round and round: prepare, send, wait, receive. Nothing but its own letters holds it
+// back, apart from a merged value that it needs and the limit that an open cut sets.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/require.hpp"
+#include "protocol/worker.hpp"
+
+namespace bw {
+
+using Phase = Resident::Phase;
+
+Worker::Worker(const detail::Plan& plan, const Settings& settings, Life life, std::uint16_t slot,
+               WorkerHost& host)
+    : plan_(plan), settings_(settings), life_(life), host_(host), order_(plan), self_{{}, slot} {}
+
+bool Worker::step() {
+  if (halted() || !journey_->itinerary) return false;
+  Resident* block = residents_.next();
+  if (block == nullptr) return false;
+  guard(block->id, block->round, [this, block] { run(*block); });
+  return true;
+}
+
+void Worker::guard(BlockId block, Round round, const std::function<void()>& callbacks) {
+  const auto fail = [&](Verdict verdict, std::string_view why) {
+    const Resident* resident = residents_.find(block);
+    if (resident != nullptr) round = resident->loaded() ? resident->round : resident->round - 1;
+    journey_->failure = {verdict, verdict == Verdict::bad_input
+                                      ? std::string(why)
+                                      : fmt::format("block {} failed in round {}: {}", block.value,
+                                                    round.value, why)};
+  };
+  host_.enter_callback(block, round);
+  try {
+    callbacks();
+  } catch (const BadInput& error) {
+    fail(Verdict::bad_input, error.what());
+  } catch (const std::exception& error) {
+    fail(Verdict::failed, error.what());
+  } catch (...) {
+    fail(Verdict::failed, "it threw something that is not a std::exception");
+  }
+  host_.leave_callback();
+}
+
+// Does at most one round's real work, so that other blocks and the network get their turn.
+void Worker::run(Resident& block) {
+  if (block.phase == Phase::absent || block.phase == Phase::finished) return;
+  if (block.phase == Phase::unloaded) load(block);
+  for (bool worked = false; !halted();) {
+    const Leg& leg = journey_->itinerary->at(block.round);
+    if (block.phase == Phase::ready) {
+      if (!prepare(block, leg)) return;
+      worked = worked || !leg.chores.empty() || leg.merge == nullptr;
+    }
+    if (block.phase == Phase::prepared && !send(block, leg)) return;
+    if (worked && block.mailbox.current().size() == block.expected) return residents_.wake(block);
+    if (!receive(block, leg)) return;
+  }
+}
+
+void Worker::load(Resident& block) {
+  const Round round = block.round - 1;
+  host_.enter_callback(block.id, round);
+  if (commit_) {
+    Reader reader(block.saved);
+    reader(block.data.carried);
+    block.data.state = plan_.restore(reader);
+    if (reader.left() > 0) throw Malformed("its state reads back shorter than it was written");
+    block.saved = {};
+  } else {
+    const Time start = host_.now();
+    const MergedValues none;
+    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0)));
+    progress_.read_seconds += std::chrono::duration<double>(host_.now() - start).count();
+    if (unloaded_ == 1) host_.check_input();
+  }
+  --unloaded_;
+  block.phase = Phase::ready;
+}
+
+bool Worker::prepare(Resident& block, const Leg& leg) {
+  if (!pass_cut(block, leg)) {
+    residents_.park(block);
+    return false;
+  }
+  journey_->furthest = std::max(journey_->furthest, block.round);
+  host_.enter_callback(block.id, block.round);
+  void* state = block.data.state.get();
+  for (const Leg::Chore& chore : leg.chores) {
+    chore.work->run(state, context(block, leg, chore.iteration));
+  }
+  if (leg.opens_merge()) {
+    BW_REQUIRE(block.data.carried.empty());
+    block.data.carried.push_back(
+        leg.merge->value_of(state, context(block, leg, leg.cursor.iteration())));
+  }
+  block.phase = Phase::prepared;
+  return true;
+}
+
+bool Worker::send(Resident& block, const Leg& leg) {
+  if (leg.awaits_schedule()) {
+    residents_.park(block);
+    return false;
+  }
+  const bool is_root = block.id == order_.root();
+  block.expected = 0;
+  switch (leg.kind) {
+    case Leg::Kind::letters:
+      drafted_.clear();
+      leg.pattern->send(block.data, context(block, leg, leg.cursor.iteration()), drafted_);
+      for (Letter& letter : drafted_) post(std::move(letter));
+      block.expected = leg.pattern->expects(block.id);
+      break;
+    case Leg::Kind::hand_back:
+      if (is_root) on_value(block.round, std::exchange(block.data.carried, {}).at(0));
+      journey_->values.need(block.round);
+      break;
+    case Leg::Kind::idle:
+      break;
+    case Leg::Kind::end:
+      if (is_root) {
+        Bookmark last{leg.cursor, leg.start.values};
+        if (leg.merge != nullptr) {
+          last.values.set(leg.merge->index, std::exchange(block.data.carried, {}).at(0));
+        }
+        journey_->result = to_bytes(last);
+        save(bookmark_id(), journey_->result, true);
+      }
+      block.phase = Phase::finished;
+      ++finished_;
+      return false;
+  }
+  block.phase = Phase::sent;
+  return true;
+}
+
+bool Worker::receive(Resident& block, const Leg& leg) {
+  std::vector<Letter>& letters = block.mailbox.current();
+  if (letters.size() < block.expected) return false;
+  BW_REQUIRE(letters.size() == block.expected);
+
+  const Bytes* value = nullptr;
+  if (leg.kind == Leg::Kind::letters) {
+    std::ranges::sort(letters, {}, &Letter::from);
+    leg.pattern->receive(block.data, context(block, leg, leg.cursor.iteration()), letters);
+  } else if (leg.kind == Leg::Kind::hand_back) {
+    value = journey_->values.find(block.round);
+    if (value == nullptr) {
+      residents_.park(block);
+      return false;
+    }
+  }
+  if (block.round == journey_->itinerary->last()) journey_->itinerary->extend(value);
+  residents_.advance(block);
+  return true;
+}
+
+Block Worker::context(const Resident& block, const Leg& leg, std::int64_t iteration) const {
+  return {plan_.decomposition, block.id, block.round, Moment(leg.start.values, iteration)};
+}
+
+void Worker::post(Letter&& letter) {
+  if (Resident* local = residents_.find(letter.to)) {
+    if (!is_replayed(letter)) deliver(*local, std::move(letter));
+    return;
+  }
+  const WorkerId worker = view_->placement.find(letter.to).worker;
+  if (worker.machine != self_.machine) journey_->log.on_sent(letter);
+  outgoing_[worker].push_back(std::move(letter));
+}
+
+void Worker::deliver(Resident& block, Letter&& letter) {
+  const bool is_current = letter.round == block.round;
+  block.mailbox.put(std::move(letter), block.round);
+  if (is_current && block.phase == Phase::sent &&
+      block.mailbox.current().size() >= block.expected) {
+    residents_.wake(block);
+  }
+}
+
+void Worker::on_peer_message(PeerMessage message) {
+  if (!view_ || message.epoch > view_->epoch) {
+    from_later_epochs_.push_back(std::move(message));
+    return;
+  }
+  if (halted()) return;
+  if (auto* letters = std::get_if<Letters>(&message.body)) {
+    on_letters(message.epoch, message.from, std::move(letters->letters));
+  } else if (message.epoch < view_->epoch) {
+    // The tree has changed, and everyone asks again.
+  } else if (const auto* wanted = std::get_if<ValueWanted>(&message.body)) {
+    if (!journey_->values.on_wanted(message.from, wanted->round)) raise_doubt("value-forgotten");
+  } else {
+    const auto& given = std::get<ValueGiven>(message.body);
+    on_value(given.round, given.value);
+  }
+}
+
+// A letter outlives its epoch, but not the restoring of its sender or its receiver.
+void Worker::on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters) {
+  const auto is_restored = [&](BlockId block) {
+    return view_->placement.find(block).since > epoch;
+  };
+  for (Letter& letter : letters) {
+    if (epoch < view_->epoch && (is_restored(letter.from) || is_restored(letter.to))) continue;
+    if (is_replayed(letter)) continue;
+    if (from.machine != self_.machine) journey_->log.on_received(letter);
+    Resident* block = residents_.find(letter.to);
+    BW_REQUIRE(block != nullptr);
+    deliver(*block, std::move(letter));
+  }
+}
+
+void Worker::on_value(Round round, const Bytes& value) {
+  if (!journey_->values.on_given(round, value)) raise_doubt("value-differs");
+  residents_.wake_parked();
+}
+
+void Worker::send_letters() {
+  for (auto& [worker, letters] : outgoing_) send_to(worker, Letters{std::move(letters)});
+  outgoing_.clear();
+}
+
+void Worker::send_to(WorkerId worker, PeerMessage::Body body) {
+  host_.send(view_->member(worker.machine), worker.slot, {view_->epoch, self_, std::move(body)});
+}
+
+std::optional<Time> Worker::flush() {
+  if (!view_) return std::nullopt;
+  send_letters();
+  if (!halted()) trim_history();
+  return report();
+}
+
+}  // namespace bw
