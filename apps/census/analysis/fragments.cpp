@@ -1,0 +1,194 @@
+#include "census/analysis/fragments.hpp"
+
+#include <bit>
+
+#include "census/analysis/disjoint_sets.hpp"
+#include "census/kernel.hpp"
+
+namespace census {
+
+void Fragment::add(const Fragment& other) {
+  first_cell = std::min(first_cell, other.first_cell);
+  cells += other.cells;
+  weight += other.weight;
+  x += other.x;
+  cos += other.cos;
+  y += other.y;
+  vorticity += other.vorticity;
+  min_w = std::min(min_w, other.min_w);
+  rotation = other.rotation;
+  first_level = std::min(first_level, other.first_level);
+  end_level = std::max(end_level, other.end_level);
+}
+
+namespace {
+
+class Labeller {
+ public:
+  Labeller(const bw::Box& bounds, const Geometry& geometry)
+      : geometry_(geometry), lower_(bounds.lower), shape_(bounds.shape()) {
+    const bw::Coords cells = geometry.axes.shape();
+    for (const Axis axis : {depth_axis, y_axis, x_axis}) {
+      const bool wraps = axis == x_axis && geometry.axes.periodic();
+      open_below_[axis] = wraps || bounds.lower[axis] > 0;
+      open_above_[axis] = wraps || bounds.upper[axis] < cells[axis];
+    }
+  }
+
+  void add_level(const Slice& slice, float threshold) {
+    const auto level = static_cast<std::uint32_t>(level_starts_.size() - 1);
+    const std::int64_t words = divide_up(shape_[x_axis], 64);
+    const Candidate* next = slice.candidates.data();
+    for (std::uint32_t row = 0; row < shape_[y_axis]; ++row) {
+      const std::uint32_t row_begin = (level * shape_[y_axis] + row) * shape_[x_axis];
+      const std::size_t row_start = runs_.size();
+      for (std::int64_t word = 0; word < words; ++word) {
+        for (std::uint64_t bits = slice.mask[row * words + word]; bits != 0; bits &= bits - 1) {
+          const Candidate& cell = *next++;
+          if (!(cell.w < threshold)) continue;
+          const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
+          const std::uint32_t positive = cell.vorticity > 0 ? 1 : 0;
+          if (runs_.size() == row_start || runs_.back().end != row_begin + column ||
+              runs_.back().label != positive) {
+            runs_.push_back({row_begin + column, row_begin + column, positive});
+            places_.push_back({level, row, column, 0, 0});
+          }
+          ++runs_.back().end;
+          places_.back().min_w = std::min(places_.back().min_w, cell.w);
+          places_.back().vorticity += geometry_.width_x[lower_[x_axis] + column] * cell.vorticity;
+        }
+      }
+    }
+    level_starts_.push_back(runs_.size());
+  }
+
+  Labelled finish(std::int64_t min_cells) {
+    const auto [set_of, sets] = connect();
+    std::vector<Fragment> all(sets);
+    std::vector<bool> open(sets);
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
+      all[set_of[i]].add(measure(i));
+      for_each_open_side(i, [&, set = set_of[i]](auto&&...) { open[set] = true; });
+    }
+
+    Labelled result;
+    Findings& findings = result.findings;
+    constexpr std::uint32_t dropped = UINT32_MAX;
+    std::vector<std::uint32_t> kept_as(sets, dropped);
+    std::vector<std::int64_t> level_zero;  // where each fragment's area at level 0 would be
+    std::int64_t levels = 0;
+    for (std::uint32_t set = 0; set < sets; ++set) {
+      if (all[set].cells < min_cells && !open[set]) continue;
+      kept_as[set] = findings.fragments.size();
+      findings.fragments.push_back(all[set]);
+      level_zero.push_back(levels - all[set].first_level + lower_[depth_axis]);
+      levels += all[set].end_level - all[set].first_level;
+    }
+
+    std::vector<double> areas(levels);
+    result.outline.lower[time_axis].reserve(runs_.size());
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
+      const std::uint32_t fragment = kept_as[set_of[i]];
+      if (fragment == dropped) continue;
+      runs_[i].label += 2 * fragment;
+      areas[level_zero[fragment] + places_[i].level] += area(i);
+      result.outline.lower[time_axis].push_back(runs_[i]);
+      for_each_open_side(i, [&](auto side, Axis axis, std::uint32_t begin, std::uint32_t cells) {
+        (result.outline.*side)[axis].push_back({begin, begin + cells, runs_[i].label});
+      });
+    }
+    findings.areas.assign(areas.begin(), areas.end());
+    return result;
+  }
+
+ private:
+  // Where a run starts in the block, and what its cells hold.
+  struct Place {
+    std::uint32_t level;
+    std::uint32_t row;
+    std::uint32_t column;
+    float min_w;
+    double vorticity;  // weighted by width
+  };
+
+  DisjointSets::Numbering connect() const {
+    DisjointSets sets(runs_.size());
+    const auto join_levels = [&](std::size_t a, std::int64_t shift, std::size_t b) {
+      const auto level = [&](std::size_t k) {
+        return std::span(runs_).subspan(level_starts_[k], level_starts_[k + 1] - level_starts_[k]);
+      };
+      for_each_meeting(level(a), shift, level(b), [&](std::size_t i, std::size_t j, std::uint32_t) {
+        sets.join(level_starts_[a] + i, level_starts_[b] + j);
+      });
+    };
+    for (std::size_t k = 0; k + 1 < level_starts_.size(); ++k) {
+      join_levels(k, shape_[x_axis], k);
+      if (k > 0) join_levels(k - 1, shape_[y_axis] * shape_[x_axis], k);
+    }
+    return std::move(sets).number();
+  }
+
+  Geometry::Columns columns(std::size_t run) const {
+    const Geometry::Columns* west = &geometry_.before_column[lower_[x_axis] + places_[run].column];
+    const Geometry::Columns* east = west + (runs_[run].end - runs_[run].begin);
+    return {east->width - west->width, east->x - west->x, east->cos - west->cos};
+  }
+
+  double area(std::size_t run) const {
+    return columns(run).width * geometry_.width_y[lower_[y_axis] + places_[run].row];
+  }
+
+  Fragment measure(std::size_t run) const {
+    const Place& place = places_[run];
+    const std::int64_t k = lower_[depth_axis] + place.level;
+    const std::int64_t j = lower_[y_axis] + place.row;
+    const std::int64_t i = lower_[x_axis] + place.column;
+    const double section = geometry_.width_y[j] * geometry_.width_depth[k];
+    const Geometry::Columns sums = columns(run);
+    return {.first_cell = (k * std::ssize(geometry_.ay) + j) * std::ssize(geometry_.ax) + i,
+            .cells = runs_[run].end - runs_[run].begin,
+            .weight = section * sums.width,
+            .x = section * sums.x,
+            .cos = section * sums.cos,
+            .y = section * sums.width * geometry_.axes.y.values[j],
+            .vorticity = section * place.vorticity,
+            .min_w = place.min_w,
+            .rotation = runs_[run].positive() ? 1 : -1,
+            .first_level = static_cast<std::int32_t>(k),
+            .end_level = static_cast<std::int32_t>(k + 1)};
+  }
+
+  // Calls `visit(side, axis, begin, cells)` for each side with a neighbor on which a run lies.
+  void for_each_open_side(std::size_t run, const auto& visit) const {
+    const auto [level, row, column, min_w, vorticity] = places_[run];
+    const std::uint32_t cells = runs_[run].end - runs_[run].begin;
+    const auto check = [&](Axis axis, std::int64_t first, std::int64_t end, std::int64_t begin,
+                           std::uint32_t count) {
+      if (open_below_[axis] && first == 0) visit(&Outline::lower, axis, begin, count);
+      if (open_above_[axis] && end == shape_[axis]) visit(&Outline::upper, axis, begin, count);
+    };
+    check(depth_axis, level, level + 1, row * shape_[x_axis] + column, cells);
+    check(y_axis, row, row + 1, level * shape_[x_axis] + column, cells);
+    check(x_axis, column, column + cells, level * shape_[y_axis] + row, 1);
+  }
+
+  const Geometry& geometry_;
+  bw::Coords lower_;
+  bw::Coords shape_;
+  std::array<bool, bw::max_axes> open_below_{};
+  std::array<bool, bw::max_axes> open_above_{};
+  std::vector<Run> runs_;
+  std::vector<Place> places_;
+  std::vector<std::size_t> level_starts_{0};
+};
+
+}  // namespace
+
+Labelled label_cores(std::span<const Slice> slices, std::span<const float> thresholds,
+                     const bw::Box& bounds, const Geometry& geometry, std::int64_t min_cells) {
+  Labeller labeller(bounds, geometry);
+  for (std::size_t k = 0; k < slices.size(); ++k) labeller.add_level(slices[k], thresholds[k]);
+  return labeller.finish(min_cells);
+}
+
+}  // namespace census

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "census/analysis/okubo_weiss.hpp"
+#include "census/analysis/runs.hpp"
+
+namespace census {
+
+// Cores that are connected inside one block: an eddy, or a part of one.
+struct Fragment {
+  std::int64_t first_cell = INT64_MAX;  // in C order through the whole snapshot
+  std::int64_t cells = 0;
+  // The sum of the cells' weights, and weighted sums. See Geometry::Columns for `x` and `cos`.
+  double weight = 0;
+  double x = 0;
+  double cos = 0;
+  double y = 0;
+  double vorticity = 0;
+  float min_w = 0;
+  std::int32_t rotation = 0;
+  std::int32_t first_level = INT32_MAX;
+  std::int32_t end_level = 0;
+
+  void add(const Fragment& other);
+};
+
+// Fragment `ours` touches fragment `theirs` of another block, or of its own across the seam.
+struct Join {
+  bw::BlockId block;
+  std::uint32_t theirs = 0;
+  std::uint32_t ours = 0;
+};
+
+// What one block found in one snapshot, for the snapshot's collector.
+struct Findings {
+  std::int64_t snapshot = 0;
+  std::vector<Fragment> fragments;
+  std::vector<float> areas;  // at each level of each fragment in turn
+  std::vector<Join> joins;
+  std::vector<Overlap> overlaps;  // with the fragments at the same place in the snapshot before
+};
+
+// The runs on a block's sides, by axis. Along time, the side of a snapshot is all of it.
+struct Outline {
+  std::array<std::vector<Run>, bw::max_axes> lower;
+  std::array<std::vector<Run>, bw::max_axes> upper;  // none for time, as it would equal `lower`
+};
+
+struct Labelled {
+  Findings findings;
+  Outline outline;
+};
+
+// Steps 3 and 4 of census.md inside the block `bounds`, for one snapshot, given a threshold for
+// each of its slices. A fragment that is too small is dropped here, unless it may go on in another
+// block.
+Labelled label_cores(std::span<const Slice> slices, std::span<const float> thresholds,
+                     const bw::Box& bounds, const Geometry& geometry, std::int64_t min_cells);
+
+}  // namespace census

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "census/analysis/ghosts.hpp"
+#include "census/analysis/thresholds.hpp"
+#include "census/criteria.hpp"
+
+namespace census {
+
+// A cell whose W is low enough that it may turn out to be a core.
+struct Candidate {
+  float w;
+  float vorticity;
+};
+
+// All that a block keeps of one level of one snapshot, which is about a fifth of its cells.
+struct Slice {
+  std::vector<std::uint64_t> mask;  // a bit for each cell, set for candidates; rows start new words
+  std::vector<Candidate> candidates;
+  Moments moments;
+};
+
+// Steps 1 and 2 of census.md for one snapshot of the block `bounds`: a slice for each level.
+std::vector<Slice> okubo_weiss(std::span<const Patch> patches,
+                               const Components<Encoding>& encodings, const bw::Box& bounds,
+                               const Geometry& geometry, const Criteria& criteria);
+
+}  // namespace census

@@ -1,0 +1,110 @@
+#include "census/analysis/stencils.hpp"
+
+#include <bit>
+#include <cmath>
+
+#include "census/kernel.hpp"
+
+#ifdef __SSE2__
+#include <immintrin.h>
+#endif
+
+namespace census {
+namespace {
+
+[[gnu::always_inline]] inline float or_center(float neighbor, float center) {
+  return std::isnan(neighbor) ? center : neighbor;
+}
+
+// A bit for each of 64 values.
+[[gnu::always_inline]] inline std::uint64_t below(const float* values, float ceiling) {
+  std::uint64_t bits = 0;
+#ifdef __SSE2__
+  for (int i = 0; i < 64; i += 4) {
+    const __m128 lower = _mm_cmplt_ps(_mm_loadu_ps(values + i), _mm_set1_ps(ceiling));
+    bits |= static_cast<std::uint64_t>(_mm_movemask_ps(lower)) << i;
+  }
+#else
+  for (int i = 0; i < 64; ++i) bits |= static_cast<std::uint64_t>(values[i] < ceiling) << i;
+#endif
+  return bits;
+}
+
+}  // namespace
+
+// Land is found from the values on every pass, since an overflow can make more of it.
+CENSUS_KERNEL void smooth_row(Rows rows, std::int64_t count) {
+#pragma GCC ivdep
+  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
+    const float c = rows.center[i];
+    const float w = or_center(rows.center[i - 1], c);
+    const float e = or_center(rows.center[i + 1], c);
+    const float s = or_center(rows.south[i], c);
+    const float n = or_center(rows.north[i], c);
+    rows.south[i] = (((w + e) + (s + n)) + 4 * c) * 0.125F;
+  }
+}
+
+CENSUS_KERNEL void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
+                                   float* vorticity) {
+#pragma GCC ivdep
+  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
+    const float ux = ((u.center[i + 1] - u.center[i - 1]) * metric.ax[i]) * metric.cy;
+    const float vx = ((v.center[i + 1] - v.center[i - 1]) * metric.ax[i]) * metric.cy;
+    const float uy = (u.north[i] - u.south[i]) * metric.ay;
+    const float vy = (v.north[i] - v.south[i]) * metric.ay;
+    const float sn = ux - vy;
+    const float ss = vx + uy;
+    const float vort = vx - uy;
+    w[i] = std::isnan(u.center[i]) ? undefined : (sn * sn + ss * ss) - vort * vort;
+    vorticity[i] = vort;
+  }
+}
+
+// Sums deviations from a value near the mean, so that they do not cancel. Each lane has sums of its
+// own, so that the order of additions is the same at every width of vector.
+CENSUS_KERNEL void add_moments(const float* w, std::int64_t count, Moments& moments) {
+  auto origin = static_cast<float>(moments.mean);
+  if (moments.count == 0) {
+    const float* first = std::find_if(w, w + count, [](float value) { return !std::isnan(value); });
+    if (first == w + count) return;
+    origin = *first;
+  }
+  std::array<std::int32_t, lanes> counts{};
+  std::array<double, lanes> sums{};
+  std::array<double, lanes> squares{};
+  for (std::int64_t i = 0; i < count; i += lanes) {
+#pragma GCC unroll 1
+    for (int lane = 0; lane < lanes; ++lane) {
+      const double deviation = static_cast<double>(or_center(w[i + lane], origin)) - origin;
+      counts[lane] += std::isnan(w[i + lane]) ? 0 : 1;
+      sums[lane] += deviation;
+      squares[lane] += deviation * deviation;
+    }
+  }
+  for (int half = lanes / 2; half > 0; half /= 2) {
+    for (int lane = 0; lane < half; ++lane) {
+      counts[lane] += counts[lane + half];
+      sums[lane] += sums[lane + half];
+      squares[lane] += squares[lane + half];
+    }
+  }
+  if (counts[0] == 0) return;
+  const double mean = sums[0] / counts[0];
+  const double spread = squares[0] - sums[0] * mean;
+  moments.add({static_cast<double>(counts[0]), origin + mean, spread < 0 ? 0 : spread});
+}
+
+CENSUS_KERNEL Candidate* keep_candidates(const float* w, const float* vorticity, std::int64_t count,
+                                         float ceiling, std::uint64_t* mask, Candidate* out) {
+  for (std::int64_t first = 0; first < count; first += 64) {
+    std::uint64_t bits = *mask++ = below(w + first, ceiling);
+    for (; bits != 0; bits &= bits - 1) {
+      const std::int64_t i = first + std::countr_zero(bits);
+      *out++ = {w[i], vorticity[i]};
+    }
+  }
+  return out;
+}
+
+}  // namespace census

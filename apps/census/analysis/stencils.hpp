@@ -1,0 +1,35 @@
+#pragma once
+
+// The arithmetic of census.md on one row at a time. Every `count` is a multiple of `lanes`.
+
+#include "census/analysis/okubo_weiss.hpp"
+
+namespace census {
+
+// A row and its neighbors. `center` is also read one cell past each of its ends.
+struct Rows {
+  float* south;
+  const float* center;
+  const float* north;
+};
+
+// Writes the smoothed center row over the south row, which no later row needs.
+void smooth_row(Rows rows, std::int64_t count);
+
+struct RowMetric {
+  const float* ax;
+  float ay;
+  float cy;
+};
+void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
+                     float* vorticity);
+
+// Adds the defined values of a row.
+void add_moments(const float* w, std::int64_t count, Moments& moments);
+
+// Marks and appends the cells with W below `ceiling`, and returns the new end of `out`.
+// Here `count` is a multiple of 64.
+Candidate* keep_candidates(const float* w, const float* vorticity, std::int64_t count,
+                           float ceiling, std::uint64_t* mask, Candidate* out);
+
+}  // namespace census

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <blockwork/bytes.hpp>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "census/geometry.hpp"
+
+namespace census {
+
+inline constexpr std::uint32_t no_eddy = UINT32_MAX;
+
+// An eddy as the collector of its snapshot knows it. Floats keep sixteen times the precision that
+// census.md asks for.
+struct Eddy {
+  std::int64_t first_cell = 0;  // in C order through its snapshot
+  std::int64_t cells = 0;
+  std::uint32_t previous = no_eddy;  // on its track: an index into the snapshot before
+  std::int32_t rotation = 0;
+  std::uint32_t top_level = 0;
+  std::uint32_t bottom_level = 0;
+  float x = 0;
+  float y = 0;
+  float depth = 0;
+  float area = 0;
+  float min_w = 0;
+  float mean_vorticity = 0;
+};
+
+// An eddy with its place among all snapshots.
+struct Row {
+  std::int64_t id = 0;
+  std::int64_t track = 0;
+  std::int64_t snapshot = 0;
+  Eddy eddy;
+
+  double radius() const;
+  bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
+};
+
+// The value of the last merge. It travels packed, in about a quarter of the bytes of its text.
+class Catalog {
+ public:
+  void add(std::int64_t snapshot, std::span<const Eddy> eddies);  // which are sorted by first cell
+  void append(Catalog other);
+
+  std::int64_t size() const;
+
+  // Calls `visit` with the rows of each snapshot in turn, following the tracks as it goes.
+  void read(const Axes& axes, const std::function<void(std::span<const Row>)>& visit) const;
+
+  void serialize(auto& archive) { archive(pages_); }
+
+ private:
+  struct Page {
+    std::int64_t snapshot = 0;
+    std::int64_t count = 0;
+    bw::Bytes eddies;
+  };
+  std::vector<Page> pages_;  // in no order
+};
+
+}  // namespace census

@@ -1,0 +1,167 @@
+// The command lines of `blockwork census` and `blockwork synth`.
+
+#include "census/census.hpp"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <blockwork/errors.hpp>
+#include <charconv>
+#include <cmath>
+#include <filesystem>
+
+#include "census/cut.hpp"
+#include "census/input/netcdf_source.hpp"
+#include "census/input/synthetic.hpp"
+#include "census/output/output_file.hpp"
+#include "census/output/writers.hpp"
+#include "census/plan.hpp"
+
+namespace census {
+namespace {
+
+constexpr int most_smoothing = 10'000;
+
+void require(bool condition, const std::string& otherwise) {
+  if (!condition) throw bw::BadInput(otherwise);
+}
+
+// Empty unless `text` holds only whole numbers and separators.
+std::vector<std::int64_t> parse_numbers(const std::string& text, char separator) {
+  std::vector<std::int64_t> numbers;
+  const char* const end = text.data() + text.size();
+  for (const char* next = text.data();; ++next) {
+    const auto [stop, error] = std::from_chars(next, end, numbers.emplace_back());
+    if (error != std::errc() || (stop != end && *stop != separator)) return {};
+    if (stop == end) return numbers;
+    next = stop;
+  }
+}
+
+bw::Coords parse_shape(const std::string& text, const char* option) {
+  const std::vector<std::int64_t> numbers = parse_numbers(text, ',');
+  double product = 1;
+  for (const std::int64_t number : numbers) product *= static_cast<double>(number);
+  require(numbers.size() == 4 && std::ranges::min(numbers) > 0,
+          fmt::format("{} takes four positive numbers T,Z,Y,X, not '{}'", option, text));
+  require(std::ranges::max(numbers) <= 1 << 24 && product < 0x1p60,
+          fmt::format("{} {} is too large", option, text));
+  return bw::Coords(numbers);
+}
+
+// False if only the help was asked for, and printed.
+bool parse(CLI::App& app, std::vector<std::string> arguments, const std::string& help) {
+  std::ranges::reverse(arguments);
+  try {
+    app.parse(arguments);
+  } catch (const CLI::CallForHelp&) {
+    fmt::print("{}", help);
+    return false;
+  } catch (const CLI::ParseError& error) {
+    throw bw::BadInput(fmt::format("{}; see {} --help", error.what(), app.get_name()));
+  }
+  return true;
+}
+
+struct Request {
+  std::vector<std::string> files;
+  Components<std::string> names{"u", "v"};
+  std::optional<std::string> synthetic;
+  std::uint64_t seed = 1;
+  std::optional<std::string> blocks;
+  std::string catalog;
+  Criteria criteria;
+  CLI::App app{"Lists every eddy core in every snapshot, and links them into tracks.",
+               "blockwork census"};
+
+  Request() {
+    app.add_option("FILE", files, "NetCDF files, joined along time in this order");
+    app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
+    app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
+    app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
+    app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma");
+    app.add_flag("--zero-is-land", criteria.zero_is_land, "a cell where u and v are zero is land");
+    app.option_defaults()->always_capture_default();
+    app.add_option("--u", names[0], "the variable with the velocity along x");
+    app.add_option("--v", names[1], "the variable with the velocity along y");
+    app.add_option("--smooth", criteria.smooth, "passes of smoothing");
+    app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations");
+    app.add_option("--min-cells", criteria.min_cells, "smaller eddies are dropped");
+    app.add_option("--seed", seed, "of the made-up ocean");
+  }
+
+  void check() const {
+    require(files.empty() == synthetic.has_value(),
+            "give either input files or --synthetic T,Z,Y,X");
+    require(criteria.smooth >= 0 && criteria.smooth <= most_smoothing,
+            fmt::format("--smooth takes a number of passes from 0 to {}", most_smoothing));
+    require(criteria.sigma >= 0 && std::isfinite(criteria.sigma),
+            "--sigma takes a number that is not negative, such as 0.2");
+    require(criteria.threshold.value_or(-1) < 0,
+            "--threshold takes a negative number, such as -2e-11");
+    require(criteria.min_cells >= 0, "--min-cells takes a number that is not negative");
+    require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
+            fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
+    check_writable(catalog);
+    for (const std::string& file : files) {
+      std::error_code absent;
+      require(!std::filesystem::equivalent(file, catalog, absent),
+              fmt::format("the catalog would replace the input {}; choose another path", file));
+    }
+  }
+};
+
+}  // namespace
+
+std::string help() { return Request().app.help(); }
+
+int main(bw::RunOptions options) {
+  Request request;
+  if (!parse(request.app, options.arguments, help() + bw::RunOptions::help())) return 0;
+  request.check();
+  std::optional<bw::Coords> blocks;
+  if (request.blocks) blocks = parse_shape(*request.blocks, "--blocks");
+  const std::unique_ptr<Source> source =
+      request.synthetic
+          ? make_synthetic(parse_shape(*request.synthetic, "--synthetic"), request.seed)
+          : open_netcdf(request.files, request.names);
+  const Survey survey{*source, request.files, request.criteria,
+                      cut_grid(*source, request.criteria, blocks)};
+
+  run_survey(survey, std::move(options), [&](const Catalog& catalog, bw::Result& result) {
+    const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
+    write_by_rename(request.catalog,
+                    [&](const std::string& path) { write(catalog, source->axes(), path); });
+    result.notes["eddies"] = catalog.size();
+    result.notes["blocks"] = fmt::format("{}", fmt::join(survey.grid.blocks, ","));
+    result.notes["catalog"] = request.catalog;
+  });
+  return 0;
+}
+
+int synth_main(std::vector<std::string> arguments) {
+  std::string size;
+  std::string output;
+  std::uint64_t seed = 1;
+  std::optional<std::string> snapshots;
+  CLI::App app("Writes the ocean of `blockwork census --synthetic` as NetCDF.", "blockwork synth");
+  app.add_option("SIZE", size, "T,Z,Y,X: cells along each axis")->required();
+  app.add_option("-o,--output", output, "the file to write")->required();
+  app.add_option("--seed", seed)->capture_default_str();
+  app.add_option("--snapshots", snapshots, "A:B: only those from A up to, but not including, B");
+  if (!parse(app, std::move(arguments), app.help())) return 0;
+
+  const bw::Coords shape = parse_shape(size, "synth");
+  const std::int64_t count = shape[time_axis];
+  const std::vector<std::int64_t> range =
+      snapshots ? parse_numbers(*snapshots, ':') : std::vector<std::int64_t>{0, count};
+  require(range.size() == 2 && 0 <= range[0] && range[0] < range[1] && range[1] <= count,
+          fmt::format("--snapshots takes A:B with 0 <= A < B <= {}", count));
+  check_writable(output);
+  write_by_rename(output, [&](const std::string& path) {
+    write_field(*make_synthetic(shape, seed), range[0], range[1], path);
+  });
+  return 0;
+}
+
+}  // namespace census

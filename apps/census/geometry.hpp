@@ -1,0 +1,55 @@
+#pragma once
+
+#include <blockwork/grid.hpp>
+#include <string>
+#include <vector>
+
+namespace census {
+
+// The census always has all four axes. One that the input lacks has a single cell.
+enum Axis : int { time_axis, depth_axis, y_axis, x_axis };
+
+struct Coordinate {
+  std::vector<double> values;
+  std::string units;
+  double metres = 1;  // in one unit of x or y; of a degree, along the equator
+};
+
+// The coordinates of the input.
+struct Axes {
+  std::int64_t snapshots = 0;
+  Coordinate time;  // has no values unless every snapshot has one, in the same units
+  Coordinate depth{.values = {0}};
+  Coordinate y;
+  Coordinate x;
+  std::string calendar;
+  bool spherical = false;
+
+  bw::Coords shape() const;
+  bool periodic() const;  // in x
+};
+
+extern const double metres_per_degree;
+
+// What the coordinates imply for each column, row and level, in the words of census.md.
+struct Geometry {
+  explicit Geometry(Axes coordinates);
+
+  // Sums over the columns before one, so that a run of any length costs one subtraction.
+  struct Columns {
+    double width = 0;
+    double x = 0;    // width times x, or on a sphere times the sine of the longitude
+    double cos = 0;  // width times the cosine of the longitude
+  };
+
+  Axes axes;
+  std::vector<float> ax;  // undefined at an edge
+  std::vector<float> ay;
+  std::vector<float> cy;
+  std::vector<double> width_x;
+  std::vector<double> width_y;  // times the cosine of the latitude
+  std::vector<double> width_depth;
+  std::vector<Columns> before_column;
+};
+
+}  // namespace census

@@ -1,0 +1,134 @@
+#include "census/input/netcdf_variable.hpp"
+
+#include <fmt/format.h>
+#include <hdf5.h>
+#include <netcdf_filter.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace census {
+namespace {
+
+// An attribute's values, cast to the variable's type T. Those that no T can equal are left out.
+template <class T>
+std::vector<T> values_as(const NetcdfFile& file, int variable, const char* attribute) {
+  const std::vector<double> numbers = file.numbers(variable, attribute);
+  std::vector<T> values;
+  if (file.attribute_type(variable, attribute) == file.type(variable)) {
+    values.resize(numbers.size());  // read again, as a double cannot hold every 64-bit integer
+    file.check(nc_get_att(file.id(), variable, attribute, values.data()));
+  } else {
+    for (const double number : numbers) {
+      if constexpr (std::is_floating_point_v<T>) {
+        values.push_back(static_cast<T>(number));
+      } else if (std::abs(number) < 0x1p63) {
+        values.push_back(static_cast<T>(static_cast<std::int64_t>(number)));
+      }
+    }
+  }
+  return values;
+}
+
+template <class T>
+std::vector<T> missing_values(const NetcdfFile& file, int variable, T default_fill) {
+  std::vector<T> values = values_as<T>(file, variable, "_FillValue");
+  if (values.empty()) values.push_back(default_fill);
+  for (const T value : values_as<T>(file, variable, "missing_value")) {
+    if (std::ranges::find(values, value) == values.end()) values.push_back(value);
+  }
+  std::erase_if(values, [](T value) { return !std::isfinite(static_cast<double>(value)); });
+  return values;
+}
+
+Encoding read_encoding(const NetcdfFile& file, int variable, const std::string& name) {
+  const auto with_fill = [&](auto fill) {
+    return Encoding{.missing = missing_values(file, variable, fill),
+                    .scale = file.number_or(variable, "scale_factor", 1),
+                    .offset = file.number_or(variable, "add_offset", 0)};
+  };
+  // clang-format off
+  switch (file.type(variable)) {
+    case NC_FLOAT:  return with_fill(float{NC_FILL_FLOAT});
+    case NC_DOUBLE: return with_fill(double{NC_FILL_DOUBLE});
+    case NC_BYTE:   return with_fill(std::int8_t{NC_FILL_BYTE});
+    case NC_UBYTE:  return with_fill(std::uint8_t{NC_FILL_UBYTE});
+    case NC_SHORT:  return with_fill(std::int16_t{NC_FILL_SHORT});
+    case NC_USHORT: return with_fill(std::uint16_t{NC_FILL_USHORT});
+    case NC_INT:    return with_fill(std::int32_t{NC_FILL_INT});
+    case NC_UINT:   return with_fill(std::uint32_t{NC_FILL_UINT});
+    case NC_INT64:  return with_fill(std::int64_t{NC_FILL_INT64});
+    case NC_UINT64: return with_fill(std::uint64_t{NC_FILL_UINT64});
+    default: file.refuse(fmt::format("'{}' does not hold numbers; name a velocity", name));
+  }
+  // clang-format on
+}
+
+// Where a contiguous variable of a NetCDF-4 file starts, unless it was never written.
+std::optional<std::int64_t> hdf5_offset(const std::string& path, const std::string& name) {
+  const hid_t file = H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
+  const haddr_t offset = H5Dget_storage_size(dataset) > 0 ? H5Dget_offset(dataset) : HADDR_UNDEF;
+  H5Dclose(dataset);
+  H5Fclose(file);
+  if (offset == HADDR_UNDEF) return std::nullopt;
+  return offset;
+}
+
+void make_plain(Variable& variable, std::int64_t offset, std::endian order, const NetcdfFile& file,
+                const std::vector<Axis>& stored) {
+  Storage& storage = variable.storage;
+  storage.kind = Storage::Kind::plain;
+  storage.offset = offset;
+  variable.encoding.swapped = order != std::endian::native;
+  const std::vector<int> dimensions = file.dimensions(storage.variable);
+  std::int64_t stride = variable.encoding.cell_bytes();
+  for (std::size_t i = stored.size(); i-- > 0;) {
+    storage.strides[stored[i]] = stride;
+    stride *= static_cast<std::int64_t>(file.dimension_length(dimensions[i]));
+  }
+}
+
+}  // namespace
+
+int find_variable(const NetcdfFile& file, const std::string& name) {
+  if (const std::optional<int> variable = file.find(name)) return *variable;
+  file.refuse(fmt::format("has no variable '{}'; choose --u and --v from: {}", name,
+                          fmt::join(file.variable_names(), ", ")));
+}
+
+Variable inspect_variable(const NetcdfFile& file, const std::optional<ClassicHeader>& classic,
+                          const std::string& name, const std::vector<Axis>& stored) {
+  const int id = find_variable(file, name);
+  Variable variable{{.variable = id}, read_encoding(file, id, name)};
+  if (classic) {
+    const ClassicHeader::Variable& place = classic->variables.at(id);
+    make_plain(variable, static_cast<std::int64_t>(place.offset), std::endian::big, file, stored);
+    if (place.has_records) {
+      variable.storage.strides[stored[0]] = static_cast<std::int64_t>(classic->record_bytes);
+    }
+    return variable;
+  }
+
+  int layout = 0;
+  int order = 0;
+  std::size_t filters = 0;
+  std::array<std::size_t, bw::max_axes> chunk{};
+  file.check(nc_inq_var_chunking(file.id(), id, &layout, chunk.data()));
+  file.check(nc_inq_var_endian(file.id(), id, &order));
+  file.check(nc_inq_var_filter_ids(file.id(), id, &filters, nullptr));
+  if (layout == NC_CONTIGUOUS) {
+    if (const auto offset = hdf5_offset(file.path(), name)) {
+      make_plain(variable, *offset, order == NC_ENDIAN_BIG ? std::endian::big : std::endian::little,
+                 file, stored);
+    }
+  } else if (filters > 0) {
+    for (std::size_t i = 0; i < stored.size(); ++i) {
+      variable.storage.grain[stored[i]] = static_cast<std::int64_t>(chunk[i]);
+    }
+  }
+  return variable;
+}
+
+}  // namespace census

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+// Compiles a function for each width of vector, and picks one when the program starts. All give the
+// same bits. The picking happens too early for the thread sanitizer.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+#define CENSUS_KERNEL __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define CENSUS_KERNEL
+#endif
+
+namespace census {
+
+// Land, and anything else that has no value.
+inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
+
+// Floats in the widest vector. Rows are padded to a multiple, so that loops have no remainder.
+inline constexpr std::int64_t lanes = 16;
+
+constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
+constexpr std::int64_t round_up(std::int64_t a, std::int64_t b) { return divide_up(a, b) * b; }
+
+}  // namespace census

@@ -1,0 +1,18 @@
+#pragma once
+
+// Each writes a new file at `path`, or throws bw::JobFailed.
+
+#include "census/catalog.hpp"
+#include "census/input/source.hpp"
+
+namespace census {
+
+void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path);
+
+// As CF point data, with a variable for each column.
+void write_netcdf(const Catalog& catalog, const Axes& axes, const std::string& path);
+
+// The velocities of the snapshots from `first` up to, but not including, `end`. They are float32.
+void write_field(Source& source, std::int64_t first, std::int64_t end, const std::string& path);
+
+}  // namespace census

@@ -1,0 +1,195 @@
+// The census as a plan over blocks. It takes four exchanges and two merges, however large an eddy
+// or long a track is, and each step leaves less behind than the one before.
+
+#include "census/plan.hpp"
+
+#include <blockwork/blockwork.hpp>
+#include <map>
+
+#include "census/analysis/eddies.hpp"
+#include "census/cut.hpp"
+
+namespace census {
+namespace {
+
+// A block's state. Each field is emptied by the step that fills the next.
+struct Tile {
+  std::vector<Velocities> velocities;           // these three have an entry for each snapshot
+  std::vector<std::vector<Slice>> slices;       // of the block
+  std::vector<Labelled> labelled;               //
+  std::map<std::int64_t, Collected> collected;  // the snapshots of which it is the collector
+};
+
+// The runs on one side of a block, for the block beyond it.
+struct Side {
+  std::int64_t snapshot = 0;  // the receiver's
+  Axis axis = time_axis;
+  bw::Bytes runs;
+};
+
+class Plan {
+ public:
+  Plan(const Survey& survey, bw::RunOptions options)
+      : survey_(survey), geometry_(survey.source.axes()), job_(std::move(options), survey.grid) {}
+
+  void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
+    job_.load([this](const bw::Block& block) { return Tile{survey_.source.read(block.bounds())}; },
+              bw::Rereadable{survey_.files});
+    find_candidates();
+    if (survey_.criteria.threshold) {
+      label_below_threshold();
+    } else {
+      label_below_sigma();
+    }
+    compare_sides();
+    collect();
+    link();
+    const bw::Merged<Catalog> catalog = merge_catalog();
+    job_.run([&](bw::Result& result) { finish(result.get(catalog), result); });
+  }
+
+ private:
+  // One swap brings the ghosts for all the smoothing passes and the gradient.
+  void find_candidates() {
+    const auto send = [this](Tile& tile, bw::Outbox<GhostCells>& outbox, const bw::Block& block) {
+      send_ghosts(tile.velocities, survey_.source, block, outbox);
+    };
+    const auto receive = [this](Tile& tile, bw::Inbox<GhostCells>& inbox, const bw::Block& block) {
+      const bw::Box bounds = block.bounds();
+      const auto patches = receive_ghosts(tile.velocities, survey_.source, block, inbox);
+      for (std::int64_t t = 0; t < std::ssize(patches); ++t) {
+        const auto& encodings = survey_.source.encodings(bounds.lower[time_axis] + t);
+        tile.slices.push_back(
+            okubo_weiss(patches[t], encodings, bounds, geometry_, survey_.criteria));
+        tile.velocities[t] = {};
+      }
+      tile.velocities.clear();
+    };
+    job_.exchange<GhostCells>(ghost_links(job_.decomposition()), send, receive);
+  }
+
+  void label_below_threshold() {
+    job_.each([this](Tile& tile, const bw::Block& block) {
+      const auto threshold = static_cast<float>(*survey_.criteria.threshold);
+      label(tile, block, std::vector(tile.slices.size() * tile.slices[0].size(), threshold));
+    });
+  }
+
+  void label_below_sigma() {
+    const bw::Coords& blocks = survey_.grid.blocks;
+    const Thresholds::Rule rule{static_cast<std::uint32_t>(blocks[y_axis] * blocks[x_axis]),
+                                survey_.criteria.sigma};
+    const auto thresholds = job_.merge(
+        [rule](Tile& tile, const bw::Block& block) {
+          std::vector<Moments> moments;
+          for (const std::vector<Slice>& snapshot : tile.slices) {
+            for (const Slice& slice : snapshot) moments.push_back(slice.moments);
+          }
+          return Thresholds(rule, block.id().value, std::move(moments));
+        },
+        [rule](Thresholds& earlier, Thresholds later) { earlier.append(rule, std::move(later)); });
+    job_.each([this, rule, thresholds](Tile& tile, const bw::Block& block) {
+      label(tile, block, block.get(thresholds).of(rule, block.id().value));
+    });
+  }
+
+  void label(Tile& tile, const bw::Block& block, std::span<const float> thresholds) const {
+    const bw::Box bounds = block.bounds();
+    for (std::int64_t t = 0; t < std::ssize(tile.slices); ++t) {
+      const std::vector<Slice> slices = std::move(tile.slices[t]);
+      tile.labelled.push_back(label_cores(slices, thresholds.subspan(t * slices.size()), bounds,
+                                          geometry_, survey_.criteria.min_cells));
+      tile.labelled.back().findings.snapshot = bounds.lower[time_axis] + t;
+    }
+    tile.slices.clear();
+  }
+
+  // Fragments that meet across a side in space are one eddy. Across time, they overlap.
+  void compare_sides() {
+    const auto send = [](Tile& tile, bw::Outbox<Side>& outbox, const bw::Block& block) {
+      for (const auto& [findings, outline] : tile.labelled) {
+        for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
+          const auto to = block_after(block.decomposition(), block.id(), findings.snapshot, axis);
+          const bool in_time = axis == time_axis;
+          const std::vector<Run>& runs = in_time ? outline.lower[axis] : outline.upper[axis];
+          if (!to || runs.empty()) continue;
+          outbox.send(*to, {findings.snapshot + (in_time ? 1 : 0), axis, pack_runs(runs)});
+        }
+      }
+    };
+    const auto receive = [](Tile& tile, bw::Inbox<Side>& inbox, const bw::Block& block) {
+      const std::int64_t first_snapshot = block.bounds().lower[time_axis];
+      for (const auto [from, side] : inbox) {
+        auto& [findings, outline] = tile.labelled.at(side.snapshot - first_snapshot);
+        std::vector<Overlap> overlaps = overlaps_between(
+            unpack_runs(side.runs), outline.lower.at(side.axis), findings.fragments.size());
+        if (side.axis == time_axis) {
+          findings.overlaps = std::move(overlaps);
+          continue;
+        }
+        for (const Overlap& met : overlaps) findings.joins.push_back({from, met.theirs, met.ours});
+      }
+      for (Labelled& snapshot : tile.labelled) snapshot.outline = {};
+    };
+    job_.exchange<Side>(links_to_blocks_after(job_.decomposition()), send, receive);
+  }
+
+  void collect() {
+    const auto send = [](Tile& tile, bw::Outbox<Findings>& outbox, const bw::Block& block) {
+      for (const Labelled& snapshot : std::exchange(tile.labelled, {})) {
+        outbox.send(collector_of(block.decomposition(), snapshot.findings.snapshot),
+                    snapshot.findings);
+      }
+    };
+    const auto receive = [this](Tile& tile, bw::Inbox<Findings>& inbox, const bw::Block& block) {
+      std::map<std::int64_t, std::vector<Findings>> snapshots;
+      for (auto [from, findings] : inbox)
+        snapshots[findings.snapshot].push_back(std::move(findings));
+      for (auto& [snapshot, blocks] : snapshots) {
+        tile.collected[snapshot] =
+            collect_eddies(std::move(blocks), first_block_of(block.decomposition(), snapshot),
+                           geometry_, survey_.criteria.min_cells);
+      }
+    };
+    job_.exchange<Findings>(links_to_collectors(job_.decomposition()), send, receive);
+  }
+
+  // Each eddy learns only the one before it. Catalog::read follows these links into tracks.
+  void link() {
+    const auto send = [this](Tile& tile, bw::Outbox<Roll>& outbox, const bw::Block& block) {
+      for (const auto& [snapshot, collected] : tile.collected) {
+        if (snapshot + 1 == geometry_.axes.snapshots) continue;
+        outbox.send(collector_of(block.decomposition(), snapshot + 1), collected.roll);
+      }
+    };
+    const auto receive = [](Tile& tile, bw::Inbox<Roll>& inbox) {
+      for (const auto [from, roll] : inbox) link_eddies(roll, tile.collected.at(roll.snapshot + 1));
+    };
+    job_.exchange<Roll>(links_to_next_collectors(job_.decomposition()), send, receive);
+  }
+
+  bw::Merged<Catalog> merge_catalog() {
+    return job_.merge(
+        [](Tile& tile) {
+          Catalog catalog;
+          for (const auto& [snapshot, collected] : std::exchange(tile.collected, {})) {
+            catalog.add(snapshot, collected.eddies);
+          }
+          return catalog;
+        },
+        [](Catalog& earlier, Catalog later) { earlier.append(std::move(later)); });
+  }
+
+  const Survey& survey_;
+  Geometry geometry_;
+  bw::Job<Tile> job_;
+};
+
+}  // namespace
+
+void run_survey(const Survey& survey, bw::RunOptions options,
+                const std::function<void(const Catalog&, bw::Result&)>& finish) {
+  Plan(survey, std::move(options)).run(finish);
+}
+
+}  // namespace census
