@@ -28,6 +28,7 @@ foreach(folder apps examples)
     add_subdirectory(${folder})
   endif()
 endforeach()
+add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
 include(cmake/install.cmake)
 
 # A plain `make` does not install GoogleTest.

@@ -35,7 +35,6 @@ Identity issue(const char* name, long serial, const Identity* authority, Extensi
   // Valid at any time, because clocks jump.
   ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19500101000000Z");
   ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
-  // No common name: etcd would log a warning about it on every request through the gateway.
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "O", MBSTRING_ASC,
                              reinterpret_cast<const unsigned char*>(name), -1, -1, 0);
   X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));

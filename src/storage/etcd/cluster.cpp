@@ -188,7 +188,7 @@ class LocalCluster final : public EtcdCluster {
         "--max-request-bytes=10485760",
         // Every pulse and record is kept, on disk and in memory, until these two drop it.
         "--auto-compaction-retention=10s", "--snapshot-count=5000", "--logger=zap",
-        "--log-level=warn"};
+        "--log-level=error"};  // it warns about every request through the gateway
     for (const std::string side : {"--", "--peer-"}) {
       command.insert(command.end(), {side + "client-cert-auth",
                                      side + "trusted-ca-file=" + certificates_.ca.native(),

@@ -1,0 +1,105 @@
+// The kernel is made to fail the real system calls, which also shows that they are made.
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/syscall.h>
+
+#include "storage/blocking_ledger.hpp"
+#include "storage/pack_set.hpp"
+#include "storage_rig.hpp"
+
+namespace bw::storage_rig {
+namespace {
+
+using namespace storage;
+
+// Runs `body` on a thread for which one system call fails with EIO. False if it cannot be done.
+bool with_failing(unsigned call, const std::function<void()>& body) {
+  std::array<sock_filter, 4> rules = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  bool installed = false;
+  std::thread([&] {
+    installed = ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+                ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+    if (installed) body();
+  }).join();
+  return installed;
+}
+
+// Files are synced with fdatasync, and directories with fsync.
+class FailedSync : public testing::TestWithParam<unsigned> {
+ protected:
+  void SetUp() override {
+    if (!with_failing(GetParam(), [] {})) GTEST_SKIP() << "this kernel has no seccomp filters";
+  }
+
+  static Blob blob_of(std::uint64_t seed) {
+    return {hash_of(random_bytes(seed, 600)), random_bytes(seed, 600)};
+  }
+  std::unique_ptr<PackSet> open_packs() const {
+    auto packs = std::make_unique<PackSet>(dir, 1000);  // two blobs each
+    packs->load();
+    return packs;
+  }
+
+  Scratch scratch;
+  fs::path dir = scratch / "disk";
+};
+INSTANTIATE_TEST_SUITE_P(Of, FailedSync, testing::Values(SYS_fdatasync, SYS_fsync),
+                         [](const auto& call) { return call.index == 0 ? "Files" : "Names"; });
+
+TEST_P(FailedSync, LosesExactlyTheBlobsThatWereNotDurable) {
+  const std::vector all = {blob_of(1).hash, blob_of(2).hash, blob_of(3).hash};
+  const std::vector unsynced(all.begin() + 1, all.end());
+  auto packs = open_packs();
+  ASSERT_TRUE(packs->put({blob_of(1)}) && packs->sync() && packs->put({blob_of(2), blob_of(3)}));
+  with_failing(GetParam(), [&] { EXPECT_FALSE(packs->sync()); });
+  EXPECT_EQ(packs->lacking(all), unsynced);
+  EXPECT_FALSE(read_blob(dir, all[1])) << "a later process would take it for sound";
+  ASSERT_TRUE(packs->put({blob_of(2), blob_of(3)}) && packs->sync());
+  packs.reset();
+  EXPECT_TRUE(open_packs()->lacking(all).empty());
+}
+
+TEST_P(FailedSync, CoversWhatAnEarlierProcessLeftButDoesNotDropIt) {
+  ASSERT_TRUE(open_packs()->put({blob_of(1)}));
+  const auto packs = open_packs();
+  with_failing(GetParam(), [&] { EXPECT_FALSE(packs->sync()); });
+  EXPECT_TRUE(packs->sync() && packs->get(blob_of(1).hash));
+}
+
+TEST_P(FailedSync, StopsACompactionBeforeItDeletes) {
+  const auto packs = open_packs();
+  std::vector<Hash> kept;
+  for (std::uint64_t i = 0; i < 4; ++i) {
+    const Bytes small = to_bytes(i);
+    kept.push_back(hash_of(small));
+    ASSERT_TRUE(packs->put({{kept.back(), small}, blob_of(2 * i), blob_of(2 * i + 1)}));
+  }
+  ASSERT_TRUE(packs->sync());
+  const auto before = packs_in(dir);
+  with_failing(GetParam(), [&] { packs->keep_only(kept); });
+  EXPECT_EQ(packs_in(dir), before);
+  packs->keep_only(kept);
+  EXPECT_EQ(packs_in(dir).size(), 1);
+  EXPECT_TRUE(packs->lacking(kept).empty());
+}
+
+TEST_P(FailedSync, KeepsAVersionOfTheLedgerFromWriterAndReaderAlike) {
+  const auto writer = directory_ledger(dir);
+  ASSERT_EQ(writer->swap(0, to_bytes(1)), Ledger::Swap::won);
+  with_failing(GetParam(), [&] {
+    EXPECT_EQ(writer->swap(1, to_bytes(2)), Ledger::Swap::unknown);
+    const auto entry = directory_ledger(dir)->read(0);
+    EXPECT_TRUE(!entry || entry->version == 1);
+  });
+  // Only content that was synced gets a name, which a reader can then sync by itself.
+  EXPECT_EQ(directory_ledger(dir)->read(0)->version, GetParam() == SYS_fsync ? 2 : 1);
+}
+
+}  // namespace
+}  // namespace bw::storage_rig
