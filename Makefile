@@ -18,8 +18,8 @@ PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --progress
 
 .NOTPARALLEL:
-.PHONY: blockwork everything library demo test test-release test-address test-thread lint format \
-	soak bench install bundle clean
+.PHONY: blockwork everything library demo test test-release test-address test-thread test-fuzz \
+	lint format soak bench install bundle clean
 
 blockwork:
 	$(call need,build)
@@ -38,7 +38,7 @@ demo: blockwork
 	$(call need,python)
 	$(PYTHON) tools/demo.py
 
-test: lint test-thread test-address test-release
+test: lint test-fuzz test-thread test-address test-release
 
 test-release: everything
 	$(CTEST) --test-dir build
@@ -58,6 +58,9 @@ test-thread:
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
 	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|IoThread'
+
+test-fuzz:
+	JOBS=$(JOBS) tests/fuzz/run.sh 10
 
 lint:
 	$(call need,build test format lint)
@@ -87,4 +90,4 @@ bundle: library
 	tools/bundle.sh build $(BUNDLE)
 
 clean:
-	rm -rf build build-address build-thread
+	rm -rf build build-address build-thread build-fuzz

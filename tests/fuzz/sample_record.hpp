@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/record.hpp"
+
+namespace bw::fuzz {
+
+// Of a job on two machines that has made a commit and ended.
+inline Record sample_record() {
+  const BlockRanges blocks = {{BlockId{0}, BlockId{9}}};
+  const std::vector holders = {MachineId{0}, MachineId{1}};
+  View view{.epoch = Epoch{1}, .rolled_back = Epoch{1}};
+  for (const MachineId machine : holders) {
+    const std::uint32_t i = machine.value;
+    const NodeInfo node{.name = std::to_string(i), .boot = Boot{i + 1}, .address = {"host", 7}};
+    view.members.push_back({node, Crew{Life{i + 1}, {8, 9}, {10, 11}}});
+    view.placement.runs.push_back({{BlockId{4 * i}, BlockId{4 * i + 4}}, {machine, 1}, Epoch{1}});
+    view.coordinator = node;
+  }
+  const Part part{.manifest = {1, 2}, .blocks = blocks, .holders = holders};
+  return {.version = 3,
+          .generation = Generation{2},
+          .view = std::make_shared<View>(view),
+          .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {part}}),
+          .schedules = {{0, Schedule{}}},
+          .crashes = {Crash{.life = Life{1}}},
+          .ending = Ending{.verdict = Verdict::done, .result = part}};
+}
+
+}  // namespace bw::fuzz
