@@ -1,0 +1,79 @@
+"""The engine against plain MPI over TCP, and what commits and recoveries cost."""
+import functools
+import json
+import os
+import subprocess
+import sys
+
+from harness import ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed
+
+LAYOUT = "--machines 4 --processes 4"
+HEAVY = "--blocks 16,16,16 --rounds 200 --state-bytes 262144 --passes 4 --merge-every 20"
+FINE = "--blocks 64,32,32 --rounds 600 --ghost-bytes 256 --state-bytes 1024"
+HOT = "--blocks 16,16,16 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot"
+PLAIN = "--blocks 16,16,16 --rounds 200 --passes 16 --merge-every 20"
+
+
+@functools.cache
+def answer(drill):
+    return timed([sys.executable, ROOT / "reference/drill.py", *drill.split()])[1].strip()
+
+
+@functools.cache
+def mpi_program():
+    program = SCRATCH / "drill_mpi"
+    subprocess.run(["mpicxx", "-O3", "-std=c++20", ROOT / "reference/drill_mpi.cpp", "-o", program], check=True)
+    return program
+
+
+def on_mpi(drill):
+    launcher = "mpirun -n 16 --oversubscribe --mca btl tcp,self --mca btl_tcp_if_include lo".split()
+    as_root = ["--allow-run-as-root"] if os.geteuid() == 0 else []
+    seconds, out = timed([*launcher, *as_root, mpi_program(), *drill.split()])
+    expect(json.loads(out)["answer"] == answer(drill), f"MPI on {drill}")
+    return seconds
+
+
+def on_blockwork(drill, options=LAYOUT, meanwhile=None):
+    seconds, outcome = run_job(["drill", *drill.split(), *options.split()], meanwhile)
+    expect(outcome["answer"] == answer(drill), f"{drill} {options}")
+    expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries in {drill}")
+    return seconds
+
+
+def against_mpi(drill, target):
+    ours, theirs = alternate(lambda: on_blockwork(drill), lambda: on_mpi(drill))
+    ratio = ours.median / theirs.median
+    row(f"drill `{drill}`", f"{ours}; MPI {theirs}; ratio {ratio:.2f}", f"at most {target}", ratio <= target)
+
+
+def launch():
+    ours, = alternate(lambda: on_blockwork("--blocks 1,4,4 --rounds 1"))
+    row("launch to exit of a trivial job", ours, "under 0.3 s", ours.worst < 0.3)
+
+
+def even():
+    against_mpi(HEAVY, 1.05)
+    against_mpi(FINE, 1.5)
+
+
+def hot():
+    against_mpi(f"{HOT} fixed", 0.6)
+    against_mpi(f"{HOT} moving", 0.6)
+
+
+def commits():
+    policies = ["auto", "10", "every"]
+    runs = alternate(*(functools.partial(on_blockwork, PLAIN, f"{LAYOUT} --commit {p}") for p in policies))
+    for policy, figures in zip(policies, runs):
+        row(f"drill `{PLAIN}`, `--commit {policy}`", figures)
+
+
+def recovery():
+    calm, = alternate(lambda: on_blockwork(PLAIN))
+    row(f"drill `{PLAIN}`, undisturbed", calm)
+    paths = ["replay", "rollback"]
+    death = stop_machine(2, 0.6 * calm.median)
+    runs = alternate(*(functools.partial(on_blockwork, PLAIN, f"{LAYOUT} --recovery {p}", death) for p in paths))
+    for path, figures in zip(paths, runs):
+        row(f"the same, one machine of 4 stopped at 60%, `--recovery {path}`", figures)

@@ -1,0 +1,103 @@
+"""The main job: against the reference and Dask, through a silent death, and its memory."""
+import filecmp
+import functools
+import random
+import sys
+
+from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed, watch_memory
+
+REFERENCE = [sys.executable, ROOT / "reference/census.py"]
+SMALL, DESK = "4,8,1024,2048", "16,16,1024,2048"
+DESK_OPTIONS = "--smooth 8 --blocks 16,1,8,8 --machines 4 --processes 4"
+LEAST_SECONDS_FOR_A_DEATH = 15
+
+
+@functools.cache
+def ocean(size):
+    """New data for each run of the benchmarks."""
+    file = SCRATCH / f"ocean-{size}.nc"
+    timed([BLOCKWORK, "synth", size, "--seed", random.randrange(10**6), "-o", file])
+    return file
+
+
+class Checker:
+    """Checks a catalog with the reference, unless it is the very one that it has checked already."""
+
+    def __init__(self, file, name):
+        self.file, self.catalog, self.checked = file, SCRATCH / f"{name}.csv", SCRATCH / f"{name}-checked.csv"
+        self.checked.unlink(missing_ok=True)
+
+    def check(self):
+        if not (self.checked.exists() and filecmp.cmp(self.catalog, self.checked, shallow=False)):
+            timed([*REFERENCE, self.file, "--smooth", 8, "--check", self.catalog])
+        self.catalog.replace(self.checked)
+
+
+@functools.cache
+def checker(size, name):
+    return Checker(ocean(size), f"{name}-{size}")
+
+
+def on_blockwork(size, options, meanwhile=None):
+    judge = checker(size, "blockwork")
+    seconds, outcome = run_job(["census", judge.file, "-o", judge.catalog, *options.split()], meanwhile)
+    judge.check()
+    return seconds
+
+
+def reference():
+    ours, theirs = alternate(
+        lambda: on_blockwork(SMALL, "--smooth 8 --machines 2 --processes 1"),
+        lambda: timed([*REFERENCE, ocean(SMALL), "--smooth", 8, "-o", SCRATCH / "reference.csv"])[0])
+    gain = theirs.median / ours.median
+    row("census of 537 MB, 2 machines of 1 worker", f"{ours}; reference {theirs}; {gain:.0f} times",
+        "24 times", gain >= 24)
+
+
+def dask():
+    def on_dask():
+        judge = checker(DESK, "dask")
+        seconds, _ = timed([sys.executable, ROOT / "bench/dask_census.py", judge.file, "--smooth", 8,
+                            "--workers", 16, "-o", judge.catalog])
+        judge.check()
+        return seconds
+
+    ours, theirs = alternate(lambda: on_blockwork(DESK, DESK_OPTIONS), on_dask)
+    gain = theirs.median / ours.median
+    row("census at desk size, 4.3 GB", f"{ours}; Dask {theirs}; {gain:.1f} times", "10 times", gain >= 10)
+
+
+def memory():
+    peaks = []
+    alternate(lambda: on_blockwork(DESK, DESK_OPTIONS, watch_memory(peaks)))
+    peak, processes = max(peaks)
+    allowed = 1.5 * ocean(DESK).stat().st_size + 30e6 * processes
+    row("peak memory of the census at desk size", f"{peak / 1e9:.2f} GB in {processes} processes",
+        f"at most {allowed / 1e9:.2f} GB", peak <= allowed)
+
+
+def death():
+    """The reference would take an hour at this length, so each catalog must equal the undisturbed one."""
+    calm_catalog, catalog = SCRATCH / "calm.csv", SCRATCH / "disturbed.csv"
+
+    def run(smooth, options="", meanwhile=None):
+        words = f"--smooth {smooth} --blocks 16,1,8,8 --machines 8 --processes 1 {options}".split()
+        seconds, outcome = run_job(["census", ocean(DESK), "-o", catalog if meanwhile else calm_catalog, *words],
+                                   meanwhile)
+        expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
+        expect(not meanwhile or filecmp.cmp(catalog, calm_catalog, shallow=False), "a death changed the catalog")
+        return seconds
+
+    smooth = 8
+    while (seconds := run(smooth)) < LEAST_SECONDS_FOR_A_DEATH:
+        smooth = round(smooth * min(2.5, 1.15 * LEAST_SECONDS_FOR_A_DEATH / seconds))
+    cases = [(0.4, 5, "replay"), (0.6, 0, "replay"), (0.8, 3, "replay"), (0.8, 3, "rollback")]
+    calm, *runs = alternate(lambda: run(smooth), *(
+        functools.partial(run, smooth, f"--recovery {path}", stop_machine(machine, share * seconds))
+        for share, machine, path in cases))
+    row(f"census at desk size, `--smooth {smooth}`, 8 machines of 1 worker", calm)
+    allowed = 3 + calm.median / 5
+    for (share, machine, path), figures in zip(cases, runs):
+        added = figures.worst - calm.median
+        row(f"the same, m{machine} stopped at {share:.0%}, `--recovery {path}`", f"{figures}; adds {added:.2f} s",
+            *((f"at most {allowed:.2f} s", added <= allowed) if path == "replay" else ()))

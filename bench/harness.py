@@ -1,0 +1,112 @@
+"""Times whole processes, alternately, and checks every answer."""
+import contextlib
+import json
+import os
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+BLOCKWORK = os.environ.get("BLOCKWORK", str(ROOT / "build/bin/blockwork"))
+SCRATCH = Path(os.environ.get("BENCH_SCRATCH", ROOT / "build/bench"))
+REPEATS = int(os.environ.get("BENCH_REPEATS", 3))
+
+
+@dataclass
+class Figures:
+    """One measurement, repeated."""
+    values: list
+
+    @property
+    def median(self):
+        return statistics.median(self.values)
+
+    @property
+    def worst(self):
+        return max(self.values)
+
+    def __str__(self):
+        return f"{self.median:.2f} s (worst {self.worst:.2f})"
+
+
+def alternate(*contenders):
+    """Each contender returns its seconds. They take turns, so that all see the same weather."""
+    rounds = [[contender() for contender in contenders] for _ in range(REPEATS)]
+    return [Figures(list(values)) for values in zip(*rounds)]
+
+
+def row(what, measured, target="", met=None):
+    print(f"| {what} | {measured} | {target} | {'' if met is None else 'met' if met else 'MISSED'} |", flush=True)
+
+
+def timed(command, meanwhile=None):
+    """The seconds from launch to exit, and the standard output."""
+    with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as errors:
+        start = time.monotonic()
+        with subprocess.Popen([str(word) for word in command], stdout=out, stderr=errors) as process:
+            if meanwhile:
+                meanwhile(process, start)
+        seconds = time.monotonic() - start
+        out.seek(0), errors.seek(0)
+        if process.returncode != 0:
+            sys.exit(f"{' '.join(map(str, command))} failed:\n{errors.read()[-2000:]}")
+        return seconds, out.read()
+
+
+def run_job(words, meanwhile=None):
+    """Runs a blockwork command: its seconds and its outcome. `meanwhile` also gets the job's folder."""
+    folder = Path(tempfile.mkdtemp(dir=SCRATCH))
+    try:
+        seconds, out = timed([BLOCKWORK, *words, "--json", "--dir", folder],
+                             meanwhile and (lambda process, start: meanwhile(process, start, folder)))
+        return seconds, json.loads(out)
+    finally:
+        shutil.rmtree(folder)
+
+
+def status(folder):
+    shown = subprocess.run([BLOCKWORK, "status", folder, "--json"], capture_output=True, text=True)
+    return json.loads(shown.stdout) if shown.returncode == 0 else {"machines": []}
+
+
+def stop_machine(index, after_seconds):
+    """A silent death: its sockets stay open, and nothing tells the others."""
+    def act(process, start, folder):
+        time.sleep(max(0, start + after_seconds - time.monotonic()))
+        for pid in status(folder)["machines"][index]["pids"]:
+            os.kill(pid, signal.SIGSTOP)
+    return act
+
+
+def watch_memory(peaks):
+    """Appends the peak proportional set size of the launcher and all below it, and how many they were."""
+    def family(pid):
+        with contextlib.suppress(OSError):
+            children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+            return [pid, *(member for child in children for member in family(child))]
+        return []
+
+    def size(pid):
+        with contextlib.suppress(OSError, IndexError):
+            return 1024 * int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0])
+        return 0
+
+    def act(process, start, folder):
+        peak = (0, 0)
+        while process.poll() is None:
+            pids = family(process.pid)
+            peak = max(peak, (sum(map(size, pids)), len(pids)))
+            time.sleep(0.01)
+        peaks.append(peak)
+    return act
+
+
+def expect(holds, complaint):
+    if not holds:
+        sys.exit(f"WRONG: {complaint}")

@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""Runs the benchmarks that are named, or all, and prints a table. Meant for 32 idle cores.
+
+BENCH_REPEATS (3), BENCH_SCRATCH (build/bench, 5 GB) and BLOCKWORK (the command) may be set.
+"""
+import os
+import subprocess
+import sys
+
+import drill
+import eddies
+from harness import ROOT, SCRATCH
+
+
+def script(name):
+    return lambda: subprocess.run([sys.executable, ROOT / "bench" / name], check=True)
+
+
+BENCHMARKS = {
+    "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
+    "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
+    "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py")}
+
+if __name__ == "__main__":
+    names = sys.argv[1:] or BENCHMARKS
+    if unknown := set(names) - set(BENCHMARKS):
+        sys.exit(f"no benchmark named {', '.join(unknown)}; there are {', '.join(BENCHMARKS)}")
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    print(f"Whole-process times on {os.cpu_count()} cores: medians, with the worst run beside them.\n")
+    print("| what | measured | target | verdict |\n| --- | --- | --- | --- |", flush=True)
+    for name in names:
+        BENCHMARKS[name]()
