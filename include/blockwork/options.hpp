@@ -11,6 +11,17 @@ enum class Recovery {
   rollback,  // the safe path: every block returns to the last commit
 };
 
+// A rehearsed failure of a stand-in machine, as soon as any block runs a callback of `round`.
+struct Fault {
+  enum class Kind {
+    kill,    // its processes and its store are destroyed
+    freeze,  // its processes stop, with their connections open
+  };
+  Kind kind = Kind::kill;
+  int machine = 0;
+  std::uint64_t round = 0;
+};
+
 // How to run a job. The same for every program that is built on the library.
 struct RunOptions {
   int machines = 1;
@@ -19,8 +30,10 @@ struct RunOptions {
   std::vector<std::uint32_t> schedule;  // empty for auto
   std::uint32_t commit_every = 0;       // in rounds; 0 for auto
   std::string ledger = "dir";
+  std::string ledger_ca, ledger_cert, ledger_key;  // files, for an etcd cluster behind https
   Recovery recovery = Recovery::replay;
   bool json = false;
+  std::vector<Fault> faults;
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats
   std::vector<std::string> arguments;  // those of its words that are the program's own

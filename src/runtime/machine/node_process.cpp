@@ -1,0 +1,175 @@
+#include "runtime/machine/node_process.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <asio/post.hpp>
+#include <csignal>
+
+#include "protocol/node.hpp"
+#include "runtime/machine/event_log.hpp"
+#include "runtime/machine/workers.hpp"
+#include "runtime/net/dialer.hpp"
+#include "runtime/net/listener.hpp"
+
+namespace bw {
+namespace {
+
+// Messages to a node that has left this much unread are dropped.
+constexpr std::uint64_t most_queued_bytes(Lane lane) {
+  return lane == Lane::control ? 4 << 20 : 512 << 20;
+}
+
+volatile std::sig_atomic_t asked_to_stop = 0;
+
+std::string node_name(const Address& address) {
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+Fd listen_as_node(const Network& network) {
+  if (network.node_port == 0) {
+    return listen_on(network.listen, {network.first_port, network.last_port});
+  }
+  return listen_on(network.listen, {network.node_port, network.node_port});
+}
+
+void notify(int notice_socket, Notice notice) {
+  if (notice) notice->reason.resize(std::min<std::size_t>(notice->reason.size(), 2000));
+  const Bytes bytes = to_bytes(notice);
+  ::send(notice_socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);  // if full, it has heard enough
+}
+
+class NodeProcess final : public NodeHost {
+ public:
+  NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
+      : job_(job),
+        notice_socket_(notice_socket),
+        self_{machine.name, Boot(random_number()),
+              Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
+        log_(machine.log, machine.name),
+        store_(open_store(machine.store, post())),
+        ledger_(open_ledger(job.ledger, post())),
+        listener_(io_, job.secret, node_name(self_.address), std::move(listening),
+                  [this](const Bytes& body) { node_.on_message(from_bytes<NodeMessage>(body)); }),
+        workers_(io_, job, machine,
+                 {[this](std::uint16_t slot, FromWorker message) {
+                    node_.on_worker_message(slot, std::move(message));
+                  },
+                  [this](const std::string& what, std::optional<Crash> crash) {
+                    note("worker_ended", what);
+                    node_.on_worker_lost(crash);
+                  }}),
+        node_(job.plan, job.settings, self_, machine.founder, *this) {}
+
+  void run() {
+    note("node_started", node_name(self_.address));
+    node_.start();
+    schedule_tick();
+    io_.run();
+  }
+
+  Time now() override { return Clock::now().time_since_epoch(); }
+  std::uint64_t random() override { return random_number(); }
+  Store& store() override { return *store_; }
+  Ledger& ledger() override { return *ledger_; }
+  Crew start_workers(Life life) override { return workers_.start(life); }
+  void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
+  void ended(const Record&) override { notify(notice_socket_, std::nullopt); }
+  void refuse(Failure why) override { notify(notice_socket_, std::move(why)); }
+
+  void note(std::string_view event, const std::string& detail) override {
+    log_.write(event, detail);
+  }
+
+  void send(const Address& node, Lane lane, NodeMessage message) override {
+    if (node == self_.address) {
+      asio::post(io_, [this, message = std::move(message)]() mutable {
+        node_.on_message(std::move(message));
+      });
+      return;
+    }
+    std::shared_ptr<Dialer>& dialer = dialers_[{node, lane}];
+    if (!dialer) dialer = dial(node, lane);
+    if (dialer->queued_bytes() > most_queued_bytes(lane)) return;
+    dialer->send(make_frame(job_.secret.job(), message));
+  }
+
+ private:
+  Post post() {
+    return [this](std::function<void()> completion) { asio::post(io_, std::move(completion)); };
+  }
+
+  // Gives up early: a fresh connection finds a healed network sooner than TCP's backoff would.
+  std::shared_ptr<Dialer> dial(const Address& node, Lane lane) {
+    const Dialer::Target target{.endpoint = tcp_endpoint(node.host, node.port),
+                                .name = node_name(node),
+                                .stream = self_.boot.value + static_cast<std::uint64_t>(lane),
+                                .connect_patience = 1250ms,
+                                .patience = lane == Lane::control ? 1500ms : 3000ms};
+    return Dialer::dial(io_, job_.secret, target, [this, node, lane](std::string_view) {
+      dialers_.erase({node, lane});
+      node_.on_broken(node, lane);
+    });
+  }
+
+  void schedule_tick() {
+    ticker_.expires_after(pace::tick);
+    ticker_.async_wait([this](const asio::error_code&) {
+      heed_stop_request();
+      workers_.tick();
+      node_.tick();
+      schedule_tick();
+    });
+  }
+
+  void heed_stop_request() {
+    if (asked_to_stop == 0) return;
+    if (!leave_at_) {
+      leave_at_ = Clock::now() + grace_to_save;
+      node_.save_soon();
+    }
+    if (Clock::now() > *leave_at_) _exit(1);
+  }
+
+  const JobSetup& job_;
+  int notice_socket_;
+  NodeInfo self_;
+  EventLog log_;
+  asio::io_context io_{1};
+  asio::steady_timer ticker_{io_};
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Ledger> ledger_;
+  Listener listener_;
+  std::map<std::pair<Address, Lane>, std::shared_ptr<Dialer>> dialers_;
+  Workers workers_;
+  std::optional<Clock::time_point> leave_at_;
+  Node node_;
+};
+
+void prepare_process() {
+  std::signal(SIGINT, SIG_IGN);  // a terminal sends it to all; the launcher decides what follows
+  std::signal(SIGTERM, [](int) { asked_to_stop = 1; });
+  std::signal(SIGCHLD, SIG_DFL);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // a file that may not grow is a full disk, not a death
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+void run_node(const JobSetup& job, const MachineSetup& machine, int notice_socket) {
+  prepare_process();
+  machine.pids[0] = getpid();
+  try {
+    NodeProcess(job, machine, notice_socket, listen_as_node(machine.network)).run();
+  } catch (const BadInput& error) {
+    notify(notice_socket, Failure{Verdict::bad_input, machine.name + ": " + error.what()});
+  } catch (const JobFailed& error) {
+    notify(notice_socket, Failure{Verdict::failed, machine.name + ": " + error.what()});
+  }
+}
+
+}  // namespace bw

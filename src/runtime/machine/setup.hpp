@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <blockwork/detail/plan.hpp>
+#include <functional>
+
+#include "protocol/settings.hpp"
+#include "runtime/net/secret.hpp"
+#include "runtime/system.hpp"
+#include "storage/storage.hpp"
+
+namespace bw {
+
+// Something to do, in a worker, before its first callback of that round or a later one.
+struct Tripwire {
+  Round round;
+  std::function<void()> trip;
+};
+
+// What every process of a job on this host is given. They inherit it by fork.
+struct JobSetup {
+  const detail::Plan& plan;
+  Settings settings;
+  Secret secret;
+  LedgerPlace ledger;
+  Hash input;  // stamp_of_input() when the job began
+  std::uint16_t workers = 1;  // on each machine
+  int worker_niceness = 0;
+  std::vector<Tripwire> tripwires{};  // by rising round
+};
+
+// Where a node and its workers listen. Hosts are numeric.
+struct Network {
+  std::string listen = "127.0.0.1";
+  std::string advertise = "127.0.0.1";
+  std::uint16_t node_port = 0;   // 0 for one of the range
+  std::uint16_t first_port = 0;  // 0 for any
+  std::uint16_t last_port = 0;
+};
+
+struct MachineSetup {
+  std::string name;
+  bool founder = false;
+  Network network;
+  fs::path store;
+  fs::path log;
+  // Shared with the launcher: the node's pid, then those of its present workers.
+  std::span<std::atomic<pid_t>> pids;
+};
+
+}  // namespace bw

@@ -1,0 +1,157 @@
+#include "runtime/machine/worker_process.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
+
+#include "protocol/worker.hpp"
+#include "runtime/fingerprint.hpp"
+#include "runtime/machine/event_log.hpp"
+#include "runtime/net/dialer.hpp"
+#include "runtime/net/listener.hpp"
+
+namespace bw {
+namespace {
+
+// How long blocks run before their letters go out and the sockets are read.
+constexpr Clock::duration slice = 400us;
+
+class WorkerProcess final : public WorkerHost {
+ public:
+  WorkerProcess(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
+                WorkerSockets sockets, Vitals& vitals)
+      : job_(job),
+        life_(life),
+        vitals_(vitals),
+        tripwires_(job.tripwires),
+        log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
+        node_(std::make_shared<Channel>(io_, job.secret.job())),
+        remote_(io_, job.secret, worker_name(life, slot), std::move(sockets.remote), from_peer()),
+        local_(io_, job.secret, worker_name(life, slot), std::move(sockets.local), from_peer()),
+        worker_(job.plan, job.settings, life, slot, *this) {
+    node_->open(adopt(io_, std::move(sockets.node)),
+                {[this](const Bytes& body) { worker_.on_node_message(from_bytes<ToWorker>(body)); },
+                 [this](std::string_view) { io_.stop(); }});
+  }
+
+  void run() {
+    while (!io_.stopped()) {
+      const bool more = run_slice();
+      const std::optional<Time> wake = worker_.flush();
+      if (!more) wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
+      io_.poll();
+    }
+  }
+
+  Time now() override { return Clock::now().time_since_epoch(); }
+
+  void note(std::string_view event, const std::string& detail) override {
+    log_.write(event, detail);
+  }
+
+  void send(const Member& machine, std::uint16_t slot, PeerMessage message) override {
+    std::shared_ptr<Dialer>& dialer = dialers_[{machine.crew.life, slot}];
+    if (!dialer) dialer = dial(machine, slot);
+    dialer->send(make_frame(job_.secret.job(), message));
+  }
+
+  void hang_up(Life life) override {
+    auto peer = dialers_.lower_bound({life, 0});
+    for (; peer != dialers_.end() && peer->first.first == life; peer = dialers_.erase(peer)) {
+      peer->second->close();
+    }
+  }
+
+  void tell_node(FromWorker message) override {
+    node_->send(make_frame(job_.secret.job(), message));
+  }
+
+  void enter_callback(BlockId block, Round round) override {
+    while (!tripwires_.empty() && round >= tripwires_.front().round) {
+      tripwires_.front().trip();
+      tripwires_ = tripwires_.subspan(1);
+    }
+    vitals_.block.store(block, std::memory_order_relaxed);
+    vitals_.round.store(round, std::memory_order_relaxed);
+    vitals_.in_callback.store(true, std::memory_order_release);
+  }
+
+  void leave_callback() override { vitals_.in_callback.store(false, std::memory_order_release); }
+
+  void check_input() override {
+    if (stamp_of_input(job_.plan) == job_.input) return;
+    throw BadInput("an input file has changed since the job began; start a new job");
+  }
+
+ private:
+  // True if there may be more to do.
+  bool run_slice() {
+    const Clock::time_point end = Clock::now() + slice;
+    while (worker_.step()) {
+      if (Clock::now() >= end) return true;
+    }
+    return false;
+  }
+
+  FrameParser::OnBody from_peer() {
+    return [this](const Bytes& body) { worker_.on_peer_message(from_bytes<PeerMessage>(body)); };
+  }
+
+  std::shared_ptr<Dialer> dial(const Member& machine, std::uint16_t slot) {
+    const Life life = machine.crew.life;
+    const std::string name = worker_name(life, slot);
+    const Endpoint endpoint =
+        life == life_ ? local_endpoint(name)
+                      : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
+    return Dialer::dial(io_, job_.secret, {endpoint, name, stream_},
+                        [this, life, slot, peer = machine.node.name](std::string_view why) {
+                          note("connection_broke", fmt::format("to {}.{}: {}", peer, slot, why));
+                          dialers_.erase({life, slot});
+                          worker_.on_broken(life);
+                        });
+  }
+
+  const JobSetup& job_;
+  Life life_;
+  Vitals& vitals_;
+  std::span<const Tripwire> tripwires_;
+  EventLog log_;
+  std::uint64_t stream_ = random_number();
+  asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
+  std::shared_ptr<Channel> node_;
+  Listener remote_;
+  Listener local_;
+  std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
+  Worker worker_;
+};
+
+void start_beating(Vitals& vitals) {
+  std::thread([&vitals] {
+    vitals.beating_thread = gettid();
+    while (true) {
+      vitals.beats.fetch_add(1, std::memory_order_relaxed);
+      std::this_thread::sleep_for(Vitals::beat_interval);
+    }
+  }).detach();
+}
+
+}  // namespace
+
+std::string worker_name(Life life, std::uint16_t slot) {
+  return fmt::format("blockwork-{:016x}-{}", life.value, slot);
+}
+
+void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
+                WorkerSockets sockets, Vitals& vitals) {
+  std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
+  start_beating(vitals);
+  if (job.worker_niceness > 0) {  // for this thread only
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + job.worker_niceness);
+  }
+  if (job.plan.on_worker_start) job.plan.on_worker_start();
+  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals).run();
+}
+
+}  // namespace bw

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "runtime/machine/setup.hpp"
+#include "runtime/net/sockets.hpp"
+
+namespace bw {
+
+// What a node can see of a worker that has stopped or died. In memory that the two share.
+struct alignas(64) Vitals {
+  static constexpr std::chrono::milliseconds beat_interval = 250ms;
+
+  std::atomic<std::uint64_t> beats;  // bumped by a thread that does nothing else
+  std::atomic<pid_t> beating_thread;
+  std::atomic<bool> in_callback;
+  std::atomic<BlockId> block;
+  std::atomic<Round> round;
+};
+
+struct WorkerSockets {
+  Fd node;    // one end of a pair
+  Fd remote;  // listening for the workers of other machines
+  Fd local;   // listening for those of its own life
+};
+
+// What a worker proves itself to be, and the name of its local socket.
+std::string worker_name(Life life, std::uint16_t slot);
+
+// The whole of a worker process. Returns when its node has gone.
+void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
+                WorkerSockets sockets, Vitals& vitals);
+
+}  // namespace bw

@@ -1,0 +1,116 @@
+#include "runtime/machine/workers.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+namespace bw {
+namespace {
+
+// For a worker that is held by something that /proc does not show as a stop, such as a frozen
+// control group. It might also be waiting for swap.
+constexpr Duration longest_unexplained_stillness = 20s;
+
+}  // namespace
+
+Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+                 Handlers handlers)
+    : io_(io), job_(job), machine_(machine), handlers_(std::move(handlers)) {}
+
+Crew Workers::start(Life life) {
+  kill_all();
+  life_ = life;
+  vitals_ = SharedArray<Vitals>(job_.workers);
+  Crew crew{life};
+  for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
+    crew.ports.push_back(start_one(slot));
+    crew.pids.push_back(processes_.back().pid);
+  }
+  return crew;
+}
+
+// The sockets are made here, so that they take connections before the worker has even run.
+std::uint16_t Workers::start_one(std::uint16_t slot) {
+  const Network& network = machine_.network;
+  auto [ours, theirs] = socket_pair(SOCK_STREAM);
+  widen_send_buffer(ours.get());
+  widen_send_buffer(theirs.get());
+  WorkerSockets sockets{std::move(theirs),
+                        listen_on(network.listen, {network.first_port, network.last_port}),
+                        listen_on(local_endpoint(worker_name(life_, slot)))};
+  const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
+    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot]);
+  });
+  machine_.pids[1 + slot] = pid;
+
+  const auto channel = std::make_shared<Channel>(io_, job_.secret.job());
+  processes_.push_back({pid, channel});
+  channel->open(
+      adopt(io_, std::move(ours)),
+      {[this, slot](const Bytes& body) { handlers_.on_message(slot, from_bytes<FromWorker>(body)); },
+       [this, slot](std::string_view) {
+         processes_[slot].hung_up = true;
+         kill(processes_[slot].pid, SIGKILL);  // in case it lives: an exit keeps its own status
+         check_exit(slot);
+       }});
+  return bound_port(sockets.remote);
+}
+
+void Workers::tell(std::uint16_t slot, const ToWorker& message) {
+  if (slot >= processes_.size() || processes_[slot].hung_up) return;
+  processes_[slot].channel->send(make_frame(job_.secret.job(), message));
+}
+
+void Workers::kill_all() {
+  for (const Process& process : std::exchange(processes_, {})) {
+    process.channel->close();
+    if (process.pid == 0) continue;
+    kill(process.pid, SIGKILL);
+    dying_.push_back(process.pid);
+  }
+  // In a fixed range of ports, the next life may need the very ones that these still hold.
+  if (machine_.network.first_port == 0) return;
+  for (const pid_t pid : std::exchange(dying_, {})) waitpid(pid, nullptr, 0);
+}
+
+void Workers::tick() {
+  std::erase_if(dying_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
+  for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
+    if (processes_[slot].hung_up ? check_exit(slot) : check_stop(slot)) return;
+  }
+}
+
+bool Workers::check_exit(std::uint16_t slot) {
+  int status = 0;
+  if (waitpid(processes_[slot].pid, &status, WNOHANG) == 0) return false;
+  processes_[slot].pid = 0;
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  const Vitals& vitals = vitals_[slot];
+  std::optional<Crash> crash;
+  if (vitals.in_callback) crash = Crash{life_, vitals.block, vitals.round, signal};
+  lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"), crash);
+  return true;
+}
+
+bool Workers::check_stop(std::uint16_t slot) {
+  Process& process = processes_[slot];
+  const std::uint64_t beats = vitals_[slot].beats;
+  process.still = std::exchange(process.beats, beats) == beats ? process.still + pace::tick : 0s;
+  if (process.still < pace::silence) return false;
+
+  const pid_t thread = vitals_[slot].beating_thread;
+  const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);
+  if (state == 'X' || state == 'Z') return check_exit(slot);
+  if (state == 'R') process.still = 0s;  // only starved
+  if (state != 'T' && state != 't' && process.still < longest_unexplained_stillness) return false;
+  lose(fmt::format("worker {} has stopped", slot), std::nullopt);
+  return true;
+}
+
+void Workers::lose(const std::string& what, std::optional<Crash> crash) {
+  kill_all();
+  handlers_.on_lost(what, crash);
+}
+
+}  // namespace bw

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "runtime/machine/worker_process.hpp"
+#include "runtime/net/channel.hpp"
+
+namespace bw {
+
+// A node's worker processes: starts a life, talks to it, and notices when one of them is lost.
+class Workers {
+ public:
+  struct Handlers {
+    std::function<void(std::uint16_t slot, FromWorker)> on_message;
+    // Once for a life, all of whose workers have been killed by then.
+    std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
+  };
+
+  Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+          Handlers handlers);
+
+  Crew start(Life life);  // in place of any earlier life
+  void tell(std::uint16_t slot, const ToWorker& message);
+  void tick();  // every pace::tick
+
+ private:
+  struct Process {
+    pid_t pid = 0;  // 0 once reaped
+    std::shared_ptr<Channel> channel;
+    bool hung_up = false;
+    std::uint64_t beats = 0;
+    Duration still{};  // in the node's own ticks, so that a pause of the whole machine adds nothing
+  };
+
+  std::uint16_t start_one(std::uint16_t slot);
+  void kill_all();
+  bool check_exit(std::uint16_t slot);
+  bool check_stop(std::uint16_t slot);
+  void lose(const std::string& what, std::optional<Crash> crash);
+
+  asio::io_context& io_;
+  const JobSetup& job_;
+  const MachineSetup& machine_;
+  Handlers handlers_;
+  Life life_;
+  SharedArray<Vitals> vitals_{0};
+  std::vector<Process> processes_;  // by slot
+  std::vector<pid_t> dying_;
+};
+
+}  // namespace bw

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "runtime/net/frame.hpp"
+#include "runtime/net/sockets.hpp"
+
+namespace bw {
+
+// Frames over one stream. Frames that are sent before it is opened wait for that.
+// Handlers run only from the io_context, and never after close().
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  struct Handlers {
+    FrameParser::OnBody on_body;  // may throw Malformed, which ends the stream; null to only send
+    std::function<void(std::string_view why)> on_end;
+  };
+
+  Channel(asio::io_context& io, JobId job);
+
+  void open(Socket socket, Handlers handlers);
+  void close();  // drops whatever is queued, here and in the kernel
+
+  void send(Frame frame);
+  std::uint64_t queued_bytes() const { return queued_bytes_; }
+  Socket& socket() { return socket_; }
+
+ private:
+  void read();
+  void on_read(const asio::error_code& error, std::size_t count);
+  void write();
+  void drop_written(std::size_t count);
+  void end(std::string_view why);
+
+  Socket socket_;
+  Handlers handlers_;
+  FrameParser parser_;
+  std::deque<Bytes> queue_;
+  std::uint64_t queued_bytes_ = 0;
+  bool writable_ = false;
+  std::byte unexpected_{};
+};
+
+}  // namespace bw

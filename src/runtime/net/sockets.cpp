@@ -1,0 +1,116 @@
+#include "runtime/net/sockets.hpp"
+
+#include <fmt/format.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <asio/ip/tcp.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <blockwork/errors.hpp>
+
+namespace bw {
+namespace {
+
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);  // each is only an improvement
+}
+
+// Nothing, with errno set, if the address cannot be had.
+Fd try_to_listen(const Endpoint& endpoint) {
+  const int type = SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK;
+  Fd listener(checked(socket(endpoint.protocol().family(), type, 0), "make a socket"));
+  set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const bool listening = bind(listener.get(), endpoint.data(), endpoint.size()) == 0 &&
+                         listen(listener.get(), SOMAXCONN) == 0;
+  return listening ? std::move(listener) : Fd();
+}
+
+}  // namespace
+
+Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port) {
+  asio::error_code ignored;  // dialling what is no address is simply refused
+  return asio::ip::tcp::endpoint(asio::ip::make_address(numeric_host, ignored), port);
+}
+
+Endpoint local_endpoint(const std::string& name) {
+  return asio::local::stream_protocol::endpoint('\0' + name);
+}
+
+std::string resolve_host(const std::string& host) {
+  asio::io_context io;
+  asio::error_code error;
+  const auto found =
+      asio::ip::tcp::resolver(io).resolve(host, "0", asio::ip::resolver_base::flags(), error);
+  if (error) throw BadInput(fmt::format("cannot find the host '{}': {}", host, error.message()));
+  for (const auto& entry : found) {
+    if (entry.endpoint().address().is_v4()) return entry.endpoint().address().to_string();
+  }
+  return found.begin()->endpoint().address().to_string();
+}
+
+Fd listen_on(const std::string& numeric_host, PortRange ports) {
+  for (unsigned port = ports.first; port <= ports.last; ++port) {
+    if (Fd listener = try_to_listen(tcp_endpoint(numeric_host, port))) return listener;
+    if (errno != EADDRINUSE) break;
+  }
+  throw BadInput(fmt::format("cannot listen on {}, ports {} to {}: {}", numeric_host, ports.first,
+                             ports.last, std::strerror(errno)));
+}
+
+Fd listen_on(const Endpoint& endpoint) {
+  Fd listener = try_to_listen(endpoint);
+  if (!listener) throw_errno("listen");
+  return listener;
+}
+
+Endpoint bound_endpoint(int socket) {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  checked(getsockname(socket, endpoint.data(), &size), "name a socket");
+  endpoint.resize(size);
+  return endpoint;
+}
+
+std::uint16_t bound_port(const Fd& socket) {
+  const Endpoint bound = bound_endpoint(socket.get());
+  asio::ip::tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), bound.data(), bound.size());
+  return endpoint.port();
+}
+
+Socket adopt(asio::io_context& io, Fd socket) {
+  const auto protocol = bound_endpoint(socket.get()).protocol();
+  return {io, protocol, socket.release()};
+}
+
+void widen_send_buffer(int socket) { set_option(socket, SOL_SOCKET, SO_SNDBUF, 2 << 20); }
+
+void keep_alive(Socket& socket, std::chrono::seconds interval) {
+  const int seconds = static_cast<int>(interval.count());
+  if (seconds > 0) {
+    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, seconds);
+    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPINTVL, seconds);
+    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPCNT, 8);
+  }
+  set_option(socket.native_handle(), SOL_SOCKET, SO_KEEPALIVE, seconds > 0 ? 1 : 0);
+}
+
+Path inspect_path(Socket& socket, Clock::duration since_last_look) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return Path::idle;  // a Unix socket cannot be cut
+  }
+  if (info.tcpi_state == TCP_SYN_SENT) return Path::unanswered;
+  const bool asked = info.tcpi_probes > 0 ||
+                     (info.tcpi_unacked > 0 && info.tcpi_last_data_sent <= info.tcpi_last_ack_recv);
+  if (asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= since_last_look) {
+    return Path::unanswered;
+  }
+  int waiting_bytes = 0;
+  ioctl(socket.native_handle(), SIOCOUTQ, &waiting_bytes);
+  return waiting_bytes > 0 ? Path::answering : Path::idle;
+}
+
+}  // namespace bw

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <string>
+
+#include "runtime/system.hpp"
+
+namespace bw {
+
+// TCP between machines, and Unix sockets inside one.
+using Socket = asio::generic::stream_protocol::socket;
+using Endpoint = asio::generic::stream_protocol::endpoint;
+
+Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port);
+Endpoint local_endpoint(const std::string& name);  // leaves no file behind
+
+// Blocks. Addresses are passed around in numeric form, so that no heartbeat waits for DNS.
+// Throws BadInput.
+std::string resolve_host(const std::string& host);
+
+struct PortRange {
+  std::uint16_t first = 0;  // 0 for any
+  std::uint16_t last = 0;
+};
+
+// On the first free port of the range. Throws BadInput if there is none.
+Fd listen_on(const std::string& numeric_host, PortRange ports);
+Fd listen_on(const Endpoint& endpoint);
+Endpoint bound_endpoint(int socket);
+std::uint16_t bound_port(const Fd& socket);
+
+Socket adopt(asio::io_context& io, Fd socket);
+
+// Lets a Unix socket hold a good batch of letters while its reader is inside a callback.
+void widen_send_buffer(int socket);
+
+// Has the kernel probe an idle peer after this long, and end the connection after a few go
+// unanswered. A stopped peer's kernel still answers. 0 turns it off.
+void keep_alive(Socket& socket, std::chrono::seconds interval);
+
+// What the kernel knows of the way to the peer. A peer that is busy or stopped still acknowledges,
+// if only to say that it has no room, so only a cut or a dead machine shows as `unanswered`.
+enum class Path : std::uint8_t { idle, answering, unanswered };
+Path inspect_path(Socket& socket, Clock::duration since_last_look);
+
+}  // namespace bw

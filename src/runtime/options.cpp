@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <blockwork/options.hpp>
+#include <functional>
+#include <map>
+#include <string_view>
+
+#include "runtime/words.hpp"
+
+namespace bw {
+namespace {
+
+using Text = const std::string&;
+
+// Machine ids and slots are 16 bits wide.
+constexpr std::uint64_t most_machines = 4096;
+constexpr std::uint64_t most_processes = 4096;
+
+void set_schedule(RunOptions& options, Text text) {
+  options.schedule.clear();
+  if (text == "auto") return;
+  for (Text size : split(text, ',')) {
+    options.schedule.push_back(whole_number(size, 1, UINT32_MAX, "each size in --schedule"));
+  }
+}
+
+void set_commit(RunOptions& options, Text text) {
+  if (text == "auto" || text == "every") {
+    options.commit_every = text == "every" ? 1 : 0;
+  } else {
+    options.commit_every = whole_number(text, 1, UINT32_MAX, "--commit, unless auto or every,");
+  }
+}
+
+void set_ledger(RunOptions& options, Text text) {
+  if (text != "dir" && text != "etcd" && !std::ranges::all_of(split(text, ','), is_url)) {
+    throw BadInput(fmt::format("--ledger must be dir, etcd or http(s) URLs, not '{}'", text));
+  }
+  options.ledger = text;
+}
+
+void set_recovery(RunOptions& options, Text text) {
+  if (text != "replay" && text != "rollback") {
+    throw BadInput(fmt::format("--recovery must be replay or rollback, not '{}'", text));
+  }
+  options.recovery = text == "replay" ? Recovery::replay : Recovery::rollback;
+}
+
+Fault parse_fault(Fault::Kind kind, Text text) {
+  const auto parts = split(text, '@');
+  if (parts.size() != 2 || !parts[0].starts_with('m')) {
+    throw BadInput(fmt::format("name a machine and a round, such as m1@5, not '{}'", text));
+  }
+  const auto machine = whole_number(parts[0].substr(1), 0, most_machines, "a machine's number");
+  return {kind, static_cast<int>(machine), whole_number(parts[1], 0, UINT32_MAX, "a round")};
+}
+
+const auto& setters() {
+  static const std::map<std::string, std::function<void(RunOptions&, Text)>> table = {
+      {"--machines",
+       [](RunOptions& options, Text text) {
+         options.machines = static_cast<int>(whole_number(text, 1, most_machines, "--machines"));
+       }},
+      {"--processes",
+       [](RunOptions& options, Text text) {
+         options.processes = static_cast<int>(whole_number(text, 1, most_processes, "--processes"));
+       }},
+      {"--dir", [](RunOptions& options, Text text) { options.dir = text; }},
+      {"--schedule", set_schedule},
+      {"--commit", set_commit},
+      {"--ledger", set_ledger},
+      {"--ledger-ca", [](RunOptions& options, Text text) { options.ledger_ca = text; }},
+      {"--ledger-cert", [](RunOptions& options, Text text) { options.ledger_cert = text; }},
+      {"--ledger-key", [](RunOptions& options, Text text) { options.ledger_key = text; }},
+      {"--recovery", set_recovery},
+      {"--kill",
+       [](RunOptions& options, Text text) {
+         options.faults.push_back(parse_fault(Fault::Kind::kill, text));
+       }},
+      {"--freeze",
+       [](RunOptions& options, Text text) {
+         options.faults.push_back(parse_fault(Fault::Kind::freeze, text));
+       }},
+  };
+  return table;
+}
+
+}  // namespace
+
+// By hand, because every other word must reach the program's own parser untouched and in order.
+RunOptions RunOptions::parse(int argc, const char* const* argv) {
+  RunOptions options;
+  options.command.assign(argv, argv + argc);
+  for (int i = 1; i < argc; ++i) {
+    const std::string word = argv[i];
+    if (word == "--") {
+      options.arguments.insert(options.arguments.end(), argv + i, argv + argc);
+      break;
+    }
+    const std::size_t equals = word.find('=');
+    const auto setter = setters().find(word.substr(0, equals));
+    if (word == "--json") {
+      options.json = true;
+    } else if (setter == setters().end()) {
+      options.arguments.push_back(word);
+    } else if (equals != std::string::npos) {
+      setter->second(options, word.substr(equals + 1));
+    } else if (++i < argc && !std::string_view(argv[i]).starts_with("--")) {
+      setter->second(options, argv[i]);
+    } else {
+      throw BadInput(fmt::format("{} needs a value", word));
+    }
+  }
+  return options;
+}
+
+std::string RunOptions::help() {
+  return R"(Run options:
+  --machines M                stand-in machines on this host (1)
+  --processes P               workers on each machine (cores / M)
+  --dir DIR                   the job's ledger, stores and logs (a new one, printed)
+  --schedule auto|K,K,...     merge group sizes (auto)
+  --commit auto|every|N       commit every N rounds (auto)
+  --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
+  --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
+  --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
+  --json                      the outcome as one JSON object on standard output
+  --kill mN@ROUND             a rehearsal: destroy that machine and its store in that round
+  --freeze mN@ROUND           a rehearsal: stop that machine silently in that round
+)";
+}
+
+}  // namespace bw

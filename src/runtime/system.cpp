@@ -1,0 +1,163 @@
+#include "runtime/system.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <iostream>
+#include <sstream>
+#include <vector>
+
+namespace bw {
+namespace {
+
+const Clock::time_point process_start = Clock::now();
+
+std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+
+void close_all_but(std::vector<int> keep) {
+  std::ranges::sort(keep);
+  const auto close_span = [](unsigned first, unsigned last) {
+    if (first > last || close_range(first, last, 0) == 0) return;
+    last = std::min<std::uint64_t>(last, sysconf(_SC_OPEN_MAX));  // before Linux 5.9
+    for (unsigned fd = first; fd <= last; ++fd) close(static_cast<int>(fd));
+  };
+  unsigned next = STDERR_FILENO + 1;
+  for (const int fd : keep) {
+    if (fd < static_cast<int>(next)) continue;
+    close_span(next, fd - 1);
+    next = fd + 1;
+  }
+  close_span(next, ~0U);
+}
+
+void flush_streams() {
+  std::cout.flush();
+  std::fflush(nullptr);
+}
+
+}  // namespace
+
+void throw_errno(std::string_view doing) {
+  const int error = errno;
+  const char* remedy = "";
+  if (error == EMFILE || error == ENFILE) remedy = "; raise the limit on open files (ulimit -n)";
+  if (error == EAGAIN) remedy = "; raise the limit on processes (ulimit -u), or use fewer";
+  throw JobFailed(fmt::format("cannot {}: {}{}", doing, std::strerror(error), remedy));
+}
+
+Fd::~Fd() {
+  if (number_ >= 0) close(number_);
+}
+
+std::pair<Fd, Fd> socket_pair(int type) {
+  std::array<int, 2> ends{};
+  checked(socketpair(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()),
+          "make a socket pair");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+std::shared_ptr<void> map_shared(std::size_t bytes) {
+  bytes = std::max<std::size_t>(bytes, 1);
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw_errno("map shared memory");
+  return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
+}
+
+void note_inherited_files() {
+  std::vector<int> listed;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd", ignored)) {
+    listed.push_back(std::stoi(entry.path().filename()));
+  }
+  std::erase_if(listed, [](int fd) { return fcntl(fd, F_GETFD) < 0; });  // the listing's own
+  inherited_files = std::move(listed);
+}
+
+pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) {
+  flush_streams();
+  const pid_t parent = getpid();
+  const pid_t child = checked(fork(), "start a process");
+  if (child != 0) return child;
+
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  int status = 0;
+  try {
+    std::vector<int> kept = inherited_files;
+    kept.insert(kept.end(), keep);
+    close_all_but(std::move(kept));
+    body();
+  } catch (const std::exception& error) {
+    say(error.what());
+    status = 1;
+  } catch (...) {
+    status = 1;
+  }
+  flush_streams();
+  _exit(status);
+}
+
+char thread_state(pid_t process, pid_t thread) {
+  const auto stat = read_file(fmt::format("/proc/{}/task/{}/stat", process, thread)).value_or("");
+  const std::size_t name_end = stat.rfind(") ");
+  return name_end == std::string::npos ? 'X' : stat[name_end + 2];
+}
+
+std::optional<std::string> read_file(const fs::path& path) {
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  std::ostringstream text;
+  text << file.rdbuf();
+  return std::move(text).str();
+}
+
+void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode) {
+  const std::string doing = "write " + path.string();
+  const std::string draft = path.string() + ".new";
+  unlink(draft.c_str());
+  const Fd file(checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), doing));
+  while (!text.empty()) {
+    text.remove_prefix(checked(write(file.get(), text.data(), text.size()), doing));
+  }
+  if (durable == Durable::yes) checked(fsync(file.get()), doing);
+  checked(rename(draft.c_str(), path.c_str()), doing);
+  if (durable == Durable::no) return;
+  const Fd folder(open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  checked(fsync(folder.get()), doing);
+}
+
+int usable_cores() {
+  cpu_set_t allowed;
+  const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  const int cores = known ? CPU_COUNT(&allowed) : static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  double quota_us = 0;
+  double period_us = 0;
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us) {
+    return std::clamp(static_cast<int>(quota_us / period_us + 0.5), 1, cores);
+  }
+  return cores;
+}
+
+std::uint64_t memory_bytes() {
+  const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  std::uint64_t limit = 0;
+  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(limit, physical) : physical;
+}
+
+double seconds_since_process_start() {
+  return std::chrono::duration<double>(Clock::now() - process_start).count();
+}
+
+void say(std::string_view line) { std::fputs(fmt::format("blockwork: {}\n", line).c_str(), stderr); }
+
+}  // namespace bw

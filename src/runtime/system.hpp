@@ -1,0 +1,94 @@
+#pragma once
+
+// The few things that the runtime needs of Linux, with errors turned into exceptions.
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+
+namespace bw {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+using namespace std::chrono_literals;
+
+// Throws JobFailed for errno, naming the limit to raise if one was hit.
+[[noreturn]] void throw_errno(std::string_view doing);
+
+template <class T>
+T checked(T result, std::string_view doing) {
+  if (result < 0) throw_errno(doing);
+  return result;
+}
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  explicit Fd(int number = -1) : number_(number) {}
+  Fd(Fd&& other) noexcept : number_(other.release()) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_;
+};
+
+std::pair<Fd, Fd> socket_pair(int type);
+
+// Zeroed memory that stays shared with every process forked later.
+std::shared_ptr<void> map_shared(std::size_t bytes);
+
+template <class T>
+class SharedArray {
+ public:
+  explicit SharedArray(std::size_t count) : memory_(map_shared(count * sizeof(T))), count_(count) {
+    std::uninitialized_value_construct_n(all().data(), count);
+  }
+  std::span<T> all() const { return {static_cast<T*>(memory_.get()), count_}; }
+  T& operator[](std::size_t index) const { return all()[index]; }
+
+ private:
+  std::shared_ptr<void> memory_;
+  std::size_t count_;
+};
+
+// Forks a child that dies with the calling thread. Of the parent's sockets, pipes and locks it has
+// only `keep`. It runs `body`, and then ends without running the parent's exit handlers.
+pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body);
+
+// Records the files that are open now as the program's own: spawn() leaves them open, since
+// callbacks may use them.
+void note_inherited_files();
+
+// The letter that /proc gives for a thread: R, S, D, T, Z and so on. X if it is gone.
+char thread_state(pid_t process, pid_t thread);
+
+std::optional<std::string> read_file(const fs::path& path);
+
+// The file appears whole or not at all, and only its owner can read it if `mode` says so.
+enum class Durable : bool { no, yes };
+void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode = 0644);
+
+int usable_cores();
+std::uint64_t memory_bytes();
+double seconds_since_process_start();
+
+// One line on standard error.
+void say(std::string_view line);
+
+}  // namespace bw

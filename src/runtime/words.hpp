@@ -1,0 +1,21 @@
+#pragma once
+
+// Reading the values of command-line options.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace bw {
+
+std::vector<std::string> split(std::string_view text, char separator);
+
+// Throws BadInput, saying what `subject` must be.
+std::uint64_t whole_number(std::string_view text, std::uint64_t least, std::uint64_t most,
+                           std::string_view subject);
+
+inline bool is_url(std::string_view text) {
+  return text.starts_with("http://") || text.starts_with("https://");
+}
+
+}  // namespace bw
