@@ -136,6 +136,12 @@ void replace_file(const fs::path& path, std::string_view text, Durable durable, 
   checked(fsync(folder.get()), doing);
 }
 
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 int usable_cores() {
   cpu_set_t allowed;
   const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;

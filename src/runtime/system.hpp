@@ -84,6 +84,7 @@ std::optional<std::string> read_file(const fs::path& path);
 enum class Durable : bool { no, yes };
 void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode = 0644);
 
+std::string host_name();
 int usable_cores();
 std::uint64_t memory_bytes();
 double seconds_since_process_start();

@@ -1,0 +1,92 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+
+#include "commands.hpp"
+#include "runtime/launcher/status.hpp"
+
+namespace command {
+
+void parse(CLI::App& app, const Words& words) {
+  try {
+    app.parse(Words(words.rbegin(), words.rend()));
+  } catch (const CLI::CallForHelp&) {
+    fmt::print("{}", app.help());
+    std::exit(0);
+  } catch (const CLI::ParseError& error) {
+    throw bw::BadInput(fmt::format("{} (see {} --help)", error.what(), app.get_name()));
+  }
+}
+
+void become(const std::string& program, const Words& command) {
+  std::vector<char*> argv;
+  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  execvp(program.c_str(), argv.data());
+  throw bw::BadInput(fmt::format("cannot run {}: {}", program, std::strerror(errno)));
+}
+
+int status(const Words& words) {
+  std::string dir;
+  bool json = false;
+  CLI::App app("How a job is going.", "blockwork status");
+  app.add_option("DIR", dir, "the job's directory, or a node's --store")->required();
+  app.add_flag("--json", json, "as one JSON object");
+  parse(app, words);
+
+  const bw::Status status = bw::look_up_status(bw::JobDir(dir));
+  fmt::print("{}", json ? as_json(status) : as_text(status));
+  return 0;
+}
+
+int resume(const Words& words) {
+  std::string path;
+  bool json = false;
+  bw::Handover handover;
+  CLI::App app("Continues a job from its last commit, after all has stopped.", "blockwork resume");
+  app.add_option("DIR", path, "the job's directory, or a node's --store")->required();
+  app.add_flag("--json", json, "the outcome as one JSON object");
+  app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
+  parse(app, words);
+
+  const bw::JobDir dir(path);
+  bw::JobFile job = dir.read();
+  if (job.command.empty()) throw bw::BadInput("that job was not started from a command line");
+  if (chdir(job.cwd.c_str()) != 0) {
+    throw bw::BadInput(fmt::format("the job was started in {}, which is gone", job.cwd));
+  }
+  std::erase(job.command, "--json");
+  if (json) job.command.insert(std::ranges::find(job.command, "--"), "--json");
+  handover.resume_dir = dir.path();
+  handover.node = job.node;
+  handover.put_in_environment();
+  become(job.executable, job.command);
+}
+
+int restart(const Words& words) {
+  std::string path;
+  CLI::App app("Has a paused job drop its commit and load its input again.", "blockwork restart");
+  app.add_option("DIR", path, "the job's directory, or a node's --store")->required();
+  parse(app, words);
+
+  const bw::JobDir dir(path);
+  const bw::Status status = bw::look_up_status(dir);
+  if (!status.running) {
+    throw bw::BadInput(fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
+  }
+  if (status.state != bw::JobState::paused) {
+    throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
+  }
+  std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
+  bw::LedgerClient(dir.read().ledger).amend([&](bw::Record& record) {
+    if (record.ending || !record.commit || record.start_over) return false;
+    if (!dropped) dropped = record.commit->generation;
+    record.start_over = true;
+    return dropped == record.commit->generation;
+  });
+  bw::say("the job will load its input again");
+  return 0;
+}
+
+}  // namespace command

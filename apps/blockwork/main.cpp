@@ -1,0 +1,68 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/blockwork.hpp>
+#include <map>
+
+#include "census/census.hpp"
+#include "commands.hpp"
+#include "drill/drill.hpp"
+
+namespace {
+
+constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help)
+
+  census    find the eddies in NetCDF files of currents
+  synth     write a made-up field of currents
+  drill     a self-checking load, to prove and measure a cluster
+  status    how a job is going
+  resume    continue a job from its last commit, after everything has stopped
+  restart   have a paused job load its input again
+  node      run one machine's share of a job
+  secret    make the secret that a job's nodes share
+)";
+
+bool asks_for_help(const std::string& word) { return word == "--help" || word == "-h"; }
+
+int run_job(int argc, char** argv, const auto& main, const auto& help) {
+  if (std::any_of(argv + 2, argv + argc, asks_for_help)) {
+    fmt::print("{}\n{}", help(), bw::RunOptions::help());
+    return 0;
+  }
+  bw::RunOptions options = bw::RunOptions::parse(argc, argv);
+  options.arguments.erase(options.arguments.begin());  // the command's name
+  return main(std::move(options));
+}
+
+int dispatch(int argc, char** argv) {
+  const std::map<std::string, std::function<int(const command::Words&)>> commands = {
+      {"census", [&](auto&) { return run_job(argc, argv, census::main, census::help); }},
+      {"drill", [&](auto&) { return run_job(argc, argv, drill::main, drill::help); }},
+      {"synth", census::synth_main},
+      {"status", command::status},
+      {"resume", command::resume},
+      {"restart", command::restart},
+      {"node", command::node},
+      {"secret", command::secret},
+  };
+  if (argc < 2) {
+    fmt::print(stderr, "{}", usage);
+    return 2;
+  }
+  const std::string name = argv[1];
+  if (asks_for_help(name) || name == "help") {
+    fmt::print("{}", usage);
+    return 0;
+  }
+  const auto command = commands.find(name);
+  if (command == commands.end()) {
+    throw bw::BadInput(fmt::format("there is no command '{}' (see blockwork --help)", name));
+  }
+  return command->second({argv + 2, argv + argc});
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return bw::detail::or_exit<int>([&] { return dispatch(argc, argv); });
+}

@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "commands.hpp"
+#include "runtime/launcher/job_dir.hpp"
+#include "runtime/net/sockets.hpp"
+#include "runtime/words.hpp"
+
+namespace command {
+namespace {
+
+// The options that need more reading than CLI11 gives them.
+struct Texts {
+  std::string listen, advertise, ports, ledger, job, ca, certificate, private_key;
+};
+
+void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
+  app.footer("Then: -- PROGRAM ARGS, the same on every machine.");
+  app.add_option("--name", node.name, "this machine's, which it keeps through restarts")->required();
+  app.add_option("--listen", texts.listen, "HOST or HOST:PORT")->required();
+  app.add_option("--advertise", texts.advertise, "the host that others dial, if it differs");
+  app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
+  app.add_option("--store", node.dir, "a directory on this machine's own disk")->required();
+  app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
+  app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
+  app.add_option("--job", texts.job, "its name in etcd (one that follows from the secret)");
+  app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
+  app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
+  app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
+  app.add_option("--machines", node.machines, "how many to wait for at the start")
+      ->required()
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--processes", node.processes, "workers on this machine (one for each core)")
+      ->check(CLI::Range(1, 4096));
+}
+
+std::uint16_t port_from(std::string_view text) {
+  return bw::whole_number(text, 1, UINT16_MAX, "a port");
+}
+
+bw::Network network_from(const Texts& texts) {
+  bw::Network network;
+  std::string host = texts.listen;
+  const std::size_t colon = host.rfind(':');
+  if (colon != std::string::npos && (colon == host.find(':') || host[colon - 1] == ']')) {
+    network.node_port = port_from(host.substr(colon + 1));
+    host.resize(colon);
+  }
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  network.listen = bw::resolve_host(host);
+  network.advertise = texts.advertise.empty() ? network.listen : bw::resolve_host(texts.advertise);
+  if (network.advertise == "0.0.0.0" || network.advertise == "::") {
+    throw bw::BadInput("other machines cannot dial " + host + "; add --advertise HOST");
+  }
+  if (texts.ports.empty()) return network;
+  const Words ends = bw::split(texts.ports, ':');
+  if (ends.size() != 2) throw bw::BadInput("--ports must be FROM:TO");
+  network.first_port = port_from(ends[0]);
+  network.last_port = port_from(ends[1]);
+  return network;
+}
+
+std::string whole_path(const std::string& path) {
+  return path.empty() ? "" : bw::fs::absolute(path).string();
+}
+
+bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
+  const std::string job = texts.job.empty() ? fmt::format("{:016x}", secret.job()) : texts.job;
+  bw::LedgerPlace place{.key = "blockwork/" + job,
+                        .ca = whole_path(texts.ca),
+                        .certificate = whole_path(texts.certificate),
+                        .private_key = whole_path(texts.private_key)};
+  if (bw::is_url(texts.ledger)) {
+    place.endpoints = bw::split(texts.ledger, ',');
+  } else {
+    place.dir = whole_path(texts.ledger);
+  }
+  return place;
+}
+
+// It names a directory and a log beside the job's own files.
+void check_name(const std::string& name) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || std::strchr("-_.", c); };
+  if (name.empty() || name[0] == '.' || name == "logs" || name == "lock" || name == "launcher" ||
+      !std::ranges::all_of(name, allowed)) {
+    throw bw::BadInput(fmt::format("'{}' cannot name a machine; use its host name", name));
+  }
+}
+
+}  // namespace
+
+int node(const Words& words) {
+  bw::NodeOptions node;
+  Texts texts;
+  CLI::App app("One machine's share of a job.", "blockwork node");
+  describe(app, node, texts);
+  const auto dashes = std::ranges::find(words, "--");
+  parse(app, Words(words.begin(), dashes));
+  if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
+
+  check_name(node.name);
+  node.dir = whole_path(node.dir);
+  node.secret = whole_path(node.secret);
+  node.network = network_from(texts);
+  node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
+  bw::Handover{.node = node}.put_in_environment();
+  become(dashes[1], Words(dashes + 1, words.end()));
+}
+
+int secret(const Words& words) {
+  std::string file;
+  CLI::App app("Makes a secret for `blockwork node`. Copy it to each machine.", "blockwork secret");
+  app.add_option("FILE", file, "a new file")->required()->check(CLI::NonexistentPath);
+  parse(app, words);
+  bw::Secret::create(file);
+  return 0;
+}
+
+}  // namespace command

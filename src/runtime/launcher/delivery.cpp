@@ -1,0 +1,88 @@
+#include "runtime/launcher/delivery.hpp"
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+namespace bw {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Clock::duration head_start = 3s;
+
+double in_thousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
+
+void print(const Json& outcome) {
+  std::puts(outcome.dump(-1, ' ', false, Json::error_handler_t::replace).c_str());
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+std::vector<std::string> result_holders(const Record& record) {
+  std::vector<std::string> names;
+  for (const MachineId holder : record.ending->result.holders) {
+    names.push_back(record.view->member(holder).node.name);
+  }
+  return names;
+}
+
+std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::string>& machines,
+                                 const Record& record) {
+  for (const std::string& machine : machines) {
+    const auto manifest = read_blob(dir.store(machine), record.ending->result.manifest);
+    if (!manifest) continue;
+    const Hash state = from_bytes<Manifest>(*manifest).at(0).state;
+    if (auto bookmark = read_blob(dir.store(machine), state)) return bookmark;
+  }
+  return std::nullopt;
+}
+
+bool claim_delivery(LedgerClient& ledger, const std::string& machine) {
+  const auto claimant = [&] { return ledger.latest().record->delivered_by; };
+  if (result_holders(*ledger.latest().record).front() != machine) {
+    const Clock::time_point turn = Clock::now() + head_start;
+    while (claimant().empty() && Clock::now() < turn) {
+      std::this_thread::sleep_for(50ms);
+      ledger.refresh();
+    }
+  }
+  try {
+    ledger.amend([&](Record& record) {
+      if (!record.delivered_by.empty()) return false;
+      record.delivered_by = machine;
+      return true;
+    });
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch)
+    // The ending is already certain, and the same output twice is better than none.
+  }
+  return claimant().empty() || claimant() == machine;
+}
+
+void print_outcome(const Result& result) {
+  Json outcome = {{"state", "done"}};
+  for (const auto& [name, value] : result.notes) {
+    outcome.emplace(name, std::visit([](const auto& held) { return Json(held); }, value));
+  }
+  outcome["seconds"] = in_thousandths(seconds_since_process_start());
+  outcome["read_seconds"] = in_thousandths(result.read_seconds);
+  outcome["schedules"] = result.schedules;
+  outcome["commits"] = result.commits;
+  outcome["recoveries"] = result.recoveries;
+  outcome["blocks_moved"] = result.blocks_moved;
+  print(outcome);
+}
+
+void print_delivery_elsewhere(std::string_view machine) {
+  print({{"state", "done"},
+{"delivered_by", machine},
+{"seconds", in_thousandths(seconds_since_process_start())}});
+}
+
+void print_failure(std::string_view reason) {
+  print({{"state", "failed"},
+         {"reason", reason},
+         {"seconds", in_thousandths(seconds_since_process_start())}});
+}
+
+}  // namespace bw

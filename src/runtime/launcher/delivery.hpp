@@ -1,0 +1,25 @@
+#pragma once
+
+// From an ending in the ledger to an answer in the caller's hands.
+
+#include "runtime/launcher/job_dir.hpp"
+#include "runtime/launcher/ledger_client.hpp"
+
+namespace bw {
+
+std::vector<std::string> result_holders(const Record& record);
+
+// The last bookmark, from the first of these machines' stores that has it whole.
+std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::string>& machines,
+                                 const Record& record);
+
+// Among separate machines: whether this holder of the result is the one to write the output. The
+// first holder has a head start, and the other stands in if it does not show up.
+bool claim_delivery(LedgerClient& ledger, const std::string& machine);
+
+// The lines that --json prints.
+void print_outcome(const Result& result);
+void print_delivery_elsewhere(std::string_view machine);
+void print_failure(std::string_view reason);
+
+}  // namespace bw

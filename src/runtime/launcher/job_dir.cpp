@@ -1,0 +1,135 @@
+#include "runtime/launcher/job_dir.hpp"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+template <class T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& out, const std::optional<T>& value) {
+    if (value) out = *value;
+  }
+  static void from_json(const json& in, std::optional<T>& value) {
+    if (!in.is_null()) value = in.get<T>();
+  }
+};
+
+namespace bw {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
+                                   processes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint, machines,
+                                   processes, ledger, own_etcd, node)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node)
+
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
+
+template <class T>
+T parse(const std::string& text, const std::string& source) {
+  try {
+    return Json::parse(text).get<T>();
+  } catch (const Json::exception&) {
+    throw BadInput(fmt::format("{} is damaged, or from another version of Blockwork", source));
+  }
+}
+
+// Locks of an open file, unlike flock, can be asked about without being taken.
+struct flock whole_file() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+}
+
+// Using these names could destroy what is not ours. Any other file is left alone.
+bool is_ours(const std::string& name) {
+  static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record"};
+  return names.contains(name) ||
+         (name.size() > 1 && name[0] == 'm' && name.find_first_not_of("0123456789", 1) == name.npos);
+}
+
+}  // namespace
+
+Handover Handover::from_environment() {
+  const char* text = std::getenv(handover_variable);
+  return text == nullptr ? Handover() : parse<Handover>(text, handover_variable);
+}
+
+void Handover::put_in_environment() const {
+  checked(setenv(handover_variable, Json(*this).dump().c_str(), 1), "set the environment");
+}
+
+JobDir::JobDir(const fs::path& path) : path_(fs::absolute(path).lexically_normal()) {}
+
+JobDir JobDir::make_new() {
+  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
+                                random_number() >> 40);
+  std::error_code error;
+  if (fs::create_directory(name, error)) return JobDir(name);
+  const fs::path elsewhere = fs::temp_directory_path(error) / name;
+  if (!error && fs::create_directory(elsewhere, error)) return JobDir(elsewhere);
+  throw BadInput("cannot make a directory for the job here or in TMPDIR; name one with --dir");
+}
+
+void JobDir::lock() {
+  std::error_code error;
+  fs::create_directories(path_, error);
+  if (!error) {
+    lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+    if (!lock_) error.assign(errno, std::system_category());
+  }
+  if (error) throw BadInput(fmt::format("cannot use {}: {}", path_.string(), error.message()));
+  struct flock lock = whole_file();
+  if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
+    throw BadInput(
+        fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
+  }
+  fs::create_directory(path_ / "logs", error);
+}
+
+bool JobDir::in_use() const {
+  const Fd file(open((path_ / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = whole_file();
+  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+bool JobDir::holds_job() const {
+  std::error_code ignored;
+  return fs::exists(path_ / "job.json", ignored);
+}
+
+void JobDir::check_unused() const {
+  if (holds_job()) {
+    throw BadInput(fmt::format(
+        "{0} already holds a job: continue it with `blockwork resume {0}`, or use another --dir",
+        path_.string()));
+  }
+  for (const auto& entry : fs::directory_iterator(path_)) {
+    if (!is_ours(entry.path().filename())) continue;
+    throw BadInput(fmt::format("{} is in the way; use an empty --dir", entry.path().string()));
+  }
+}
+
+JobFile JobDir::read() const {
+  const fs::path file = path_ / "job.json";
+  const auto text = read_file(file);
+  if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
+  auto job = parse<JobFile>(*text, file);
+  if (!job.node && job.ledger.endpoints.empty()) job.ledger.dir = ledger();  // it may have moved
+  return job;
+}
+
+void JobDir::write(const JobFile& job) const {
+  const std::string text = Json(job).dump(2, ' ', false, Json::error_handler_t::replace);
+  replace_file(path_ / "job.json", text + '\n', Durable::yes);
+}
+
+}  // namespace bw

@@ -1,0 +1,79 @@
+#pragma once
+
+// What a job keeps on one host:
+//
+//   job.json      how it was started
+//   secret        for stand-in machines
+//   lock          held by its launcher
+//   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
+//   last-record   a copy of the record, for status when the ledger does not answer
+//   logs/         m0.jsonl and so on
+//   m0/, m1/      the machines' stores
+
+#include "runtime/machine/setup.hpp"
+
+namespace bw {
+
+// What `blockwork node` was told: this host runs one machine of a job.
+struct NodeOptions {
+  std::string name;
+  std::string dir;
+  std::string secret;
+  Network network;
+  LedgerPlace ledger;
+  int machines = 1;
+  int processes = 0;
+};
+
+struct JobFile {
+  std::string executable;
+  std::vector<std::string> command;
+  std::string cwd;
+  std::string host;
+  int ordinal = 0;  // how many jobs the program had launched before this one
+  Hash fingerprint;
+  int machines = 1;
+  int processes = 1;
+  LedgerPlace ledger;
+  bool own_etcd = false;
+  std::optional<NodeOptions> node;
+};
+
+// How `blockwork resume` and `blockwork node` speak to the program that they become.
+struct Handover {
+  std::string resume_dir;  // empty unless resuming
+  bool from_start = false;
+  std::optional<NodeOptions> node;
+
+  static Handover from_environment();
+  void put_in_environment() const;
+};
+
+class JobDir {
+ public:
+  explicit JobDir(const fs::path& path);  // touches nothing
+  static JobDir make_new();
+
+  const fs::path& path() const { return path_; }
+  fs::path store(const std::string& machine) const { return path_ / machine; }
+  fs::path log(const std::string& machine) const { return path_ / "logs" / (machine + ".jsonl"); }
+  fs::path secret() const { return path_ / "secret"; }
+  fs::path ledger() const { return path_ / "ledger"; }
+  fs::path etcd() const { return path_ / "etcd"; }
+  fs::path last_record() const { return path_ / "last-record"; }
+
+  // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has it.
+  void lock();
+  bool in_use() const;
+
+  bool holds_job() const;
+  void check_unused() const;  // throws BadInput unless a new job can start here
+  JobFile read() const;  // throws BadInput
+  void write(const JobFile& job) const;
+
+ private:
+  fs::path path_;
+  Fd lock_;
+};
+
+}  // namespace bw

@@ -1,0 +1,135 @@
+#include "runtime/launcher/machines.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+namespace bw {
+namespace {
+
+constexpr std::array stop_signals = {SIGINT, SIGTERM};
+std::atomic<int> stop_count = 0;
+
+void wait_for(pid_t pid) {
+  while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+}  // namespace
+
+StopSignals::StopSignals() {
+  stop_count = 0;
+  struct sigaction action {};
+  action.sa_handler = [](int) { ++stop_count; };
+  action.sa_flags = SA_RESTART;
+  for (std::size_t i = 0; i < before_.size(); ++i) sigaction(stop_signals[i], &action, &before_[i]);
+}
+
+StopSignals::~StopSignals() {
+  for (std::size_t i = 0; i < before_.size(); ++i) sigaction(stop_signals[i], &before_[i], nullptr);
+}
+
+int StopSignals::count() { return stop_count; }
+
+Machines::Machines(const JobDir& dir, const JobFile& file)
+    : machines_(file.node ? 1 : file.machines),
+      pids_(machines_.size() * (1 + file.processes)),
+      destroyed_(machines_.size()) {
+  const std::size_t each = 1 + file.processes;
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    const std::string name = file.node ? file.node->name : fmt::format("m{}", i);
+    machines_[i].setup = {.name = name,
+                          .founder = file.node ? file.machines == 1 : i == 0,
+                          .network = file.node ? file.node->network : Network(),
+                          .store = dir.store(name),
+                          .log = dir.log(name),
+                          .pids = pids_.all().subspan(i * each, each)};
+  }
+  // The workers of a dead node become our children, so that we can see them out.
+  prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+Machines::~Machines() {
+  kill_all();
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    if (machines_[i].node == 0) continue;
+    wait_for(machines_[i].node);
+    reap(i);
+  }
+  for (const pid_t pid : orphans_) wait_for(pid);
+  prctl(PR_SET_CHILD_SUBREAPER, was_reaper_);
+}
+
+void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
+  const SharedArray<std::atomic<bool>> done(faults.size());
+  for (std::size_t i = 0; i < faults.size(); ++i) {
+    job.tripwires.push_back({Round(faults[i].round), [&, i] { inflict(faults[i], done[i]); }});
+  }
+  std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
+
+  Fd theirs;
+  std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
+  for (Machine& machine : machines_) {
+    machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
+  }
+}
+
+// Runs in a worker, which may be one of the victims and so goes last.
+void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
+  if (done.exchange(true)) return;
+  const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;
+  if (fault.kind == Fault::Kind::kill) destroyed_[fault.machine] = true;
+  bool victim = false;
+  for (const pid_t pid : machines_[fault.machine].setup.pids) {
+    victim = victim || pid == getpid();
+    if (pid > 0 && pid != getpid()) kill(pid, signal);
+  }
+  if (victim) kill(getpid(), signal);
+}
+
+std::optional<Failure> Machines::wait(std::chrono::milliseconds timeout) {
+  pollfd notices{.fd = notices_.get(), .events = POLLIN};
+  poll(&notices, 1, static_cast<int>(timeout.count()));
+  const Bytes datagram(4096);
+  ssize_t size = 0;
+  while ((size = recv(notices_.get(), datagram.data(), datagram.size(), 0)) > 0) {
+    if (auto notice = from_bytes<Notice>(datagram.slice(0, size))) return notice;
+  }
+  return std::nullopt;
+}
+
+bool Machines::any_running() {
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    if (machines_[i].node != 0 && waitpid(machines_[i].node, nullptr, WNOHANG) != 0) reap(i);
+  }
+  std::erase_if(orphans_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
+  return std::ranges::any_of(machines_, [](const Machine& machine) { return machine.node != 0; });
+}
+
+void Machines::reap(std::size_t index) {
+  Machine& machine = machines_[index];
+  machine.node = 0;
+  machine.setup.pids[0] = 0;
+  for (std::atomic<pid_t>& worker : machine.setup.pids.subspan(1)) {
+    if (const pid_t pid = worker.exchange(0); pid > 0) orphans_.push_back(pid);
+  }
+  std::error_code ignored;
+  if (destroyed_[index]) fs::remove_all(machine.setup.store, ignored);
+}
+
+void Machines::ask_to_save() {
+  for (const Machine& machine : machines_) {
+    if (machine.node != 0) kill(machine.node, SIGTERM);
+  }
+}
+
+void Machines::kill_all() {
+  for (const Machine& machine : machines_) {
+    if (machine.node != 0) kill(machine.node, SIGKILL);  // its workers follow
+  }
+}
+
+}  // namespace bw

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <csignal>
+
+#include "runtime/launcher/job_dir.hpp"
+#include "runtime/machine/node_process.hpp"
+
+namespace bw {
+
+// Counts SIGINT and SIGTERM for as long as it lives, then puts the caller's handlers back.
+class StopSignals {
+ public:
+  StopSignals();
+  StopSignals(const StopSignals&) = delete;
+  ~StopSignals();
+
+  static int count();
+
+ private:
+  std::array<struct sigaction, 2> before_{};
+};
+
+// The machines that a launcher runs on this host. None of their processes outlives this object.
+class Machines {
+ public:
+  Machines(const JobDir& dir, const JobFile& file);  // starts nothing
+  Machines(const Machines&) = delete;
+  ~Machines();
+
+  // Forks the nodes. The faults are set up as tripwires of `job`.
+  void start(JobSetup job, const std::vector<Fault>& faults);
+
+  // Returns early on a signal or a notice, and gives the notice if it is a refusal.
+  std::optional<Failure> wait(std::chrono::milliseconds timeout);
+
+  bool any_running();
+  void ask_to_save();
+  void kill_all();  // does not wait for them
+
+ private:
+  struct Machine {
+    MachineSetup setup;
+    pid_t node = 0;  // 0 once reaped
+  };
+
+  void inflict(const Fault& fault, std::atomic<bool>& done) const;
+  void reap(std::size_t index);
+
+  std::vector<Machine> machines_;
+  SharedArray<std::atomic<pid_t>> pids_;
+  SharedArray<std::atomic<bool>> destroyed_;  // by machine
+  std::vector<pid_t> orphans_;
+  Fd notices_;
+  int was_reaper_ = 0;
+};
+
+}  // namespace bw

@@ -1,0 +1,158 @@
+#include "runtime/launcher/prepare.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "protocol/outcome.hpp"
+#include "runtime/fingerprint.hpp"
+#include "runtime/words.hpp"
+
+namespace bw {
+namespace {
+
+std::uint64_t workers_on_host(const JobFile& file) {
+  return std::uint64_t{1} * file.processes * (file.node ? 1 : file.machines);
+}
+
+JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
+  static int launches = 0;
+  std::error_code ignored;
+  JobFile file{.executable = fs::read_symlink("/proc/self/exe", ignored),
+               .command = options.command,
+               .cwd = fs::current_path(ignored),
+               .host = host_name(),
+               .ordinal = launches++,
+               .machines = node ? node->machines : options.machines,
+               .processes = node && node->processes > 0 ? node->processes : options.processes,
+               .own_etcd = !node && options.ledger == "etcd",
+               .node = node};
+  if (file.machines < 1 || file.processes < 0) {
+    throw BadInput("a job needs at least one machine and one process");
+  }
+  if (file.processes == 0) {
+    file.processes = std::max(1, usable_cores() / (node ? 1 : file.machines));
+  }
+  for (const Fault& fault : options.faults) {
+    if (node || fault.machine < 0 || fault.machine >= file.machines) {
+      throw BadInput(fmt::format("there is no stand-in machine m{} to fail", fault.machine));
+    }
+  }
+  return file;
+}
+
+Settings settings_for(const RunOptions& options, const JobFile& file) {
+  Settings settings{.machines = static_cast<std::uint32_t>(file.machines),
+                    .schedule = options.schedule,
+                    .commit_every = options.commit_every,
+                    .recovery = options.recovery};
+  settings.log_budget_bytes =
+      std::min(settings.log_budget_bytes, memory_bytes() / 8 / workers_on_host(file));
+  if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins
+  return settings;
+}
+
+// Nodes raise their own limits as far as they may.
+void check_limits(const JobFile& file) {
+  const auto check = [](auto resource, rlim_t need, const char* what) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    if (limit.rlim_max >= need) return;
+    throw BadInput(fmt::format("this job needs {} {}, but the limit is {}; raise it, or use fewer",
+                               need, what, limit.rlim_max));
+  };
+  constexpr rlim_t threads_per_node = 8;
+  check(RLIMIT_NOFILE, 64 + file.processes + 2 * file.machines, "open files (ulimit -n)");
+  check(RLIMIT_NPROC, 2 * workers_on_host(file) + threads_per_node * (file.node ? 1 : file.machines),
+        "processes and threads (ulimit -u)");
+}
+
+// Heartbeats must not wait behind callbacks for a core.
+int niceness_for(const JobFile& file) {
+  const auto cores = static_cast<std::uint64_t>(usable_cores());
+  if (workers_on_host(file) <= cores) return 0;
+  return workers_on_host(file) <= 8 * cores ? 5 : 19;
+}
+
+// A program may launch several jobs. A resume is for the one at the same place in that sequence,
+// and for any other whose --dir holds it.
+std::optional<fs::path> dir_to_resume(const Handover& handover, const RunOptions& options,
+                                      const JobFile& file) {
+  if (handover.resume_dir.empty()) return std::nullopt;
+  if (JobDir(handover.resume_dir).read().ordinal == file.ordinal) return handover.resume_dir;
+  if (!options.dir.empty() && JobDir(options.dir).holds_job()) return options.dir;
+  return std::nullopt;
+}
+
+JobDir choose_dir(const std::optional<fs::path>& resumed, const RunOptions& options,
+                  const JobFile& file) {
+  if (resumed) return JobDir(*resumed);
+  if (file.node) return JobDir(file.node->dir);
+  return options.dir.empty() ? JobDir::make_new() : JobDir(options.dir);
+}
+
+void check_same_job(const JobDir& dir, const JobFile& file) {
+  const JobFile earlier = dir.read();
+  if (earlier.fingerprint != file.fingerprint) {
+    throw BadInput(fmt::format(
+        "{} holds a job with another program, plan, arguments or input; restore them, or start a "
+        "new job in another directory",
+        dir.path().string()));
+  }
+  if (file.node && earlier.ledger.key != file.node->ledger.key) {
+    throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));
+  }
+}
+
+LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const Secret& secret) {
+  if (options.ledger == "dir") return {.dir = dir.ledger()};
+  const auto whole = [](const std::string& file) { return file.empty() ? "" : fs::absolute(file); };
+  return {.endpoints = split(options.ledger, ','),
+          .key = fmt::format("blockwork/{:016x}", secret.job()),
+          .ca = whole(options.ledger_ca),
+          .certificate = whole(options.ledger_cert),
+          .private_key = whole(options.ledger_key)};
+}
+
+Secret secret_for(const JobDir& dir, const JobFile& file) {
+  const Bytes purpose = to_bytes(file.fingerprint, file.node ? file.node->ledger.key : "");
+  return Secret::load(file.node ? fs::path(file.node->secret) : dir.secret(), purpose.text());
+}
+
+}  // namespace
+
+PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
+  const Handover handover = Handover::from_environment();
+  JobFile file = describe_job(options, handover.node);
+  Settings settings = settings_for(options, file);
+  check_plan(plan, settings);
+  check_limits(file);
+  const Hash input = stamp_of_input(plan);
+  settings.fingerprint = file.fingerprint = fingerprint_of_job(plan, options, input);
+
+  const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
+  JobDir dir = choose_dir(resumed, options, file);
+  dir.lock();
+  if (dir.holds_job() && (resumed || file.node)) {
+    check_same_job(dir, file);
+  } else if (!file.node) {
+    dir.check_unused();
+    Secret::create(dir.secret());
+  }
+
+  const Secret secret = secret_for(dir, file);
+  std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
+  if (file.node) {
+    file.ledger = file.node->ledger;
+  } else {
+    file.ledger = etcd ? etcd->place() : ledger_for(options, dir, secret);
+  }
+  dir.write(file);
+
+  const JobSetup setup{plan,  settings, secret, file.ledger, input,
+                       static_cast<std::uint16_t>(file.processes), niceness_for(file)};
+  const bool dir_is_new = !resumed && !file.node && options.dir.empty();
+  return {std::move(dir), file, setup, std::move(etcd), dir_is_new, resumed.has_value(),
+          resumed && handover.from_start};
+}
+
+}  // namespace bw

@@ -1,0 +1,175 @@
+#include "runtime/launcher/status.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+namespace bw {
+namespace {
+
+std::vector<std::string> holders_of(const BlockRanges& blocks, const Record& record) {
+  if (!record.commit) return {};
+  std::set<std::string> names;
+  for (const Part& part : record.commit->parts) {
+    if (intersection(part.blocks, blocks).empty()) continue;
+    for (const MachineId holder : part.holders) names.insert(record.view->member(holder).node.name);
+  }
+  return {names.begin(), names.end()};
+}
+
+void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
+  status.round = std::max(status.round, pulse.round);
+  if (record.ending) return;
+  if (pulse.state < JobState::done) status.state = pulse.state;  // only the record ends a job
+  status.progress = pulse.progress;
+  status.saving = pulse.saving;
+  status.missing = pulse.missing;
+  status.missing_holders = holders_of(pulse.missing, record);
+  for (const MachineId silent : pulse.silent) {
+    if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
+  }
+}
+
+Snapshot last_known(const JobDir& dir) {
+  try {
+    return {decode_record(Bytes::copy_of(read_file(dir.last_record()).value_or("")))};
+  } catch (const Malformed&) {
+    return {};
+  }
+}
+
+// A coordinator somewhere is at work.
+bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline) {
+  const auto mark = [&] { return to_bytes(ledger.latest().pulse); };
+  const Bytes first = mark();
+  while (mark() == first && Clock::now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+    ledger.refresh(deadline - Clock::now());
+  }
+  return mark() != first;
+}
+
+bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
+
+}  // namespace
+
+Status status_of(const Snapshot& snapshot) {
+  Status status;
+  if (!snapshot.record) return status;
+  const Record& record = *snapshot.record;
+  status.coordinator = record.view->coordinator.name;
+  status.tally = record.tally;
+  for (const Member& member : record.view->members) {
+    std::vector<std::int32_t> pids = {member.node.pid};
+    pids.insert(pids.end(), member.crew.pids.begin(), member.crew.pids.end());
+    status.machines.push_back({member.node.name, member.alive, pids, member.node.store});
+  }
+  if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
+  if (record.commit) status.round = record.commit->round;
+  if (record.tally.recoveries > 0) status.state = JobState::recovering;  // until a pulse says more
+  if (record.ending) {
+    status.state = record.ending->verdict == Verdict::done ? JobState::done : JobState::failed;
+    status.progress = status.state == JobState::done ? 1 : 0;
+    status.reason = record.ending->reason;
+  }
+  if (snapshot.pulse) add_pulse(status, *snapshot.pulse, record);
+  return status;
+}
+
+Status look_up_status(const JobDir& dir) {
+  const Clock::time_point deadline = Clock::now() + 1400ms;
+  const JobFile job = dir.read();
+  bool running = dir.in_use();
+  LedgerClient ledger(job.ledger);
+  const bool answers = (running || !job.own_etcd) && ledger.refresh(deadline - Clock::now());
+  if (job.node && !running && answers && !ledger.latest().ended()) {
+    running = pulse_moves(ledger, deadline);
+  }
+
+  Status status = status_of(answers ? ledger.latest() : last_known(dir));
+  status.running = running;
+  status.ledger_answers = answers;
+  if (status.state >= JobState::done) return status;
+  if (!running || !answers) status.state = JobState::paused;
+  const bool pids_are_here = !job.node && running && job.host == host_name();
+  for (Status::Machine& machine : status.machines) {
+    if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
+  }
+  return status;
+}
+
+std::string_view name_of(JobState state) {
+  constexpr std::array names = {"starting", "running", "recovering", "paused", "done", "failed"};
+  return names.at(static_cast<std::size_t>(state));
+}
+
+std::string describe(const BlockRanges& blocks) {
+  std::vector<std::string> parts;
+  for (const BlockRange& range : blocks) {
+    parts.push_back(range.size() == 1 ? std::to_string(range.first.value)
+                                      : fmt::format("{}-{}", range.first.value, range.end.value - 1));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string as_json(const Status& status) {
+  using Json = nlohmann::ordered_json;
+  Json missing = Json::array();
+  for (const BlockRange& range : status.missing) {
+    missing.push_back({range.first.value, range.end.value - 1});
+  }
+  Json machines = Json::array();
+  for (const auto& [name, alive, pids, store] : status.machines) {
+    machines.push_back({{"name", name}, {"alive", alive}, {"pids", pids}, {"store", store}});
+  }
+  Json all = {
+      {"state", name_of(status.state)},
+      {"round", status.round.value},
+      {"committed_round", status.committed_round ? Json(status.committed_round->value) : Json()},
+      {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
+      {"missing_blocks", missing},
+      {"missing_held_by", status.missing_holders},
+      {"machines", machines},
+      {"running", status.running},
+      {"ledger_answers", status.ledger_answers},
+      {"saving", status.saving},
+      {"progress", status.progress},
+      {"commits", status.tally.commits},
+      {"recoveries", status.tally.recoveries},
+      {"blocks_moved", status.tally.blocks_moved}};
+  if (status.state == JobState::failed) all["reason"] = status.reason;
+  return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string as_text(const Status& status) {
+  std::string text;
+  const auto line = [&](std::string_view label, const auto& value) {
+    text += fmt::format("{:<12} {}\n", label, value);
+  };
+  line("state", name_of(status.state));
+  if (status.state == JobState::failed) line("reason", status.reason);
+  if (status.state < JobState::done && !status.running) {
+    line("note", "nothing is running; continue with blockwork resume");
+  } else if (status.state < JobState::done && !status.ledger_answers) {
+    line("note", "the ledger does not answer; this is the last that was known");
+  } else if (!status.saving) {
+    line("note", "nothing more is being saved");
+  }
+  line("round", status.round.value);
+  line("committed", status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  line("recoveries", status.tally.recoveries);
+  line("coordinator", status.coordinator);
+  if (!status.missing.empty()) {
+    line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
+                                fmt::join(status.missing_holders, ", ")));
+  }
+  for (const Status::Machine& machine : status.machines) {
+    line(machine.name, fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? "alive" : "dead",
+                                   machine.pids.front(), machine.pids.size() - 1, machine.store));
+  }
+  return text;
+}
+
+}  // namespace bw

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "runtime/launcher/job_dir.hpp"
+#include "runtime/launcher/ledger_client.hpp"
+
+namespace bw {
+
+// A job as people and scripts see it.
+struct Status {
+  struct Machine {
+    std::string name;
+    bool alive = false;
+    std::vector<std::int32_t> pids;  // the node's first
+    std::string store;
+  };
+
+  JobState state = JobState::starting;
+  bool running = true;  // false once none of its processes is left
+  bool ledger_answers = true;
+  Round round;
+  std::optional<Round> committed_round;
+  float progress = 0;
+  bool saving = true;
+  std::string coordinator;
+  BlockRanges missing;
+  std::vector<std::string> missing_holders;  // the machines that held those blocks' copies
+  std::vector<Machine> machines;
+  Tally tally;
+  std::string reason;  // if it failed
+};
+
+Status status_of(const Snapshot& snapshot);
+
+// For a job that another process runs or ran. Takes under two seconds, whoever is dead.
+Status look_up_status(const JobDir& dir);
+
+std::string_view name_of(JobState state);
+std::string describe(const BlockRanges& blocks);  // "3, 64-95"
+std::string as_json(const Status& status);
+std::string as_text(const Status& status);
+
+}  // namespace bw
