@@ -17,7 +17,7 @@ add_layer(core xxhash fmt::fmt)
 add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol Threads::Threads CURL::libcurl OpenSSL::Crypto)
-add_layer(runtime blockwork_storage)
+add_layer(runtime blockwork_storage sodium)
 
 # What a job inside this tree links: all layers, but only the public headers.
 add_library(blockwork INTERFACE)

@@ -73,7 +73,8 @@ int restart(const Words& words) {
   const bw::JobDir dir(path);
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {
-    throw bw::BadInput(fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
+    throw bw::BadInput(
+        fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
   }
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));

@@ -17,7 +17,8 @@ struct Texts {
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.footer("Then: -- PROGRAM ARGS, the same on every machine.");
-  app.add_option("--name", node.name, "this machine's, which it keeps through restarts")->required();
+  app.add_option("--name", node.name, "this machine's, which it keeps through restarts")
+      ->required();
   app.add_option("--listen", texts.listen, "HOST or HOST:PORT")->required();
   app.add_option("--advertise", texts.advertise, "the host that others dial, if it differs");
   app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
@@ -81,7 +82,9 @@ bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
 
 // It names a directory and a log beside the job's own files.
 void check_name(const std::string& name) {
-  const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || std::strchr("-_.", c); };
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || std::strchr("-_.", c);
+  };
   if (name.empty() || name[0] == '.' || name == "logs" || name == "lock" || name == "launcher" ||
       !std::ranges::all_of(name, allowed)) {
     throw bw::BadInput(fmt::format("'{}' cannot name a machine; use its host name", name));

@@ -75,10 +75,8 @@ const auto& setters() {
       {"--ledger-cert", [](RunOptions& options, Text text) { options.ledger_cert = text; }},
       {"--ledger-key", [](RunOptions& options, Text text) { options.ledger_key = text; }},
       {"--recovery", set_recovery},
-      {"--kill",
-       [](RunOptions& options, Text text) {
-         options.faults.push_back(parse_fault(Fault::Kind::kill, text));
-       }},
+      {"--kill", [](RunOptions& options,
+                    Text text) { options.faults.push_back(parse_fault(Fault::Kind::kill, text)); }},
       {"--freeze",
        [](RunOptions& options, Text text) {
          options.faults.push_back(parse_fault(Fault::Kind::freeze, text));

@@ -164,6 +164,8 @@ double seconds_since_process_start() {
   return std::chrono::duration<double>(Clock::now() - process_start).count();
 }
 
-void say(std::string_view line) { std::fputs(fmt::format("blockwork: {}\n", line).c_str(), stderr); }
+void say(std::string_view line) {
+  std::fputs(fmt::format("blockwork: {}\n", line).c_str(), stderr);
+}
 
 }  // namespace bw

@@ -75,8 +75,8 @@ void print_outcome(const Result& result) {
 
 void print_delivery_elsewhere(std::string_view machine) {
   print({{"state", "done"},
-{"delivered_by", machine},
-{"seconds", in_thousandths(seconds_since_process_start())}});
+         {"delivered_by", machine},
+         {"seconds", in_thousandths(seconds_since_process_start())}});
 }
 
 void print_failure(std::string_view reason) {

@@ -25,8 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
                                    processes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint, machines,
-                                   processes, ledger, own_etcd, node)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
+                                   machines, processes, ledger, own_etcd, node)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node)
 
 namespace {
@@ -52,8 +52,8 @@ struct flock whole_file() {
 // Using these names could destroy what is not ours. Any other file is left alone.
 bool is_ours(const std::string& name) {
   static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record"};
-  return names.contains(name) ||
-         (name.size() > 1 && name[0] == 'm' && name.find_first_not_of("0123456789", 1) == name.npos);
+  return names.contains(name) || (name.size() > 1 && name[0] == 'm' &&
+                                  name.find_first_not_of("0123456789", 1) == name.npos);
 }
 
 }  // namespace

@@ -62,13 +62,14 @@ class JobDir {
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
 
-  // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has it.
+  // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has
+  // it.
   void lock();
   bool in_use() const;
 
   bool holds_job() const;
   void check_unused() const;  // throws BadInput unless a new job can start here
-  JobFile read() const;  // throws BadInput
+  JobFile read() const;       // throws BadInput
   void write(const JobFile& job) const;
 
  private:

@@ -21,7 +21,9 @@ using Finish = std::function<void(Result&)>;
 class Launcher {
  public:
   Launcher(const detail::Plan& plan, const RunOptions& options)
-      : options_(options), job_(prepare(plan, options)), log_(job_.dir.log("launcher"), "launcher") {}
+      : options_(options),
+        job_(prepare(plan, options)),
+        log_(job_.dir.log("launcher"), "launcher") {}
 
   // Nothing if another machine writes the output.
   std::optional<Result> run(const Finish& finish) {
@@ -29,14 +31,16 @@ class Launcher {
     log_.write(job_.resumed ? "resumed" : "launched", "");
     const bool ended_before = (job_.resumed || job_.file.node) && take_up_ledger();
     Machines machines(job_.dir, job_.file);
-    if (!ended_before) machines.start(job_.setup, job_.resumed ? std::vector<Fault>() : options_.faults);
+    if (!ended_before)
+      machines.start(job_.setup, job_.resumed ? std::vector<Fault>() : options_.faults);
     LedgerClient ledger(job_.setup.ledger);
     watch(machines, ledger, ended_before);
     if (!job_.file.node) machines.kill_all();  // a real node may still be telling others
 
     const Record record = *ledger.latest().record;
     log_.write("ended", record.ending->reason);
-    if (record.ending->verdict != Verdict::done) fail(record.ending->verdict, record.ending->reason);
+    if (record.ending->verdict != Verdict::done)
+      fail(record.ending->verdict, record.ending->reason);
     std::optional<Result> result = collect(record, ledger, ended_before);
     if (!result) return std::nullopt;
     if (finish) finish(*result);
@@ -59,7 +63,8 @@ class Launcher {
     LedgerClient ledger(job_.setup.ledger);
     if (!job_.resumed) return ledger.refresh() && ledger.latest().ended();
     ledger.amend([&](Record& record) {
-      const bool reopen = record.ending && (record.ending->verdict != Verdict::done || job_.from_start);
+      const bool reopen =
+          record.ending && (record.ending->verdict != Verdict::done || job_.from_start);
       const bool start_over = job_.from_start && record.commit && !record.start_over;
       if (record.fingerprint != job_.file.fingerprint || !(reopen || start_over)) return false;
       record.ending.reset();
@@ -121,8 +126,8 @@ class Launcher {
       machines.ask_to_save();
     }
     const bool saved = status.tally.commits > stopping_->commits;
-    const bool hopeless = !status.saving || status.state == JobState::paused ||
-                          status.state == JobState::starting;
+    const bool hopeless =
+        !status.saving || status.state == JobState::paused || status.state == JobState::starting;
     if (saved || hopeless || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
       stop(saved ? "stopped by a signal, after saving" : "stopped by a signal");
     }

@@ -62,7 +62,8 @@ void check_limits(const JobFile& file) {
   };
   constexpr rlim_t threads_per_node = 8;
   check(RLIMIT_NOFILE, 64 + file.processes + 2 * file.machines, "open files (ulimit -n)");
-  check(RLIMIT_NPROC, 2 * workers_on_host(file) + threads_per_node * (file.node ? 1 : file.machines),
+  check(RLIMIT_NPROC,
+        2 * workers_on_host(file) + threads_per_node * (file.node ? 1 : file.machines),
         "processes and threads (ulimit -u)");
 }
 
@@ -148,10 +149,20 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   }
   dir.write(file);
 
-  const JobSetup setup{plan,  settings, secret, file.ledger, input,
-                       static_cast<std::uint16_t>(file.processes), niceness_for(file)};
+  const JobSetup setup{plan,
+                       settings,
+                       secret,
+                       file.ledger,
+                       input,
+                       static_cast<std::uint16_t>(file.processes),
+                       niceness_for(file)};
   const bool dir_is_new = !resumed && !file.node && options.dir.empty();
-  return {std::move(dir), file, setup, std::move(etcd), dir_is_new, resumed.has_value(),
+  return {std::move(dir),
+          file,
+          setup,
+          std::move(etcd),
+          dir_is_new,
+          resumed.has_value(),
           resumed && handover.from_start};
 }
 

@@ -60,7 +60,8 @@ void ProgressDisplay::show(const Status& status) {
   if (terminal_) {
     draw_bar(status);
   } else if (const std::string line = summary(status);
-             line != last_line_ && (status.state != shown_.state || Clock::now() >= next_line_at_)) {
+             line != last_line_ &&
+             (status.state != shown_.state || Clock::now() >= next_line_at_)) {
     if (status.state != JobState::starting && status.state != JobState::failed) say(line);
     last_line_ = line;
     next_line_at_ = Clock::now() + 1s;
@@ -107,8 +108,8 @@ void ProgressDisplay::draw_bar(const Status& status) {
   constexpr int width = 20;
   const float progress = status.progress > 0 ? std::min(status.progress, 1.0F) : 0;
   std::string line = fmt::format("[{:-<{}}] {:3.0f}% {}",
-                                 std::string(static_cast<std::size_t>(progress * width), '#'), width,
-                                 100 * progress, summary(status));
+                                 std::string(static_cast<std::size_t>(progress * width), '#'),
+                                 width, 100 * progress, summary(status));
   line.resize(std::min(line.size(), terminal_columns() - 1));
   std::fputs((erase_line + line).c_str(), stderr);
   bar_drawn_ = true;

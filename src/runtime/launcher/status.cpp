@@ -108,8 +108,9 @@ std::string_view name_of(JobState state) {
 std::string describe(const BlockRanges& blocks) {
   std::vector<std::string> parts;
   for (const BlockRange& range : blocks) {
-    parts.push_back(range.size() == 1 ? std::to_string(range.first.value)
-                                      : fmt::format("{}-{}", range.first.value, range.end.value - 1));
+    parts.push_back(range.size() == 1
+                        ? std::to_string(range.first.value)
+                        : fmt::format("{}-{}", range.first.value, range.end.value - 1));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
@@ -158,7 +159,8 @@ std::string as_text(const Status& status) {
     line("note", "nothing more is being saved");
   }
   line("round", status.round.value);
-  line("committed", status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  line("committed",
+       status.committed_round ? std::to_string(status.committed_round->value) : "none");
   line("recoveries", status.tally.recoveries);
   line("coordinator", status.coordinator);
   if (!status.missing.empty()) {
@@ -166,8 +168,9 @@ std::string as_text(const Status& status) {
                                 fmt::join(status.missing_holders, ", ")));
   }
   for (const Status::Machine& machine : status.machines) {
-    line(machine.name, fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? "alive" : "dead",
-                                   machine.pids.front(), machine.pids.size() - 1, machine.store));
+    line(machine.name,
+         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? "alive" : "dead",
+                     machine.pids.front(), machine.pids.size() - 1, machine.store));
   }
   return text;
 }

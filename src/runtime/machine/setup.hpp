@@ -23,7 +23,7 @@ struct JobSetup {
   Settings settings;
   Secret secret;
   LedgerPlace ledger;
-  Hash input;  // stamp_of_input() when the job began
+  Hash input;                 // stamp_of_input() when the job began
   std::uint16_t workers = 1;  // on each machine
   int worker_niceness = 0;
   std::vector<Tripwire> tripwires{};  // by rising round

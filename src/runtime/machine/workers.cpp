@@ -46,14 +46,16 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
 
   const auto channel = std::make_shared<Channel>(io_, job_.secret.job());
   processes_.push_back({pid, channel});
-  channel->open(
-      adopt(io_, std::move(ours)),
-      {[this, slot](const Bytes& body) { handlers_.on_message(slot, from_bytes<FromWorker>(body)); },
-       [this, slot](std::string_view) {
-         processes_[slot].hung_up = true;
-         kill(processes_[slot].pid, SIGKILL);  // in case it lives: an exit keeps its own status
-         check_exit(slot);
-       }});
+  channel->open(adopt(io_, std::move(ours)),
+                {[this, slot](const Bytes& body) {
+                   handlers_.on_message(slot, from_bytes<FromWorker>(body));
+                 },
+                 [this, slot](std::string_view) {
+                   processes_[slot].hung_up = true;
+                   kill(processes_[slot].pid,
+                        SIGKILL);  // in case it lives: an exit keeps its own status
+                   check_exit(slot);
+                 }});
   return bound_port(sockets.remote);
 }
 
@@ -89,7 +91,8 @@ bool Workers::check_exit(std::uint16_t slot) {
   const Vitals& vitals = vitals_[slot];
   std::optional<Crash> crash;
   if (vitals.in_callback) crash = Crash{life_, vitals.block, vitals.round, signal};
-  lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"), crash);
+  lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
+       crash);
   return true;
 }
 

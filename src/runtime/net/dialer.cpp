@@ -48,9 +48,10 @@ void Dialer::give_up(std::string_view why) {
 
 void Dialer::connect() {
   stage_ = Stage::connecting;
-  socket_.async_connect(target_.endpoint, [self = shared_from_this()](const asio::error_code& error) {
-    if (self->stage_ != Stage::closed) self->on_connected(error);
-  });
+  socket_.async_connect(target_.endpoint,
+                        [self = shared_from_this()](const asio::error_code& error) {
+                          if (self->stage_ != Stage::closed) self->on_connected(error);
+                        });
   watch();
 }
 
@@ -71,10 +72,11 @@ void Dialer::on_connected(const asio::error_code& error) {
 }
 
 void Dialer::receive(asio::mutable_buffer into, void (Dialer::*next)()) {
-  asio::async_read(socket_, into, [self = shared_from_this(), next](const auto& error, std::size_t) {
-    if (self->stage_ == Stage::closed) return;
-    error ? self->redial() : (*self.*next)();
-  });
+  asio::async_read(socket_, into,
+                   [self = shared_from_this(), next](const auto& error, std::size_t) {
+                     if (self->stage_ == Stage::closed) return;
+                     error ? self->redial() : (*self.*next)();
+                   });
 }
 
 void Dialer::on_challenge() {

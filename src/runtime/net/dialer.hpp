@@ -8,7 +8,8 @@
 namespace bw {
 
 // The sending end of a one-way connection. It waits for ever on a peer that is busy or stopped,
-// and breaks on a refusal, a reset, a stranger or a cut. Once broken or closed it is of no more use.
+// and breaks on a refusal, a reset, a stranger or a cut. Once broken or closed it is of no more
+// use.
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   struct Target {

@@ -35,7 +35,8 @@ class Listener {
   FrameParser::OnBody on_body_;
   asio::basic_socket_acceptor<asio::generic::stream_protocol> acceptor_;
   asio::steady_timer retry_timer_;
-  std::list<std::shared_ptr<Caller>> callers_;  // that have yet to prove themselves, the oldest first
+  std::list<std::shared_ptr<Caller>>
+      callers_;  // that have yet to prove themselves, the oldest first
   std::map<std::uint64_t, std::shared_ptr<Channel>> streams_;
 };
 

@@ -66,7 +66,9 @@ Proof Secret::prove(Role role, std::string_view listener, const Nonce& challenge
   return sign(to_bytes(role, listener, challenge, hello.stream, hello.nonce).text());
 }
 
-bool same_proof(const Proof& a, const Proof& b) { return crypto_verify_32(a.data(), b.data()) == 0; }
+bool same_proof(const Proof& a, const Proof& b) {
+  return crypto_verify_32(a.data(), b.data()) == 0;
+}
 
 Nonce random_nonce() { return random_value<Nonce>(); }
 std::uint64_t random_number() { return random_value<std::uint64_t>(); }

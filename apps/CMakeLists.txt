@@ -1,0 +1,3 @@
+add_subdirectory(census)
+add_subdirectory(drill)
+add_subdirectory(blockwork)
