@@ -154,7 +154,7 @@ class Launcher {
       return point_elsewhere(*ledger.latest().record);
     }
     if (holders.size() < 2) say("there was only one machine, so the result has only one copy");
-    return result_of(job_.setup.plan, job_.setup.settings, record, *bookmark);
+    return result_of(job_.setup.plan, record, *bookmark);
   }
 
   std::nullopt_t point_elsewhere(const Record& record) const {
