@@ -72,8 +72,10 @@ void Keeper::put(Hash hash, Bytes blob, std::function<void()> done) {
 Hash Keeper::hold_own(const Manifest& manifest) {
   const Bytes blob = to_bytes(manifest);
   const Hash hash = hash_of(blob);
+  const auto known = holdings_.find(hash);
+  if (known != holdings_.end() && known->second.held) return hash;  // nothing in it has changed
   put(hash, blob, [] {});
-  begin(hash, Holding::Origin::own);
+  begin(hash, Holding::Origin::own).manifest = manifest;
   return hash;
 }
 
@@ -231,11 +233,9 @@ void Keeper::probe() {
 void Keeper::collect_garbage() {
   std::vector<Hash> kept = loose_;
   for (const auto& [manifest, holding] : holdings_) {
-    if (!holding.manifest && holding.origin != Holding::Origin::own) return;  // soon, then
+    if (!holding.manifest) return;  // soon, then
     kept.push_back(manifest);
-    for (const ManifestEntry& entry : holding.manifest.value_or(Manifest())) {
-      kept.push_back(entry.state);
-    }
+    for (const ManifestEntry& entry : *holding.manifest) kept.push_back(entry.state);
   }
   has_garbage_ = false;
   context_.host.store().keep_only(std::move(kept));
