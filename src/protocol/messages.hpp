@@ -152,7 +152,7 @@ struct Report {
 // Asks a node to become a holder of a part.
 struct Errand {
   Hash manifest;
-  std::vector<MachineId> sources;
+  std::vector<Address> sources;
 
   friend bool operator==(const Errand&, const Errand&) = default;
 };

@@ -8,6 +8,7 @@ Copies::Copies(const Roll& roll, const View& view, Generation generation)
     const Contact& contact = roll.of(view.members[i]);
     if (!roll.present(contact)) continue;
     const Report& report = *contact.report;
+    present_.emplace(i, contact.node.address);
     for (const Hash manifest : report.holds) holders_[manifest].emplace_back(i);
     up_to_date_[i] = report.progress.generation == generation;
     if (!view.members[i].alive || report.store_failing) continue;
@@ -28,13 +29,25 @@ bool Copies::secure(Part& part, std::size_t needed, std::size_t index, std::size
   part.holders = holders(part.manifest);
   std::erase_if(part.holders, [&](MachineId holder) { return !up_to_date_[holder.value]; });
   if (part.holders.size() >= needed) return true;
-  if (needed > 1) send_for(part.manifest, origin, index, count);
+  if (needed > 1 && present_.contains(origin)) send_for(part.manifest, origin, index, count);
   return false;
 }
 
 void Copies::repair(const Part& part) {
   const std::vector<MachineId>& now = holders(part.manifest);
   if (now.size() == 1) send_for(part.manifest, now.front(), part.manifest.low % 3, 3);
+  if (now.empty()) mend(part);
+}
+
+// No copy is whole, but each may have what the others lack.
+void Copies::mend(const Part& part) {
+  for (const MachineId holder : part.holders) {
+    Errand errand{part.manifest, {}};
+    for (const MachineId other : part.holders) {
+      if (other != holder && present_.contains(other)) errand.sources.push_back(present_.at(other));
+    }
+    if (present_.contains(holder) && !errand.sources.empty()) errands_[holder].push_back(errand);
+  }
 }
 
 // Copies go to machines evenly spaced around the roster from their source. Machines thus fall into
@@ -49,7 +62,7 @@ void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::s
   const std::size_t after = std::ranges::upper_bound(ring, source) - ring.begin();
   const std::size_t steps =
       std::clamp<std::size_t>((others + 1) * (index + 1) / (count + 1), 1, others);
-  errands_[ring[(after + steps - 1) % ring.size()]].push_back({manifest, {source}});
+  errands_[ring[(after + steps - 1) % ring.size()]].push_back({manifest, {present_.at(source)}});
 }
 
 }  // namespace bw

@@ -20,16 +20,19 @@ class Copies {
   // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
   bool secure(Part& part, std::size_t needed, std::size_t index, std::size_t count);
 
-  // Sends someone for a second copy of a committed part that has only one.
+  // Sends someone for a second copy of a committed part that has only one, or for the rest of a
+  // damaged copy if it has none.
   void repair(const Part& part);
 
   using Errands = std::map<MachineId, std::vector<Errand>>;
   Errands take_errands() { return std::move(errands_); }
 
  private:
+  void mend(const Part& part);
   void send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count);
 
   std::map<Hash, std::vector<MachineId>> holders_;
+  std::map<MachineId, Address> present_;
   std::vector<bool> up_to_date_;      // by machine: it knows this generation
   std::vector<MachineId> keepers_;    // rising
   std::vector<MachineId> preferred_;  // those of them that are not shunned

@@ -51,10 +51,12 @@ void Keeper::on_record(const Record& record) {
 
 // Whatever an earlier process left on this disk is worth something only if the commit names it.
 void Keeper::look_for_copies() {
+  listed_.clear();
   if (!record_.commit) return;
   const std::optional<MachineId> self = record_.view->find(context_.self.name);
   for (const Part& part : record_.commit->parts) {
     const bool listed = self && std::ranges::count(part.holders, *self) > 0;
+    if (listed) listed_.push_back(part.manifest);
     if ((listed || !fenced_) && !holdings_.contains(part.manifest)) {
       begin(part.manifest, Holding::Origin::found);
     }
@@ -94,8 +96,7 @@ void Keeper::on_errands(const std::vector<Errand>& errands) {
     }
     const auto holding = holdings_.find(manifest);
     if (holding != holdings_.end() && holding->second.transfer) {
-      holding->second.transfer->set_sources(
-          sources_among(errand.sources, *record_.view, context_.self));
+      holding->second.transfer->set_sources(errand.sources);
     }
   }
 }
@@ -231,6 +232,11 @@ void Keeper::probe() {
 }
 
 void Keeper::collect_garbage() {
+  // What is left of a damaged copy may be all there is of some blocks. It stays until the copy has
+  // been made whole or the commit replaced.
+  if (std::ranges::any_of(listed_, [&](Hash manifest) { return !holdings_.contains(manifest); })) {
+    return;
+  }
   std::vector<Hash> kept = loose_;
   for (const auto& [manifest, holding] : holdings_) {
     if (!holding.manifest) return;  // soon, then

@@ -58,6 +58,7 @@ class Keeper {
   std::function<void()> changed_;
   Record record_;
   std::map<Hash, Holding> holdings_;  // by manifest
+  std::vector<Hash> listed_;          // the commit's parts that name this machine as a holder
   std::vector<Hash> loose_;           // put in this generation
   bool fenced_ = false;               // no commit that an earlier process took part in can land now
   bool has_garbage_ = true;
