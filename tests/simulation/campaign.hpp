@@ -1,0 +1,24 @@
+#pragma once
+
+#include "run.hpp"
+
+namespace bw::sim {
+
+struct Campaign {
+  std::uint64_t first_seed = 1;
+  std::uint64_t seeds = 5000;
+  std::uint32_t processes = 1;
+  std::size_t most_failures = 10;  // it stops soon after this many
+};
+
+struct CampaignResult {
+  std::uint64_t seeds_run = 0;
+  std::map<std::uint64_t, Violation> failures;
+  EventCounts seeds_reaching;  // for each event, how many seeds reached it
+};
+
+// Runs seeds in child processes, so that one that aborts or never returns is reported like any
+// other.
+CampaignResult run_campaign(const Campaign& campaign);
+
+}  // namespace bw::sim

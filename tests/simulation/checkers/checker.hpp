@@ -1,0 +1,57 @@
+#pragma once
+
+#include "checkers/truth.hpp"
+#include "world/describe.hpp"
+
+namespace bw::sim {
+
+// Holds the protocol to one promise.
+class Checker : public Observer {
+ public:
+  Checker(const Truth& truth, std::string name)
+      : truth_(truth), world_(truth.world), name_(std::move(name)) {}
+
+ protected:
+  template <class... Arguments>
+  bool expect(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (!holds) world_.fail({name_, fmt::format(format, std::forward<Arguments>(arguments)...)});
+    return holds;
+  }
+
+  const Truth& truth_;
+  World& world_;
+
+ private:
+  std::string name_;
+};
+
+inline bool is_new_commit(const Record* before, const Record& after) {
+  return after.commit &&
+         (!before || !before->commit || before->commit->generation != after.commit->generation);
+}
+
+inline bool is_new_answer(const Record* before, const Record& after) {
+  return after.ending && after.ending->verdict == Verdict::done && !(before && before->ending);
+}
+
+// Each is in the file of its name.
+std::unique_ptr<Checker> check_merges(const Truth& truth);    // promise 1
+std::unique_ptr<Checker> check_copies(const Truth& truth);    // promise 2: where a commit is
+std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what it holds
+std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
+std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
+std::unique_ptr<Checker> check_endings(const Truth& truth);   // promise 4: when it ends
+std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory
+std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
+std::unique_ptr<Checker> check_liveness(const Truth& truth);
+
+inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
+  std::vector<std::unique_ptr<Checker>> checkers;
+  for (const auto make : {check_merges, check_copies, check_commits, check_rounds, check_pauses,
+                          check_endings, check_lead, check_recovery, check_liveness}) {
+    checkers.push_back(make(truth));
+  }
+  return checkers;
+}
+
+}  // namespace bw::sim

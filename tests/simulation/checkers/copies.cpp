@@ -1,0 +1,88 @@
+// Promise 2: what the ledger calls saved is synced on two machines, the protocol never takes that
+// away, and it makes good what faults take away.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Copies : public Checker {
+ public:
+  explicit Copies(const Truth& truth) : Checker(truth, "copies") {}
+
+ private:
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after)) {
+      expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one copy");
+      adopt(after.commit->parts, *after.view, after.commit->replicated ? 2 : 1);
+    } else if (is_new_answer(before, after)) {
+      // With no second disk that works, the answer is given all the same, and says so.
+      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk");
+      adopt({after.ending->result}, *after.view, alone ? 1 : 2);
+    } else if (!after.commit && !after.ending) {
+      needed_.clear();
+    }
+  }
+
+  // A disk may have been destroyed since its node last spoke, but not before that node started.
+  void adopt(const std::vector<Part>& parts, const View& view, std::size_t least) {
+    needed_.clear();
+    least_ = least;
+    for (const Part& part : parts) {
+      for (const Hash blob : truth_.blobs_of(part)) {
+        needed_.insert(blob);
+        const auto kept = [&](MachineId holder) {
+          const NodeInfo& node = view.member(holder).node;
+          return world_.machine_named(node.name).disk.kept(blob, boot_time(node));
+        };
+        const std::set<MachineId> holders(part.holders.begin(), part.holders.end());
+        const std::size_t copies = std::ranges::count_if(holders, kept);
+        expect(copies >= least, "blob {} of blocks {} counts as saved with {} synced copies",
+               describe(blob), describe(part.blocks), copies);
+      }
+    }
+  }
+
+  Time boot_time(const NodeInfo& info) const {
+    for (const NodeProcess& node : world_.machine_named(info.name).nodes()) {
+      if (node.info.boot == info.boot) return node.booted;
+    }
+    return world_.now();
+  }
+
+  void on_discard(const Machine& machine, Hash blob) override {
+    if (!needed_.contains(blob)) return;
+    const std::size_t others = std::ranges::count_if(world_.machines, [&](const Machine& other) {
+      return &other != &machine && other.disk.kept(blob, Time());
+    });
+    expect(others >= least_, "{} discarded blob {}, which is needed and has {} other copies",
+           machine.name, describe(blob), others);
+  }
+
+  // Damage to a running machine's disk goes unnoticed until the blob is read.
+  void on_second() override {
+    const std::optional<Time> calm = truth_.person.calm_since();
+    if (!calm || world_.now() < *calm + Operator::patience || needed_.empty()) return;
+    if (world_.ledger.record()->ending || world_.ledger.pulse()->state == JobState::paused) return;
+    if (std::ranges::count_if(world_.machines, &Machine::up) < 2) return;
+    world_.event("check:copies-after-calm", nullptr);
+    for (const Hash blob : needed_) {
+      const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
+        return machine.up() && machine.disk.kept(blob, machine.node()->booted);
+      });
+      expect(copies >= 2, "long after the last fault, blob {} has {} live copies", describe(blob),
+             copies);
+    }
+  }
+
+  std::set<Hash> needed_;
+  std::size_t least_ = 0;  // copies of each
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_copies(const Truth& truth) {
+  return std::make_unique<Copies>(truth);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,35 @@
+// Memory is bounded: no block finishes an exchange before all that are linked to it, either way,
+// have begun it. So a block that is d links from a held one gets at most d rounds ahead.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Lead : public Checker {
+ public:
+  explicit Lead(const Truth& truth)
+      : Checker(truth, "lead"), begun_(truth.job.plan.decomposition.block_count()) {}
+
+ private:
+  void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
+    const BlockId block = call.block.id();
+    const Round round = call.block.round();
+    if (call.kind == Call::Kind::send) begun_[block.value] = std::max(begun_[block.value], round);
+    if (call.kind != Call::Kind::receive) return;
+
+    const Links& links = std::get<detail::Exchange>(truth_.job.plan.steps[call.step]).links;
+    for (const BlockId partner : links.partners(block)) {
+      expect(begun_[partner.value] >= round, "block {} finished round {} before block {} began it",
+             block.value, round.value, partner.value);
+    }
+  }
+
+  std::vector<Round> begun_;  // the furthest exchange of each block, in any epoch
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_lead(const Truth& truth) { return std::make_unique<Lead>(truth); }
+
+}  // namespace bw::sim

@@ -1,0 +1,41 @@
+// Once faults stop, the job ends and every live node learns of it.
+
+#include "checkers/checker.hpp"
+#include "jobs/watch.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Liveness : public Checker {
+ public:
+  explicit Liveness(const Truth& truth) : Checker(truth, "liveness"), allowed_(allowance()) {}
+
+ private:
+  // Enough for one worker to do all the work twice, with a slow commit after every round.
+  Duration allowance() const {
+    const Hardware& hardware = world_.hardware;
+    std::size_t workers = 0;
+    for (const std::uint16_t crew : hardware.crews) workers += crew;
+    const std::size_t blocks = truth_.history.front().states.size();
+    const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * pace::tick +
+                           4 * blocks * hardware.disk_latency;
+    return 60s + 2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
+           (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s);
+  }
+
+  void on_second() override {
+    const std::optional<Time> calm = truth_.person.calm_since();
+    expect(!calm || world_.now() < *calm + allowed_,
+           "the job has not ended long after the last fault");
+  }
+
+  Duration allowed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_liveness(const Truth& truth) {
+  return std::make_unique<Liveness>(truth);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,76 @@
+// Promise 4: a job that stays paused names the blocks that have no live copy, and no others.
+// Promise 2: one failed machine is never enough for that.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Pauses : public Checker {
+ public:
+  explicit Pauses(const Truth& truth) : Checker(truth, "pauses") {}
+
+ private:
+  void on_pulse(const Pulse& pulse) override {
+    if (pulse.state != JobState::paused) return;
+    expect(!pulse.missing.empty(), "the job is paused and names no blocks");
+    expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
+  }
+
+  void on_stuck(const Pulse& pulse) override {
+    const Record& record = *world_.ledger.record();
+    if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
+    expect(truth_.faults.struck().size() > 1 || !record.commit->replicated,
+           "one fault has lost committed blocks");
+
+    // The protocol keeps track of parts, so one block with no copy holds up all of its part.
+    std::vector<BlockRange> gone;
+    std::vector<BlockRange> not_whole;
+    for (const Part& part : record.commit->parts) {
+      for (const ManifestEntry& entry : truth_.manifest(part)) {
+        if (!seems_to_have_copy(entry.state)) gone.push_back({entry.block, entry.block + 1});
+      }
+      if (!std::ranges::all_of(truth_.blobs_of(part),
+                               [&](Hash blob) { return holder_has(record, part, blob); })) {
+        not_whole.insert(not_whole.end(), part.blocks.begin(), part.blocks.end());
+      }
+    }
+    const BlockRanges least = intersection(normalized(gone), every_block());
+    const BlockRanges named = intersection(pulse.missing, every_block());
+    expect(intersection(least, named) == least,
+           "the pause names blocks {}, but {} have no live copy", describe(named), describe(least));
+    // Without the bookmark, whose id follows the last block's, no block can go on.
+    BlockRanges most = normalized(not_whole);
+    if (!most.empty() && most.back().end > every_block().back().end) most = every_block();
+    expect(intersection(most, pulse.missing) == pulse.missing,
+           "the pause names blocks {}, but only {} lack a live copy", describe(pulse.missing),
+           describe(most));
+  }
+
+  // Damage that has come about under a running node may not have been seen yet.
+  bool seems_to_have_copy(Hash blob) const {
+    return std::ranges::any_of(world_.machines, [&](Machine& machine) {
+      return machine.up() &&
+             (machine.disk.readable(blob) || machine.disk.kept(blob, machine.node()->booted));
+    });
+  }
+
+  bool holder_has(const Record& record, const Part& part, Hash blob) const {
+    return std::ranges::any_of(part.holders, [&](MachineId holder) {
+      const Machine& machine = world_.machine_named(record.view->member(holder).node.name);
+      return machine.up() && machine.disk.readable(blob);
+    });
+  }
+
+  BlockRanges every_block() const {
+    return {{BlockId(0), BlockId(truth_.job.plan.decomposition.block_count())}};
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_pauses(const Truth& truth) {
+  return std::make_unique<Pauses>(truth);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,94 @@
+// A fault costs no more than it must: nobody is evicted without one, one death evicts one machine,
+// and the fast path leaves the survivors' blocks alone.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Recoveries : public Checker {
+ public:
+  explicit Recoveries(const Truth& truth) : Checker(truth, "recovery") {}
+
+ private:
+  void on_record(const Record* before, const Record& after) override {
+    if (before == nullptr || !before->view->started()) return;
+    const View& old = *before->view;
+    const View& view = *after.view;
+    for (const Member& member : old.members) {
+      if (member.alive && !view.find_alive(member.crew.life)) evicted(member);
+    }
+    if (view.rolled_back != old.rolled_back) {
+      expect(may_roll_back(old), "a rollback where a replay would do");
+      return;
+    }
+    if (view.epoch == old.epoch) return;
+    for (const Placement::Run& run : old.placement.runs) {
+      if (!view.find_alive(old.member(run.worker.machine).crew.life)) continue;
+      for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
+        const Placement::Run& now = view.placement.find(block);
+        expect(now.since == run.since && now.worker == run.worker,
+               "block {} is restored although its worker lives", block.value);
+      }
+    }
+  }
+
+  void evicted(const Member& member) {
+    if (callback_crashes() || !only_deaths()) return;
+    expect(truth_.faults.victims().contains(world_.machine_named(member.node.name).index),
+           "{} was evicted though nothing happened to it", member.node.name);
+  }
+
+  bool may_roll_back(const View& old) const {
+    const Settings& settings = world_.settings;
+    if (callback_crashes() || !only_deaths() || truth_.faults.struck().size() > 1) return true;
+    if (truth_.faults.struck().empty()) return false;
+    const auto survives = [&](const Placement::Run& run) {
+      const Machine& machine = world_.machine_named(old.member(run.worker.machine).node.name);
+      return !truth_.faults.victims().contains(machine.index);
+    };
+    return settings.recovery == Recovery::rollback || truth_.scenario.job.flaw != Flaw::none ||
+           settings.log_budget_bytes < Settings().log_budget_bytes ||
+           std::ranges::none_of(old.placement.runs, survives);
+  }
+
+  // A block runs each callback once for each time that the placement has it restored.
+  void on_call(const WorkerProcess& worker, const Call& call) override {
+    const BlockId block = call.block.id();
+    const Placement::Run& run = worker.view()->placement.find(block);
+    expect(worker.view()->member(run.worker.machine).crew.life == worker.life &&
+               run.worker.slot == worker.slot,
+           "{} runs block {}, which is not its own", worker.name, block.value);
+
+    if (call.kind == Call::Kind::work) return;  // a round may have many
+    const Place place{run.since, call.block.round(), call.kind};
+    const auto [last, first_time] = last_call_.try_emplace({&worker, block}, place);
+    expect(first_time || last->second < place, "{} runs block {} in round {} again", worker.name,
+           block.value, call.block.round().value);
+    last->second = place;
+  }
+
+  bool callback_crashes() const {
+    const Flaw flaw = truth_.scenario.job.flaw;
+    return flaw == Flaw::crashes_always || flaw == Flaw::crashes_twice;
+  }
+
+  // Or faults that no machine should be blamed for.
+  bool only_deaths() const {
+    return std::ranges::all_of(truth_.faults.struck(), [](const std::string& kind) {
+      return kind.ends_with("-death") || kind == "empty-disk" || kind == "corrupt-disk" ||
+             kind == "worker-crash" || kind == "save-soon";
+    });
+  }
+
+  using Place = std::tuple<Epoch, Round, Call::Kind>;
+  std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_recovery(const Truth& truth) {
+  return std::make_unique<Recoveries>(truth);
+}
+
+}  // namespace bw::sim

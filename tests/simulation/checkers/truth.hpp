@@ -1,0 +1,41 @@
+#pragma once
+
+#include "jobs/model.hpp"
+#include "operator.hpp"
+#include "scenario.hpp"
+
+namespace bw::sim {
+
+// What checkers judge by: the model's history, and the disks as they really are.
+class Truth : public Observer {
+ public:
+  Truth(const Scenario& scenario, World& world, const Faults& faults, const Operator& person,
+        const DeclaredJob& job);
+
+  const Scenario& scenario;
+  World& world;
+  const Faults& faults;
+  const Operator& person;
+  const DeclaredJob& job;
+  const History history;  // if the job rolls dice, only one of those that it may have
+
+  bool deterministic() const { return scenario.job.flaw != Flaw::rolls_dice; }
+  History history_with(const Rolls& rolls) const;
+  std::vector<Round> rounds_of(const History& history) const;
+
+  // The phases that a call could belong to, judging by its round, step and iteration.
+  std::vector<const Phase*> phases_of(const Call& call) const;
+
+  // Null if no disk has ever had it.
+  const Bytes* blob(Hash hash) const;
+  Manifest manifest(const Part& part) const;  // empty if no disk has ever had it
+  // The manifest itself, and all that it names.
+  std::vector<Hash> blobs_of(const Part& part) const;
+
+ private:
+  void on_record(const Record* before, const Record& after) override;
+
+  std::vector<Round> rounds_;  // of `history`
+};
+
+}  // namespace bw::sim

@@ -1,0 +1,219 @@
+#include "harms.hpp"
+
+namespace bw::sim {
+namespace {
+
+void nothing() {}
+
+Action raise(int& count) {
+  ++count;
+  return [&count] { --count; };
+}
+
+Action both(Action first, Action second) {
+  return [=] {
+    first();
+    second();
+  };
+}
+
+Machine& any_machine(World& world) {
+  return world.machines[world.random.below(world.machines.size())];
+}
+
+WorkerProcess* any_worker(World& world, Machine& machine) {
+  if (!machine.up() || machine.node()->crew().empty()) return nullptr;
+  return world.random.pick(machine.node()->crew());
+}
+
+// ---- Deaths
+
+Action reboot(Machine& machine) {
+  return [&machine] {
+    if (!machine.up()) machine.boot();
+  };
+}
+
+Action loud_death(World& /*world*/, Machine& victim) {
+  victim.kill();
+  return reboot(victim);
+}
+
+Action silent_death(World& /*world*/, Machine& victim) {
+  victim.lose_power();
+  return reboot(victim);
+}
+
+Action empty_disk(World& world, Machine& victim) {
+  Action undo = silent_death(world, victim);
+  victim.disk.replace({});
+  return undo;
+}
+
+Action corrupt_disk(World& world, Machine& victim) {
+  Action undo = silent_death(world, victim);
+  victim.disk.damage(world.random.pick({1, 2, 8}));
+  return undo;
+}
+
+// The machine runs on for a while, and then restarts with its disk as it is now.
+Action old_disk(World& /*world*/, Machine& victim) {
+  return [&victim, old = victim.disk.contents()] {
+    victim.lose_power();
+    victim.disk.replace(old);
+    victim.disk.lose_power();
+    victim.boot();
+  };
+}
+
+Action blackout(World& world, Machine& /*victim*/) {
+  for (Machine& machine : world.machines) machine.lose_power();
+  return [&world] {
+    const auto spread = world.random.pick<Duration>({1ms, 1s, 4s});
+    for (Machine& machine : world.machines) {
+      world.timeline.after(world.random.between(0s, spread), reboot(machine));
+    }
+  };
+}
+
+Action worker_crash(World& world, Machine& victim) {
+  if (WorkerProcess* worker = any_worker(world, victim)) worker->crash();
+  return nothing;
+}
+
+// ---- Pauses and clocks
+
+Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
+
+Action node_pause(World& /*world*/, Machine& victim) {
+  if (!victim.up()) return nothing;
+  victim.node()->hold();
+  return [node = victim.node()] { node->release(); };
+}
+
+Action worker_pause(World& world, Machine& victim) {
+  WorkerProcess* worker = any_worker(world, victim);
+  return worker != nullptr ? worker->pause() : nothing;
+}
+
+Action clock_jump(World& world, Machine& victim) {
+  victim.jump_clock(world.random.pick<Duration>({1s, 5s, 1h}));
+  return nothing;
+}
+
+// ---- The network
+
+Action cut_between(World& world, std::vector<bool> side, bool outward, bool inward) {
+  return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
+    const bool leaves = side[from.machine.index];
+    return leaves != side[to.index] && (leaves ? outward : inward);
+  });
+}
+
+// The victim alone, or with some others.
+std::vector<bool> side_of(World& world, const Machine& victim) {
+  std::vector<bool> side(world.machines.size());
+  if (world.random.one_in(2)) {
+    for (auto&& member : side) member = world.random.one_in(2);
+  }
+  side[victim.index] = true;
+  return side;
+}
+
+Action two_way_cut(World& world, Machine& victim) {
+  return cut_between(world, side_of(world, victim), true, true);
+}
+
+Action one_way_cut(World& world, Machine& victim) {
+  const bool outward = world.random.one_in(2);
+  return cut_between(world, side_of(world, victim), outward, !outward);
+}
+
+Action cut_from_all(World& world, Machine& victim) {
+  const std::vector<bool> side = side_of(world, victim);
+  Action undo = cut_between(world, side, true, true);
+  for (Machine& machine : world.machines) {
+    if (side[machine.index]) undo = both(undo, raise(machine.cut_from_ledger));
+  }
+  return undo;
+}
+
+// Both still reach everyone else.
+Action pair_cut(World& world, Machine& victim) {
+  const std::set<const Machine*> pair{&victim, &any_machine(world)};
+  return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
+    return &from.machine != &to && pair.contains(&from.machine) && pair.contains(&to);
+  });
+}
+
+Action worker_cut(World& world, Machine& victim) {
+  const std::set<const Process*> pair{any_worker(world, victim),
+                                      any_worker(world, any_machine(world))};
+  return world.network.cut([=](const Process& from, const Machine&, const Process* receiver) {
+    return receiver != nullptr && pair.contains(&from) && pair.contains(receiver);
+  });
+}
+
+Action connection_reset(World& world, Machine& victim) {
+  const std::uint32_t one_in = world.random.pick({1, 3, 10});
+  for (Connection& connection : world.network.connections()) {
+    if (&connection.sender().machine != &victim) continue;
+    if (!connection.busy() && !world.random.one_in(one_in)) continue;
+    connection.reset(world.random.between(0s, world.random.pick<Duration>({1ms, 1ms, 2s})));
+  }
+  return nothing;
+}
+
+Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
+
+// ---- The ledger, disks and the operator
+
+Action ledger_cut(World& /*world*/, Machine& victim) { return raise(victim.cut_from_ledger); }
+Action ledger_down(World& world, Machine& /*victim*/) { return raise(world.ledger.down); }
+Action ledger_flaky(World& world, Machine& /*victim*/) { return raise(world.ledger.flaky); }
+Action full_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.full); }
+Action slow_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.slow); }
+
+Action disk_rot(World& world, Machine& victim) {
+  victim.disk.damage(world.random.pick({2, 8}));
+  return nothing;
+}
+
+Action save_soon(World& /*world*/, Machine& victim) {
+  if (victim.up()) victim.node()->save_soon();
+  return nothing;
+}
+
+constexpr std::array harms{
+    Harm{"loud-death", 4, true, loud_death},
+    Harm{"silent-death", 6, true, silent_death},
+    Harm{"empty-disk", 3, true, empty_disk},
+    Harm{"corrupt-disk", 2, true, corrupt_disk},
+    Harm{"old-disk", 2, false, old_disk},
+    Harm{"blackout", 2, false, blackout},
+    Harm{"worker-crash", 3, false, worker_crash},
+    Harm{"machine-pause", 3, false, machine_pause},
+    Harm{"node-pause", 1, false, node_pause},
+    Harm{"worker-pause", 2, false, worker_pause},
+    Harm{"clock-jump", 1, false, clock_jump},
+    Harm{"two-way-cut", 2, false, two_way_cut},
+    Harm{"one-way-cut", 2, false, one_way_cut},
+    Harm{"cut-from-all", 2, false, cut_from_all},
+    Harm{"pair-cut", 1, false, pair_cut},
+    Harm{"worker-cut", 2, false, worker_cut},
+    Harm{"connection-reset", 3, false, connection_reset},
+    Harm{"congestion", 2, false, congestion},
+    Harm{"ledger-cut", 1, false, ledger_cut},
+    Harm{"ledger-down", 1, false, ledger_down},
+    Harm{"ledger-flaky", 3, false, ledger_flaky},
+    Harm{"full-disk", 2, false, full_disk},
+    Harm{"slow-disk", 1, false, slow_disk},
+    Harm{"disk-rot", 1, false, disk_rot},
+    Harm{"save-soon", 1, false, save_soon},
+};
+
+}  // namespace
+
+std::span<const Harm> all_harms() { return harms; }
+
+}  // namespace bw::sim

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+
+#include "world/world.hpp"
+
+namespace bw::sim {
+
+// One kind of thing that can go wrong.
+struct Harm {
+  std::string_view name;
+  std::uint32_t weight;
+  bool may_last;  // a job can be expected to finish, or to pause, while it lasts
+  Action (*inflict)(World& world, Machine& victim);  // returns what undoes it
+};
+
+std::span<const Harm> all_harms();
+
+}  // namespace bw::sim

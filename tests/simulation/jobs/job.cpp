@@ -1,0 +1,266 @@
+#include "jobs/job.hpp"
+
+#include <set>
+
+#include "core/hash.hpp"
+
+namespace bw::sim {
+namespace {
+
+// x -> x * scale + shift. Composing these is associative and not commutative.
+struct Affine {
+  std::uint64_t scale = 1;
+  std::uint64_t shift = 0;
+};
+Affine compose(Affine first, Affine then) {
+  return {first.scale * then.scale, first.shift * then.scale + then.shift};
+}
+
+using Words = std::vector<std::uint64_t>;
+
+std::uint64_t digest(const auto& value) { return digest_of(to_bytes(value)); }
+
+void absorb(Tile& tile, Inbox<Words>& inbox) {
+  for (const auto& [from, words] : inbox) tile.loud = mix(tile.loud + from.value, digest(words));
+}
+
+class Author {
+ public:
+  Author(const JobShape& shape, Mischief& mischief)
+      : shape_(shape), mischief_(mischief), random_(shape.seed), job_(RunOptions{}, shape.grid) {
+    const auto load = [](const Block& block) {
+      const std::uint64_t start = mix(1, block.id().value);
+      return Tile{.loud = start, .field = Array<std::uint64_t>(block.ghost_bounds(), start)};
+    };
+    job_.load(load, shape.rereadable ? std::optional(Rereadable{}) : std::nullopt);
+  }
+
+  DeclaredJob random_plan() {
+    choose_order_and_hints();
+    const std::uint32_t count = random_.between(2, 6);
+    const std::uint32_t odd_one = random_.below(count);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      if (index == odd_one) misbehave();
+      if (index == count - 1 && shape_.lingers) linger();
+      any_step();
+    }
+    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(10)) affine_merge();
+    if (shape_.flaw == Flaw::rolls_dice) merge_rolls();
+    if (random_.one_in(5)) work();
+    return finish();
+  }
+
+  DeclaredJob exchange_and_merge() {
+    const Links faces = Links::adjacent(job_.decomposition(), Neighbors::faces);
+    job_.repeat(2, [&] { exchange_over(faces); });
+    affine_merge();
+    read_merged();
+    affine_merge();
+    return finish();
+  }
+
+ private:
+  using Reader = std::function<std::uint64_t(const Moment&)>;
+
+  void any_step() {
+    struct Kind {
+      void (Author::*declare)();
+      std::uint32_t weight;
+      bool nests;
+    };
+    static constexpr std::array kinds{
+        Kind{&Author::work, 2, false},        Kind{&Author::exchange, 6, false},
+        Kind{&Author::swap_ghosts, 1, false}, Kind{&Author::some_merge, 3, false},
+        Kind{&Author::read_merged, 2, false}, Kind{&Author::quiet_loop, 1, false},
+        Kind{&Author::repeat, 4, true},       Kind{&Author::repeat_while, 1, true},
+        Kind{&Author::when, 1, true},
+    };
+    std::vector<const Kind*> urn;
+    for (const Kind& kind : kinds) {
+      if (!kind.nests || depth_ < 2) urn.insert(urn.end(), kind.weight, &kind);
+    }
+    (this->*random_.pick(urn)->declare)();
+    if (shape_.flaw == Flaw::rolls_dice && random_.one_in(2)) roll_dice();
+  }
+
+  // ---- Steps
+
+  // Some blocks stay as they are, so that commits share blobs.
+  void work() {
+    job_.each([salt = random_.next()](Tile& tile, const Block& block) {
+      if (mix(salt, block.id().value) % 3 > 0) tile.loud = mix(tile.loud, block.iteration());
+    });
+  }
+
+  void exchange() { exchange_over(random_links()); }
+
+  void exchange_over(const Links& links) {
+    const auto send = [counts = random_.one_in(2)](Tile& tile, Outbox<Words>& outbox) {
+      if (counts) ++tile.loud;
+      for (const BlockId to : outbox.links()) {
+        const std::uint64_t word = mix(tile.loud, to.value);
+        for (auto left = word % 3; left > 0; --left)
+          outbox.send(to, Words(1 + word % 2, word + left));
+      }
+    };
+    job_.exchange<Words>(links, send, absorb);
+  }
+
+  void swap_ghosts() {
+    job_.each([](Tile& tile, const Block& block) { tile.field[block.bounds().lower] = tile.loud; });
+    job_.swap_ghosts(&Tile::field, random_.pick({Neighbors::faces, Neighbors::all}));
+    job_.each([](Tile& tile) { tile.loud = digest(tile.field); });
+  }
+
+  void quiet_loop() {
+    job_.each([most = random_.between(1, 7)](Tile& tile) { tile.fuel = tile.loud % most; });
+    const auto send = [](Tile& tile, Outbox<Words>& outbox) {
+      if (tile.fuel == 0) return;
+      --tile.fuel;
+      for (const BlockId to : outbox.links()) outbox.send(to, {tile.loud});
+    };
+    job_.exchange_until_quiet<Words>(random_links(), send, absorb);
+  }
+
+  void some_merge() { random_.one_in(3) ? list_merge() : affine_merge(); }
+
+  void affine_merge() {
+    const auto value_of = [counts = random_.one_in(3)](Tile& tile) {
+      if (counts) ++tile.silent;
+      return Affine{mix(tile.loud, tile.silent) | 1, mix(tile.silent, tile.loud)};
+    };
+    remember(job_.merge(value_of, compose));
+  }
+
+  void list_merge() {
+    const auto value_of = [](Tile& tile) { return Words(tile.loud % 3, tile.loud + tile.silent); };
+    remember(job_.merge(value_of, [](Words& earlier, const Words& later) {
+      earlier.insert(earlier.end(), later.begin(), later.end());
+    }));
+  }
+
+  void read_merged() {
+    if (readable_.empty()) some_merge();
+    job_.each([read = random_.pick(readable_)](Tile& tile, const Block& block) {
+      tile.loud = mix(tile.loud, read(block));
+    });
+  }
+
+  void repeat() {
+    job_.repeat(random_.between(0, depth_ == 0 ? 6 : 2), [&] { body(); });
+  }
+
+  void repeat_while() {
+    const auto declare = [&] {
+      body();
+      const auto go_on = [](Tile& tile, const Block& block) {
+        return block.iteration() < 3 && tile.loud % block.decomposition().block_count() == 0;
+      };
+      return job_.merge(go_on, std::logical_or());
+    };
+    job_.repeat_while(declare, std::identity());
+  }
+
+  void when() {
+    const Reader read = readable_.empty() ? nullptr : readable_.back();
+    const auto holds = [read](const Moment& now) {
+      return (now.iteration() + (read ? read(now) : 0)) % 2 == 0;
+    };
+    job_.when(holds, [&] { body(); });
+  }
+
+  // A merge inside may never run, so nothing outside reads it.
+  void body() {
+    const std::size_t readable_outside = readable_.size();
+    ++depth_;
+    for (auto left = random_.between(1, 2); left > 0; --left) any_step();
+    --depth_;
+    readable_.resize(readable_outside);
+  }
+
+  // ---- Flaws
+
+  // In all blocks or only one, and showing at once or only at the next merge.
+  void roll_dice() {
+    const auto member = random_.pick({&Tile::loud, &Tile::silent});
+    job_.each([member, all = random_.one_in(2), culprit = shape_.culprit, &mischief = mischief_](
+                  Tile& tile, const Block& block) {
+      if (!all && block.id() != culprit) return;
+      tile.rolls.push_back(mischief.roll(block.id(), tile.rolls.size()));
+      tile.*member = mix(tile.*member, tile.rolls.back());
+    });
+  }
+
+  void merge_rolls() {
+    rolls_ = job_.merge(
+        [](Tile& tile, const Block& block) {
+          return Rolls{{block.id(), tile.rolls}};
+        },
+        [](Rolls& earlier, Rolls later) { earlier.merge(later); });
+  }
+
+  void misbehave() { in_culprit(&Mischief::misbehave); }
+  void linger() { in_culprit(&Mischief::linger); }
+
+  void in_culprit(void (Mischief::*deed)()) {
+    job_.each([deed, culprit = shape_.culprit, &mischief = mischief_](Tile&, const Block& block) {
+      if (block.id() == culprit) (mischief.*deed)();
+    });
+  }
+
+  // ---- The rest
+
+  Links random_links() {
+    const std::uint32_t count = job_.decomposition().block_count();
+    if (random_.one_in(3)) return Links::adjacent(job_.decomposition(), Neighbors::faces);
+    const bool ring = random_.one_in(3);
+    return {count, [&, ring, salt = random_.next()](BlockId block) {
+              if (ring) return std::vector{BlockId((block.value + 1) % count)};
+              Random own(mix(salt, block.value));
+              std::set<BlockId> targets;
+              for (auto left = own.below(3); left > 0; --left) targets.emplace(own.below(count));
+              return std::vector(targets.begin(), targets.end());
+            }};
+  }
+
+  void choose_order_and_hints() {
+    if (!random_.one_in(3)) {
+      std::vector<BlockId> order = morton_order(job_.decomposition());
+      if (random_.one_in(2)) random_.shuffle(order);
+      job_.order(order);
+    }
+    PlacementHints hints{.stripe = random_.pick({0U, 0U, 1U, 3U})};
+    if (random_.one_in(5)) hints.weights.resize(job_.decomposition().block_count());
+    for (float& weight : hints.weights) weight = static_cast<float>(random_.between(1, 9));
+    job_.hint(hints);
+  }
+
+  template <class T>
+  void remember(Merged<T> merged) {
+    readable_.push_back([merged](const Moment& now) { return digest(now.get(merged)); });
+    merges_[merged.index] = readable_.back();
+  }
+
+  DeclaredJob finish() { return {job_.plan(), merges_, rolls_}; }
+
+  const JobShape& shape_;
+  Mischief& mischief_;
+  Random random_;
+  Job<Tile> job_;
+  int depth_ = 0;
+  std::vector<Reader> readable_;  // merges that have surely run by this point of the plan
+  std::map<std::uint32_t, Reader> merges_;
+  std::optional<Merged<Rolls>> rolls_;
+};
+
+}  // namespace
+
+DeclaredJob random_job(const JobShape& shape, Mischief& mischief) {
+  return Author(shape, mischief).random_plan();
+}
+
+DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief) {
+  return Author(shape, mischief).exchange_and_merge();
+}
+
+}  // namespace bw::sim

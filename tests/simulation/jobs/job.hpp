@@ -1,0 +1,59 @@
+#pragma once
+
+// Jobs for the simulator, declared through the public API as an analyst would.
+
+#include <blockwork/job.hpp>
+#include <map>
+
+#include "world/random.hpp"
+
+namespace bw::sim {
+
+struct Tile {
+  std::uint64_t loud = 0;    // shows in messages and in merges
+  std::uint64_t silent = 0;  // shows only in merges
+  std::uint32_t fuel = 0;    // for how long it passes messages on in a quiet loop
+  Array<std::uint64_t> field;
+  std::vector<std::uint64_t> rolls;  // every number that chance has given it
+};
+
+// Each block's rolls. With them, a job that is not deterministic can be run again by the model.
+using Rolls = std::map<BlockId, std::vector<std::uint64_t>>;
+
+// What a callback must never depend on or do. The model and the real run each have their own.
+class Mischief {
+ public:
+  virtual ~Mischief() = default;
+  virtual std::uint64_t roll(BlockId block, std::size_t index) = 0;
+  virtual void misbehave() = 0;
+  virtual void linger() = 0;  // takes a long time
+};
+
+// The one way in which a job departs from the rules, if any.
+enum class Flaw : std::uint8_t { none, rolls_dice, throws, crashes_always, crashes_twice };
+
+struct JobShape {
+  std::uint64_t seed = 0;  // decides the steps
+  Grid grid;
+  bool rereadable = true;
+  Flaw flaw = Flaw::none;
+  BlockId culprit{};     // the block that misbehaves or lingers
+  bool lingers = false;  // once, so that the job is still running when all has settled
+};
+
+struct DeclaredJob {
+  detail::Plan plan;
+  // For each of the job's own merges, by index: a digest of its latest value.
+  std::map<std::uint32_t, std::function<std::uint64_t(const Moment&)>> merges;
+  std::optional<Merged<Rolls>> rolls;  // the last merge of a job that rolls dice
+};
+
+using Declare = std::function<DeclaredJob(const JobShape&, Mischief&)>;
+
+// A random plan. To cover a new kind of step, add it to the table in job.cpp and to model.cpp.
+DeclaredJob random_job(const JobShape& shape, Mischief& mischief);
+
+// Two exchanges through faces, a merge, and a step that reads it.
+DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief);
+
+}  // namespace bw::sim

@@ -1,0 +1,171 @@
+#include "jobs/model.hpp"
+
+namespace bw::sim {
+namespace {
+
+using Kind = Call::Kind;
+
+class RecordedMischief : public Mischief {
+ public:
+  explicit RecordedMischief(const Rolls& rolls) : rolls_(rolls) {}
+
+  std::uint64_t roll(BlockId block, std::size_t index) override {
+    const auto found = rolls_.find(block);
+    return found != rolls_.end() && index < found->second.size() ? found->second[index] : 0;
+  }
+  void misbehave() override {}
+  void linger() override {}
+
+ private:
+  const Rolls& rolls_;
+};
+
+class Model {
+ public:
+  explicit Model(const DeclaredJob& job) : job_(job), plan_(job.plan) {}
+
+  History run() {
+    for (std::uint32_t id = 0; id < plan_.decomposition.block_count(); ++id) {
+      states_.push_back(plan_.load(block(BlockId(id))));
+    }
+    while (step_ < plan_.steps.size()) {
+      step_ = std::visit([&](const auto& step) { return take(step); }, plan_.steps[step_]);
+    }
+    for_each_block(Kind::work, [](void*, const Block&) {});
+    return std::move(history_);
+  }
+
+ private:
+  // Each returns the step that comes next.
+  std::uint32_t take(const detail::Work& work) {
+    for_each_block(Kind::work, work.run);
+    return step_ + 1;
+  }
+
+  std::uint32_t take(const detail::Exchange& exchange) {
+    std::vector<std::vector<detail::Letter>> inboxes(states_.size());
+    for_each_block(Kind::send, [&](void* state, const Block& block) {
+      const auto targets = exchange.links.targets(block.id());
+      std::vector<Bytes> bodies(targets.size());
+      detail::Drafts drafts(targets, bodies);
+      exchange.send(state, drafts, block);
+      for (std::size_t link = 0; link < targets.size(); ++link) {
+        inboxes[targets[link].value].push_back({{}, block.id(), targets[link], bodies[link]});
+      }
+    });
+    for_each_block(Kind::receive, [&](void* state, const Block& block) {
+      history_.back().letters.push_back(digest_letters(inboxes[block.id().value]));
+      exchange.receive(state, inboxes[block.id().value], block);
+    });
+    return step_ + 1;
+  }
+
+  // From left to right, where the engine folds along a tree.
+  std::uint32_t take(const detail::Merge& merge) {
+    std::vector<Bytes> values;
+    for_each_block(Kind::value, [&](void* state, const Block& block) {
+      values.push_back(merge.value_of(state, block));
+    });
+    const auto at = [&](std::size_t place) {
+      return values[plan_.order.empty() ? place : plan_.order[place].value];
+    };
+    Bytes total = at(0);
+    for (std::size_t place = 1; place < values.size(); ++place) {
+      total = merge.fold(std::array{total, at(place)});
+    }
+    values_.set(merge.index, total);
+    if (job_.merges.contains(merge.index))
+      merged_[merge.index] = job_.merges.at(merge.index)(now());
+    return step_ + 1;
+  }
+
+  std::uint32_t take(const detail::Loop& /*loop*/) {
+    iterations_.push_back(0);
+    return test_loop(step_);
+  }
+
+  std::uint32_t take(const detail::EndLoop& end) {
+    if (std::exchange(iteration_is_idle_, false)) ++idle_rounds_;
+    ++iterations_.back();
+    return test_loop(end.begin);
+  }
+
+  std::uint32_t take(const detail::When& when) { return when.holds(now()) ? step_ + 1 : when.end; }
+
+  std::uint32_t test_loop(std::uint32_t begin) {
+    const auto& loop = std::get<detail::Loop>(plan_.steps[begin]);
+    if (loop.again(now())) {
+      iteration_is_idle_ = true;
+      return begin + 1;
+    }
+    iterations_.pop_back();
+    return loop.end + 1;
+  }
+
+  void for_each_block(Kind kind, const auto& callback) {
+    history_.push_back(
+        {kind, step_, iterations_.back(), std::exchange(idle_rounds_, 0), {}, {}, merged_});
+    if (kind != Kind::work) iteration_is_idle_ = false;
+    for (std::size_t id = 0; id < states_.size(); ++id) {
+      history_.back().states.push_back(digest_state(plan_, states_[id].get()));
+      callback(states_[id].get(), block(BlockId(id)));
+    }
+  }
+
+  Moment now() const { return {values_, iterations_.back()}; }
+  Block block(BlockId id) const { return {plan_.decomposition, id, Round(), now()}; }
+
+  const DeclaredJob& job_;
+  const detail::Plan& plan_;
+  std::vector<detail::State> states_;
+  std::uint32_t step_ = 0;
+  std::vector<std::int64_t> iterations_{0};
+  bool iteration_is_idle_ = false;
+  std::uint32_t idle_rounds_ = 0;
+  MergedValues values_;
+  MergedDigests merged_;
+  History history_;
+};
+
+}  // namespace
+
+History run_model(const Declare& declare, const JobShape& shape, const Rolls& rolls) {
+  RecordedMischief mischief(rolls);
+  return Model(declare(shape, mischief)).run();
+}
+
+std::vector<Round> number_rounds(const History& history, const detail::Plan& plan,
+                                 const Schedules& schedules) {
+  std::vector<Round> rounds;
+  Round done;
+  for (const Phase& phase : history) {
+    done = done + phase.idle_rounds;
+    rounds.push_back(done + 1);
+    if (phase.kind == Kind::receive) done = done + 1;
+    if (phase.kind != Kind::value) continue;
+
+    const auto found = schedules.find(std::get<detail::Merge>(plan.steps[phase.step]).index);
+    if (found == schedules.end()) break;
+    done = done + found->second.size() + 1;  // each level, and handing the value back
+  }
+  return rounds;
+}
+
+std::uint64_t digest_state(const detail::Plan& plan, const void* state) {
+  Writer measure;
+  plan.save(state, measure);
+  const Bytes bytes(measure.size());
+  Writer out(bytes.data());
+  plan.save(state, out);
+  return digest_of(bytes);
+}
+
+std::uint64_t digest_letters(std::span<const detail::Letter> letters) {
+  std::uint64_t digest = 0;
+  for (const detail::Letter& letter : letters) {
+    if (!letter.body.empty()) digest = mix(digest + letter.from.value, digest_of(letter.body));
+  }
+  return digest;
+}
+
+}  // namespace bw::sim

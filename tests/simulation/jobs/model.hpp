@@ -1,0 +1,38 @@
+#pragma once
+
+// What a job means: every block takes each step in turn, in one process, and nothing fails.
+// It shares the callbacks with the engine, and nothing else.
+
+#include "jobs/job.hpp"
+#include "world/observer.hpp"
+
+namespace bw::sim {
+
+// The digest of each merge that has run, by its index.
+using MergedDigests = std::map<std::uint32_t, std::uint64_t>;
+
+// One callback, for every block. Digests are by block id.
+struct Phase {
+  Call::Kind kind;
+  std::uint32_t step;
+  std::int64_t iteration;
+  std::uint32_t
+      idle_rounds;  // just before it: a loop's iteration takes a round even if it needs none
+  std::vector<std::uint64_t> states;   // as it begins
+  std::vector<std::uint64_t> letters;  // for a receive
+  MergedDigests merged;
+};
+
+// The last phase stands for the end, with a step beyond the plan's.
+using History = std::vector<Phase>;
+
+History run_model(const Declare& declare, const JobShape& shape, const Rolls& rolls);
+
+// The round that each phase belongs to. Stops after the first merge that has no schedule yet.
+std::vector<Round> number_rounds(const History& history, const detail::Plan& plan,
+                                 const Schedules& schedules);
+
+std::uint64_t digest_state(const detail::Plan& plan, const void* state);
+std::uint64_t digest_letters(std::span<const detail::Letter> letters);
+
+}  // namespace bw::sim

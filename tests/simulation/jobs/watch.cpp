@@ -1,0 +1,79 @@
+#include "jobs/watch.hpp"
+
+namespace bw::sim {
+namespace {
+
+using Kind = Call::Kind;
+
+struct Watcher {
+  World& world;
+  Duration cost;
+
+  void operator()(const Call& call) const {
+    WorkerProcess& worker = *world.running;
+    if (!worker.alive()) return;  // it crashed earlier in this step
+    worker.spend(world.random.between(cost / 4, cost));
+    world.trace(
+        "{} runs {} of step {} for block {} in round {}", worker.name,
+        std::array{"load", "work", "value", "send", "receive"}.at(static_cast<int>(call.kind)),
+        call.step, call.block.id().value, call.block.round().value);
+    world.tell(&Observer::on_call, worker, call);
+  }
+};
+
+void wrap(detail::Work& work, std::uint32_t step, Watcher show) {
+  work.run = [=, run = work.run](void* state, const Block& block) {
+    show({Kind::work, step, block, state});
+    run(state, block);
+  };
+}
+
+void wrap(detail::Exchange& exchange, std::uint32_t step, Watcher show) {
+  exchange.send = [=, send = exchange.send](void* state, detail::Drafts& drafts,
+                                            const Block& block) {
+    show({Kind::send, step, block, state});
+    send(state, drafts, block);
+  };
+  exchange.receive = [=, receive = exchange.receive](void* state, auto letters,
+                                                     const Block& block) {
+    show({Kind::receive, step, block, state, letters});
+    receive(state, letters, block);
+  };
+}
+
+void wrap(detail::Merge& merge, std::uint32_t step, Watcher show) {
+  merge.value_of = [=, value_of = merge.value_of](void* state, const Block& block) {
+    show({Kind::value, step, block, state});
+    return value_of(state, block);
+  };
+}
+
+// Loops and conditions touch no block.
+void wrap(auto& /*step*/, std::uint32_t /*index*/, Watcher /*show*/) {}
+
+}  // namespace
+
+void watch(detail::Plan& plan, World& world, Duration cost) {
+  const Watcher show{world, cost};
+  plan.load = [show, load = plan.load](const Block& block) {
+    show({Kind::load, 0, block, nullptr});
+    return load(block);
+  };
+  plan.restore = [&world, restore = plan.restore](Reader& saved) {
+    world.event("call:restore", &world.running->machine);
+    return restore(saved);
+  };
+  for (std::uint32_t index = 0; index < plan.steps.size(); ++index) {
+    std::visit([&](auto& step) { wrap(step, index, show); }, plan.steps[index]);
+  }
+}
+
+void RealMischief::misbehave() {
+  if (flaw_ == Flaw::throws) throw std::runtime_error(std::string(complaint));
+  if (flaw_ == Flaw::crashes_always || (flaw_ == Flaw::crashes_twice && crashes_++ < 2)) {
+    world_.event("call:crash", &world_.running->machine);
+    world_.running->crash();
+  }
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,64 @@
+// simulate: runs the real protocol against seeded faults. See README.md.
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <thread>
+
+#include "campaign.hpp"
+
+namespace bw::sim {
+namespace {
+
+int replay(std::uint64_t seed) {
+  const Outcome outcome = Run(draw_scenario(seed), true).finish();
+  fmt::print("seed {} {} (digest {:016x})\n", seed, outcome.violation ? "FAILED" : "passed",
+             outcome.digest);
+  return outcome.violation ? 1 : 0;
+}
+
+// The file has one event on each line, and comments after '#'.
+bool reached_all(const CampaignResult& result, const std::string& path) {
+  std::ifstream file(path);
+  bool all = file.good();
+  for (std::string event; std::getline(file, event);) {
+    if (event.empty() || event.starts_with('#') || result.seeds_reaching.contains(event)) continue;
+    fmt::print("NEVER REACHED: {}\n", event);
+    all = false;
+  }
+  return all;
+}
+
+void print(const CampaignResult& result) {
+  fmt::print("{:>9}  path\n", "seeds");
+  for (const auto& [event, seeds] : result.seeds_reaching) fmt::print("{:9}  {}\n", seeds, event);
+  for (const auto& [seed, violation] : result.failures) {
+    fmt::print("FAILED seed {}: [{}] {}\n", seed, violation.checker, violation.text);
+  }
+  fmt::print("{} seeds, {} failed\n", result.seeds_run, result.failures.size());
+  if (!result.failures.empty()) fmt::print("To see one: simulate --trace SEED\n");
+}
+
+}  // namespace
+}  // namespace bw::sim
+
+int main(int argc, char** argv) {
+  bw::sim::Campaign campaign{.processes = std::max(1U, std::thread::hardware_concurrency())};
+  std::optional<std::uint64_t> traced;
+  std::string paths;
+
+  CLI::App app("Runs Blockwork's protocol against seeded faults, and checks its promises.");
+  app.add_option("--seeds", campaign.seeds, "How many seeds to run");
+  app.add_option("--first", campaign.first_seed, "The first of them");
+  app.add_option("--processes", campaign.processes, "How many to run at once")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", campaign.most_failures, "Stop after about this many");
+  app.add_option("--must-reach", paths, "A file of rare paths, each of which some seed must reach");
+  app.add_option("--trace", traced, "Run only this seed, and print all that happens");
+  CLI11_PARSE(app, argc, argv);
+
+  if (traced) return bw::sim::replay(*traced);
+  const bw::sim::CampaignResult result = run_campaign(campaign);
+  bw::sim::print(result);
+  const bool covered = paths.empty() || bw::sim::reached_all(result, paths);
+  return result.failures.empty() && covered ? 0 : 1;
+}

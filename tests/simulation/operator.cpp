@@ -1,0 +1,40 @@
+#include "operator.hpp"
+
+namespace bw::sim {
+
+std::optional<Time> Operator::calm_since() const {
+  const std::optional<Time> calm = faults_.calm_since();
+  return calm ? std::max(calm, started_over_) : std::nullopt;
+}
+
+void Operator::on_pulse(const Pulse& pulse) {
+  if (pulse.state != JobState::paused) {
+    paused_since_.reset();
+  } else if (!paused_since_) {
+    paused_since_ = world_.now();
+  }
+}
+
+void Operator::on_second() {
+  const std::optional<Time> calm = calm_since();
+  if (!calm) return;
+  const Record* record = world_.ledger.record();
+  if (std::ranges::none_of(world_.machines, &Machine::up)) {
+    faults_.repair();
+  } else if (paused_since_ && !record->ending &&
+             world_.now() > std::max(*calm, *paused_since_) + patience) {
+    world_.tell(&Observer::on_stuck, *world_.ledger.pulse());
+    if (!faults_.repair() && !started_over_) start_over();
+  }
+}
+
+void Operator::start_over() {
+  started_over_ = world_.now();
+  world_.event("operator:start-over", nullptr);
+  Record record = *world_.ledger.record();
+  record.start_over = true;
+  const std::uint64_t expected_version = record.version++;
+  world_.ledger.swap(expected_version, to_bytes(record));
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "faults.hpp"
+
+namespace bw::sim {
+
+// Does what a person would once the faults are over and the job has not ended: brings dead machines
+// back if it is paused, and starts it over if it stays paused even then.
+class Operator : public Observer {
+ public:
+  // Longer than the protocol waits for anything.
+  static constexpr Duration patience = pace::wait_for_members + 8s;
+
+  Operator(World& world, Faults& faults) : world_(world), faults_(faults) {
+    world.add_observer(*this);
+  }
+
+  // Since when there has been neither a fault nor a remedy.
+  std::optional<Time> calm_since() const;
+
+ private:
+  void on_pulse(const Pulse& pulse) override;
+  void on_second() override;
+  void start_over();
+
+  World& world_;
+  Faults& faults_;
+  std::optional<Time> paused_since_;
+  std::optional<Time> started_over_;
+};
+
+}  // namespace bw::sim

@@ -1,0 +1,67 @@
+#include "run.hpp"
+
+#include <numeric>
+
+#include "protocol/outcome.hpp"
+
+namespace bw::sim {
+namespace {
+
+Duration cost_of_callback(const Scenario& scenario, const History& history) {
+  const auto& crews = scenario.hardware.crews;
+  const std::size_t workers = std::accumulate(crews.begin(), crews.end(), std::size_t{0});
+  const std::size_t blocks_each = (history.front().states.size() + workers - 1) / workers;
+  return scenario.job_time / (history.size() * blocks_each);
+}
+
+}  // namespace
+
+Run::Run(Scenario scenario, bool tracing)
+    : scenario_(std::move(scenario)),
+      world_(scenario_.seed, scenario_.hardware, scenario_.settings, tracing),
+      faults_(world_, scenario_.faults),
+      operator_(world_, faults_),
+      mischief_(world_, scenario_.job.flaw),
+      job_(scenario_.declare(scenario_.job, mischief_)),
+      truth_(scenario_, world_, faults_, operator_, job_),
+      checkers_(make_checkers(truth_)) {
+  check_plan(job_.plan, scenario_.settings);
+  watch(job_.plan, world_, cost_of_callback(scenario_, truth_.history));
+  world_.plan = &job_.plan;
+  for (const auto& checker : checkers_) world_.add_observer(*checker);
+}
+
+Outcome Run::finish() {
+  world_.trace("{}", describe(scenario_));
+  for (Machine& machine : world_.machines) {
+    const auto late = scenario_.late.find(machine.index);
+    const Duration delay =
+        late != scenario_.late.end() ? late->second : world_.random.between(0ms, 20ms);
+    world_.timeline.after(delay, [&machine] {
+      if (machine.powered() && !machine.up()) machine.boot();
+    });
+  }
+  faults_.start();
+  each_second();
+  while (!over()) world_.timeline.run_next();
+  return {world_.violation(), world_.events(), world_.timeline.digest(), world_.now()};
+}
+
+void Run::each_second() {
+  world_.timeline.after(1s, [this] {
+    world_.tell(&Observer::on_second);
+    each_second();
+  });
+}
+
+// Every node that is up has to learn of the ending, and at least one.
+bool Run::over() {
+  if (world_.violation()) return true;
+  const Record* record = world_.ledger.record();
+  if (record == nullptr || !record->ending) return false;
+  const auto waits = [](Machine& machine) { return machine.up() && !machine.node()->has_ended(); };
+  return std::ranges::any_of(world_.machines, &Machine::up) &&
+         std::ranges::none_of(world_.machines, waits);
+}
+
+}  // namespace bw::sim

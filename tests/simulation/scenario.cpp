@@ -1,0 +1,91 @@
+#include "scenario.hpp"
+
+#include <fmt/ranges.h>
+
+namespace bw::sim {
+namespace {
+
+Hardware draw_hardware(Random& random) {
+  Hardware hardware;
+  hardware.crews.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), random.between(1, 3));
+  if (random.one_in(3)) {
+    for (std::uint16_t& crew : hardware.crews) crew = random.between(1, 4);
+  }
+  hardware.latency = random.pick<Duration>({100us, 2ms, 20ms});
+  hardware.disk_latency = random.pick<Duration>({100us, 2ms, 20ms});
+  hardware.ledger_latency = random.pick<Duration>({200us, 5ms, 50ms});
+  hardware.serialize = random.one_in(4);
+  hardware.fixed_ports = random.one_in(2);
+  return hardware;
+}
+
+JobShape draw_job(Random& random) {
+  JobShape job{.seed = random.next()};
+  const std::int64_t rows = random.between(1, 4);
+  const std::int64_t columns = random.between(1, 5);
+  job.grid = {.cells = {rows, columns * 2},
+              .blocks = {rows, columns},
+              .ghost = 1,
+              .periodic = {random.one_in(3), random.one_in(3)}};
+  job.rereadable = !random.one_in(3);
+  job.culprit = BlockId(random.below(rows * columns));
+  job.lingers = random.one_in(12);
+  if (random.one_in(5)) job.flaw = Flaw::rolls_dice;
+  if (random.one_in(25))
+    job.flaw = random.pick({Flaw::throws, Flaw::crashes_always, Flaw::crashes_twice});
+  return job;
+}
+
+Schedule draw_schedule(Random& random, std::uint32_t blocks) {
+  Schedule schedule;
+  while (blocks > 1) {
+    const std::uint32_t size = random.between(2, blocks);
+    if (blocks % size != 0) continue;
+    schedule.push_back(size);
+    blocks /= size;
+  }
+  return schedule;
+}
+
+Settings draw_settings(Random& random, const Scenario& scenario) {
+  Settings settings{.fingerprint = {1, 1}};
+  settings.machines = scenario.hardware.crews.size();
+  if (random.one_in(2))
+    settings.schedule = draw_schedule(random, scenario.job.grid.blocks.product());
+  settings.commit_every = random.pick({0, 0, 1, 2, 3, 5, 8});
+  settings.recovery = random.one_in(4) ? Recovery::rollback : Recovery::replay;
+  if (random.one_in(8)) settings.log_budget_bytes = random.pick({0, 200, 2000});
+  // The states are tiny, so only an absurd price keeps `auto` from committing.
+  settings.save_bytes_per_second = random.pick({40e6, 1e4, 1.0});
+  return settings;
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed) {
+  Random random(mix(seed, 0));
+  Scenario scenario{.seed = seed, .hardware = draw_hardware(random), .job = draw_job(random)};
+  scenario.settings = draw_settings(random, scenario);
+  scenario.job_time = random.pick<Duration>({10ms, 500ms, 2s, 2s, 6s});
+  if (random.one_in(8)) {
+    const std::size_t machine = random.below(scenario.settings.machines);
+    scenario.late[machine] = random.between(0s, random.one_in(4) ? 14s : 2s);
+  }
+  scenario.faults = draw_faults(random, scenario.job_time);
+  return scenario;
+}
+
+std::string describe(const Scenario& scenario) {
+  const Settings& settings = scenario.settings;
+  constexpr std::array flaws{"none", "rolls dice", "throws", "always crashes", "crashes twice"};
+  return fmt::format(
+      "seed {}: workers {}, blocks {}, schedule {}, commit every {}, {}, log budget {}, {}, "
+      "flaw: {} (block {}), {} faults",
+      scenario.seed, scenario.hardware.crews, scenario.job.grid.blocks.product(), settings.schedule,
+      settings.commit_every, settings.recovery == Recovery::replay ? "replay" : "rollback",
+      settings.log_budget_bytes, scenario.job.rereadable ? "re-readable" : "read once",
+      flaws.at(static_cast<std::size_t>(scenario.job.flaw)), scenario.job.culprit.value,
+      scenario.faults.size());
+}
+
+}  // namespace bw::sim

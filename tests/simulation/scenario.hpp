@@ -1,0 +1,24 @@
+#pragma once
+
+#include "faults.hpp"
+#include "jobs/job.hpp"
+
+namespace bw::sim {
+
+// All that one run is made from. Drawn from a seed, or written by hand.
+struct Scenario {
+  std::uint64_t seed = 0;
+  Hardware hardware;
+  Settings settings;
+  JobShape job;
+  Declare declare = random_job;
+  Duration job_time = 1s;                // roughly, if nothing goes wrong
+  std::map<std::size_t, Duration> late;  // machines that start after the others
+  FaultPlan faults;
+};
+
+Scenario draw_scenario(std::uint64_t seed);
+
+std::string describe(const Scenario& scenario);
+
+}  // namespace bw::sim

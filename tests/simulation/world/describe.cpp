@@ -1,0 +1,142 @@
+#include "world/describe.hpp"
+
+#include <fmt/format.h>
+
+#include <typeinfo>
+
+namespace bw::sim {
+namespace {
+
+using fmt::format;
+
+std::string flag(bool set, std::string_view word) { return set ? format(" {}", word) : ""; }
+
+std::string list(std::string_view title, const auto& things, const auto& show) {
+  std::string text;
+  for (const auto& thing : things) text += format("{}{}", text.empty() ? "" : " ", show(thing));
+  return text.empty() ? "" : format(" {}[{}]", title, text);
+}
+
+std::string list(std::string_view title, const auto& things) {
+  return list(title, things, [](const auto& thing) { return describe(thing); });
+}
+
+std::string machines(const std::vector<MachineId>& ids) {
+  return list("", ids, [](MachineId id) { return format("#{}", id.value); });
+}
+
+std::string show(const Part& part) {
+  return format("{}={}{}", describe(part.manifest), describe(part.blocks), machines(part.holders));
+}
+
+std::string show(const Cut& cut) {
+  constexpr std::array stages{"none", "never", "asking", "saving"};
+  return format("cut={}@{}{}", stages.at(static_cast<std::size_t>(cut.stage)), cut.round.value,
+                flag(cut.hold, "hold"));
+}
+
+std::string show(const Progress& progress) {
+  return format("progress g{} r{}", progress.generation.value,
+                progress.slowest.value_or(Round()).value) +
+         (progress.limit ? format(" limit={}", progress.limit->value) : "") +
+         flag(progress.recovering, "recovering") + flag(progress.finished, "finished") +
+         flag(progress.doubt, "doubt") + flag(!progress.samples.empty(), "samples") +
+         flag(progress.failure.has_value(), "failure") + list("unreachable", progress.unreachable);
+}
+
+std::string show(const Letters& batch) {
+  return list("letters", batch.letters, [](const Letter& letter) {
+    return format("r{}:{}>{}", letter.round.value, letter.from.value, letter.to.value);
+  });
+}
+
+std::string show(const ValueWanted& wanted) { return format("wants r{}", wanted.round.value); }
+std::string show(const ValueGiven& given) { return format("gives r{}", given.round.value); }
+std::string show(const Restored& restored) { return format("restored {}", restored.block.value); }
+std::string show(const AllSaved& saved) { return format("all saved g{}", saved.generation.value); }
+std::string show(const BlobsWanted& wanted) { return list("wants", wanted.hashes); }
+
+std::string show(const BlobGiven& given) {
+  return format("{} {}", given.blob ? "gives" : "lacks", describe(given.hash));
+}
+
+std::string show(const Saved& saved) {
+  return format("saved g{} block {} {}{}", saved.generation.value, saved.block.value,
+                describe(saved.hash), flag(saved.is_result, "result"));
+}
+
+std::string show(const Orders& orders) {
+  return format("orders g{} {}", orders.generation.value, show(orders.cut)) +
+         (orders.view ? format(" e{}", orders.view->epoch.value) : "");
+}
+
+std::string show(const Report& report) {
+  const auto parts = [](const Part& part) { return show(part); };
+  return format("report v{} {} {}", report.version, describe(report.life), show(report.progress)) +
+         (report.parts ? " saved" + list("", *report.parts, parts) : "") +
+         flag(report.result.has_value(), "result") + list("holds", report.holds) +
+         list("needs", report.needs) + list("unreachable", report.unreachable) +
+         flag(report.deaf, "deaf") + flag(report.checking, "checking") +
+         flag(report.store_failing, "store-failing");
+}
+
+std::string show(const Directive& directive) {
+  return format("directive v{} {}", directive.version, show(directive.cut)) +
+         flag(directive.record.has_value(), "record") +
+         list("errands", directive.errands, [](const Errand& errand) {
+           return describe(errand.manifest) + list("", errand.sources, std::mem_fn(&Address::host));
+         });
+}
+
+// A message with nothing more to show, or one that is newer than this file.
+template <class Message>
+std::string show(const Message& /*message*/) {
+  return typeid(Message).name();
+}
+
+std::string show_any(const auto& message) {
+  return std::visit([](const auto& body) { return show(body); }, message);
+}
+
+}  // namespace
+
+std::string describe(Life life) { return format("L{:04x}", life.value & 0xffff); }
+std::string describe(Hash hash) { return format("{:06x}", hash.low & 0xffffff); }
+
+std::string describe(const BlockRanges& blocks) {
+  std::string text;
+  for (const BlockRange& range : blocks) {
+    text += format("{}{}-{}", text.empty() ? "" : ",", range.first.value, range.end.value - 1);
+  }
+  return text.empty() ? "none" : text;
+}
+
+std::string describe(const Record& record) {
+  const View& view = *record.view;
+  std::string text =
+      format("v{} g{} e{} (rolled back e{}) led by {}", record.version, record.generation.value,
+             view.epoch.value, view.rolled_back.value, view.coordinator.name);
+  text += list("members", view.members, [](const Member& member) {
+    return format("{}:{}", member.node.name, member.alive ? describe(member.crew.life) : "dead");
+  });
+  text += list("runs", view.placement.runs, [](const Placement::Run& run) {
+    return format("{}:#{}.{}@e{}", describe({run.blocks}), run.worker.machine.value,
+                  run.worker.slot, run.since.value);
+  });
+  if (record.commit) {
+    text += list(format("commit r{}", record.commit->round.value), record.commit->parts,
+                 [](const Part& part) { return show(part); });
+  }
+  if (record.ending)
+    text += format(" ENDING {} {}", record.ending->reason, show(record.ending->result));
+  return text + flag(record.replayed, "replayed") + flag(record.start_over, "start-over");
+}
+
+std::string describe(const PeerMessage& message) {
+  return format("e{} {}", message.epoch.value, show_any(message.body));
+}
+std::string describe(const ToWorker& message) { return show_any(message); }
+std::string describe(const FromWorker& message) { return show_any(message); }
+std::string describe(const NodeMessage& message) { return show_any(message); }
+
+}  // namespace bw::sim

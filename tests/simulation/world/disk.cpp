@@ -1,0 +1,135 @@
+#include "world/disk.hpp"
+
+#include "core/require.hpp"
+#include "world/world.hpp"
+
+namespace bw::sim {
+
+// Operations that a dead node had asked for never happen.
+void Disk::enqueue(Action operation) {
+  Duration delay = world_.random.between(0ms, world_.hardware.disk_latency);
+  if (slow > 0) delay += world_.random.between(100ms, 3s);
+  world_.timeline.at(operations_.no_sooner_than(world_.now() + delay), machine_.node(),
+                     std::move(operation));
+}
+
+// An event of its own, so that a fault can fall between an effect and the news of it.
+void Disk::answer(Action completion) {
+  world_.timeline.after(10us, *machine_.node(), std::move(completion));
+}
+
+void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
+  BW_REQUIRE(hash == hash_of(blob));
+  world_.blobs_written.emplace(hash, blob);
+  enqueue([=, this] {
+    const bool ok = full == 0 || blobs_.contains(hash);
+    if (ok) blobs_.try_emplace(hash, Blob{blob}).first->second.discarded = false;
+    answer([=] { done(ok); });
+  });
+}
+
+Disk::Blob* Disk::find_good(Hash hash) {
+  const auto found = blobs_.find(hash);
+  if (found == blobs_.end()) return nullptr;
+  if (!found->second.damaged) return &found->second;
+  world_.event("disk:found-damage", &machine_);
+  blobs_.erase(found);
+  return nullptr;
+}
+
+void Disk::get(Hash hash, std::function<void(std::optional<Bytes>)> done) {
+  enqueue([=, this] {
+    const Blob* blob = find_good(hash);
+    answer([done, bytes = blob ? std::optional(blob->bytes) : std::nullopt] { done(bytes); });
+  });
+}
+
+void Disk::lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) {
+  enqueue([=, this] {
+    std::vector<Hash> absent;
+    for (const Hash hash : hashes) {
+      if (Blob* blob = find_good(hash)) {
+        blob->discarded = false;
+      } else {
+        absent.push_back(hash);
+      }
+    }
+    answer([=] { done(absent); });
+  });
+}
+
+void Disk::sync(std::function<void(bool)> done) {
+  enqueue([=, this] {
+    const bool ok = full == 0 || world_.random.one_in(2);
+    if (!ok) std::erase_if(blobs_, [](const auto& entry) { return !entry.second.synced; });
+    for (auto& [hash, blob] : blobs_) blob.synced = true;
+    world_.event(ok ? "disk:synced" : "disk:sync-failed", &machine_);
+    answer([=] { done(ok); });
+  });
+}
+
+void Disk::keep_only(std::vector<Hash> hashes) {
+  std::ranges::sort(hashes);
+  enqueue([this, hashes = std::move(hashes)] {
+    const auto unwanted = [&](Hash hash) { return !std::ranges::binary_search(hashes, hash); };
+    for (auto& [hash, blob] : blobs_) {
+      const bool was_kept = keeps(hash);
+      blob.discarded = unwanted(hash);
+      if (was_kept && blob.discarded) world_.tell(&Observer::on_discard, machine_, hash);
+    }
+    if (world_.random.one_in(4)) {
+      world_.timeline.after(world_.random.between(0ms, 500ms), [this] { collect_garbage(); });
+    } else {
+      collect_garbage();
+    }
+  });
+}
+
+void Disk::collect_garbage() {
+  std::erase_if(blobs_, [](const auto& entry) { return entry.second.discarded; });
+}
+
+// An unsynced blob is gone, torn, or there by luck.
+void Disk::lose_power() {
+  std::erase_if(blobs_,
+                [&](auto& entry) { return !entry.second.synced && !world_.random.one_in(3); });
+  for (auto& [hash, blob] : blobs_) {
+    if (!blob.synced && world_.random.one_in(2)) blob.damaged = true;
+  }
+}
+
+void Disk::damage(std::uint32_t one_in) {
+  for (auto& [hash, blob] : blobs_) {
+    if (!blob.synced || !world_.random.one_in(one_in)) continue;
+    destroyed(hash);
+    blob.damaged = true;
+  }
+}
+
+void Disk::replace(Contents contents) {
+  for (const auto& [hash, blob] : blobs_) destroyed(hash);
+  blobs_ = std::move(contents);
+}
+
+void Disk::destroyed(Hash hash) {
+  if (keeps(hash)) destroyed_at_[hash] = world_.now();
+}
+
+bool Disk::readable(Hash hash) const {
+  const auto found = blobs_.find(hash);
+  return found != blobs_.end() && !found->second.damaged;
+}
+
+bool Disk::keeps(Hash hash) const {
+  const auto found = blobs_.find(hash);
+  if (found == blobs_.end()) return false;
+  const Blob& blob = found->second;
+  return blob.synced && !blob.damaged && !blob.discarded;
+}
+
+bool Disk::kept(Hash hash, Time since) const {
+  const auto found = destroyed_at_.find(hash);
+  return keeps(hash) || (found != destroyed_at_.end() && found->second >= since);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/host.hpp"
+#include "world/timeline.hpp"
+
+namespace bw::sim {
+
+class Machine;
+class World;
+
+// A store that does the least that host.hpp allows, and that faults can be done to.
+class Disk : public Store {
+ public:
+  struct Blob {
+    Bytes bytes;
+    bool synced = false;
+    bool damaged = false;    // and nobody has noticed yet
+    bool discarded = false;  // left out of keep_only, and not deleted yet
+  };
+  using Contents = std::map<Hash, Blob>;
+
+  Disk(World& world, Machine& machine) : world_(world), machine_(machine) {}
+
+  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override;
+  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override;
+  void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override;
+  void sync(std::function<void(bool)> done) override;
+  void keep_only(std::vector<Hash> hashes) override;
+
+  // ---- Faults
+  int full = 0;  // counts, since faults overlap
+  int slow = 0;
+  void lose_power();
+  void damage(std::uint32_t one_in);
+  void replace(Contents contents);
+
+  // ---- For checkers
+  const Contents& contents() const { return blobs_; }
+  bool readable(Hash hash) const;
+  // Good, synced and not discarded.
+  bool keeps(Hash hash) const;
+  // Or it was, until a fault destroyed it at `since` or later.
+  bool kept(Hash hash, Time since) const;
+
+ private:
+  void enqueue(Action operation);
+  void answer(Action completion);
+  Blob* find_good(Hash hash);
+  void destroyed(Hash hash);
+  void collect_garbage();
+
+  World& world_;
+  Machine& machine_;
+  Contents blobs_;
+  std::map<Hash, Time> destroyed_at_;
+  InOrder operations_;
+};
+
+}  // namespace bw::sim

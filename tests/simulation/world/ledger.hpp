@@ -1,0 +1,54 @@
+#pragma once
+
+#include "protocol/host.hpp"
+#include "world/timeline.hpp"
+
+namespace bw::sim {
+
+class Process;
+class World;
+
+// The ledger itself, which never forgets but does not always answer.
+class LedgerService {
+ public:
+  explicit LedgerService(World& world) : world_(world) {}
+
+  // ---- Faults
+  int down = 0;
+  int flaky = 0;  // some requests and some answers are lost, and some swaps land late
+
+  const Record* record() const { return record_ ? &*record_ : nullptr; }
+  const std::optional<Pulse>& pulse() const { return pulse_; }
+  std::size_t largest_record_bytes() const { return largest_record_bytes_; }
+
+  bool swap(std::uint64_t expected_version, const Bytes& record);
+  void write_pulse(const Bytes& pulse);
+  const Ledger::Entry& entry() const { return entry_; }
+
+ private:
+  World& world_;
+  Ledger::Entry entry_;
+  std::optional<Record> record_;
+  std::optional<Pulse> pulse_;
+  std::size_t largest_record_bytes_ = 0;
+};
+
+// One node's way to the ledger.
+class LedgerClient : public Ledger {
+ public:
+  LedgerClient(World& world, Process& node) : world_(world), node_(node) {}
+
+  void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) override;
+  void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) override;
+  void write_pulse(Bytes pulse) override;
+
+ private:
+  bool gets_through();
+  Duration one_way();
+  Duration timeout();
+
+  World& world_;
+  Process& node_;
+};
+
+}  // namespace bw::sim

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "world/disk.hpp"
+#include "world/node_process.hpp"
+
+namespace bw::sim {
+
+// A disk, a clock, and at most one live node with its workers.
+class Machine {
+ public:
+  Machine(World& world, std::size_t index);
+
+  const std::size_t index;
+  const std::string name;
+  Disk disk;
+  int cut_from_ledger = 0;
+
+  Time clock() const;
+  void jump_clock(Duration forward) { clock_offset_ += forward; }
+
+  bool powered() const { return powered_; }
+  bool up() const { return !nodes_.empty() && nodes_.back().alive(); }
+  NodeProcess* node() { return nodes_.empty() ? nullptr : &nodes_.back(); }  // the latest
+  std::deque<NodeProcess>& nodes() { return nodes_; }                        // the dead too
+
+  void boot();
+  // Its peers' connections break at once, and unsynced writes survive.
+  void kill();
+  // Nobody is told, and unsynced writes are at risk.
+  void lose_power();
+  // Stops every process, and returns what wakes them.
+  Action pause();
+
+ private:
+  World& world_;
+  Duration clock_offset_{};
+  bool powered_ = true;
+  std::deque<NodeProcess> nodes_;
+};
+
+}  // namespace bw::sim

@@ -1,0 +1,112 @@
+#include "world/network.hpp"
+
+#include "world/world.hpp"
+
+namespace bw::sim {
+
+Connection::Connection(World& world, Process& from, Machine& to, Dial dial, Action on_broken)
+    : world_(world),
+      from_(from),
+      to_(to),
+      dial_(std::move(dial)),
+      on_broken_(std::move(on_broken)) {}
+
+void Connection::send(std::size_t bytes, Delivery delivery) {
+  from_.traffic.count(bytes);
+  if (state_ == State::broken) return;
+  if (state_ == State::closed) {
+    state_ = State::open;
+    receiver_ = dial_();
+    if (receiver_ != nullptr) {
+      from_.traffic.peers.insert(receiver_);
+      receiver_->traffic.peers.insert(&from_);
+    }
+  }
+  hung_up_ = false;
+  const Duration delay =
+      &from_.machine == &to_ ? world_.random.between(1us, 100us) : world_.network.delay();
+  packets_.push_back({world_.now() + delay, bytes, std::move(delivery)});
+  if (!pumping_) pump_at(packets_.front().due);
+}
+
+void Connection::pump_at(Time time) {
+  pumping_ = true;
+  world_.timeline.at(time, nullptr, [this] { pump(); });
+}
+
+void Connection::pump() {
+  while (!packets_.empty() && packets_.front().due <= world_.now()) {
+    if (!world_.network.passes(from_, to_, receiver_)) return stall();
+    gives_up_.reset();
+    if (receiver_ == nullptr || !receiver_->alive()) {
+      reset(world_.network.delay());
+      break;
+    }
+    Packet packet = std::move(packets_.front());
+    packets_.pop_front();
+    receiver_->traffic.count(packet.bytes);
+    receiver_->run([to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); });
+  }
+  pumping_ = false;
+  if (!packets_.empty()) pump_at(packets_.front().due);
+}
+
+// TCP rides out a short cut, and gives up on a long one.
+void Connection::stall() {
+  if (!gives_up_) gives_up_ = world_.now() + world_.random.between(2s, 5s);
+  if (world_.now() < *gives_up_ && from_.machine.powered()) {
+    return pump_at(world_.now() + world_.random.between(50ms, 400ms));
+  }
+  pumping_ = false;
+  reset(0s);
+}
+
+void Connection::reset(Duration until_told) {
+  if (state_ != State::open) return;
+  state_ = State::broken;
+  packets_.clear();
+  gives_up_.reset();
+  world_.timeline.after(until_told, from_, [this] {
+    state_ = State::closed;
+    if (!hung_up_) on_broken_();
+  });
+}
+
+void Connection::hang_up() {
+  hung_up_ = true;
+  packets_.resize(world_.random.below(packets_.size() + 1));
+}
+
+Connection& Network::connect(Process& from, Machine& to, Connection::Dial dial, Action on_broken) {
+  return connections_.emplace_back(world_, from, to, std::move(dial), std::move(on_broken));
+}
+
+Action Network::cut(Cut cut) {
+  cuts_[++cuts_made_] = std::move(cut);
+  return [this, number = cuts_made_] { cuts_.erase(number); };
+}
+
+bool Network::passes(const Process& from, const Machine& to, const Process* receiver) const {
+  const auto drops = [&](const auto& cut) { return cut.second(from, to, receiver); };
+  return to.powered() && std::ranges::none_of(cuts_, drops);
+}
+
+Duration Network::delay() {
+  Random& random = world_.random;
+  if (congested > 0 && random.one_in(3)) return random.between(10ms, 2s);
+  const Duration usual = world_.hardware.latency;
+  return random.between(usual / 10, random.one_in(30) ? usual * 8 : usual);
+}
+
+void Network::close_sockets_of(const Process& process) {
+  for (Connection& connection : connections_) {
+    if (!connection.open()) continue;
+    if (&connection.sender() == &process) connection.hang_up();
+    if (connection.receiver() == &process &&
+        passes(process, connection.sender().machine, nullptr)) {
+      connection.reset(delay());
+    }
+  }
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "world/process.hpp"
+
+namespace bw::sim {
+
+// One direction of TCP, from a process to whatever listens at an address. It is dialled again after
+// each break. What arrives is always a prefix of what was sent since the last break.
+class Connection {
+ public:
+  using Dial = std::function<Process*()>;  // who listens there now, if anyone
+  using Delivery = std::function<void(Process& receiver)>;
+
+  Connection(World& world, Process& from, Machine& to, Dial dial, Action on_broken);
+
+  void send(std::size_t bytes, Delivery delivery);
+
+  // Loses what is on its way, and whatever else is sent until the sender has been told.
+  void reset(Duration until_told);
+  // Loses some of what is on its way, and tells nobody.
+  void hang_up();
+
+  bool open() const { return state_ == State::open; }
+  bool busy() const { return !packets_.empty(); }
+  const Process& sender() const { return from_; }
+  const Process* receiver() const { return receiver_; }
+
+ private:
+  enum class State : std::uint8_t { closed, open, broken };
+  struct Packet {
+    Time due;
+    std::size_t bytes;
+    Delivery delivery;
+  };
+
+  void pump_at(Time time);
+  void pump();
+  void stall();
+
+  World& world_;
+  Process& from_;
+  Machine& to_;
+  Dial dial_;
+  Action on_broken_;
+  State state_ = State::closed;
+  Process* receiver_ = nullptr;
+  std::deque<Packet> packets_;
+  bool pumping_ = false;
+  bool hung_up_ = false;
+  std::optional<Time> gives_up_;  // while stalled
+};
+
+class Network {
+ public:
+  // Whether what the process sends to the machine is dropped.
+  using Cut = std::function<bool(const Process& from, const Machine& to, const Process* receiver)>;
+
+  explicit Network(World& world) : world_(world) {}
+
+  Connection& connect(Process& from, Machine& to, Connection::Dial dial, Action on_broken);
+  std::deque<Connection>& connections() { return connections_; }
+
+  // Returns what heals it.
+  Action cut(Cut cut);
+  bool passes(const Process& from, const Machine& to, const Process* receiver) const;
+
+  int congested = 0;
+  Duration delay();
+
+  // The kernel closes the sockets of a process that dies on a live machine.
+  void close_sockets_of(const Process& process);
+
+ private:
+  World& world_;
+  std::deque<Connection> connections_;
+  std::map<std::uint64_t, Cut> cuts_;
+  std::uint64_t cuts_made_ = 0;
+};
+
+}  // namespace bw::sim

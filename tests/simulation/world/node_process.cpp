@@ -1,0 +1,111 @@
+#include "world/node_process.hpp"
+
+#include "core/require.hpp"
+#include "world/describe.hpp"
+#include "world/wire.hpp"
+
+namespace bw::sim {
+
+NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
+    : Process(machine, machine.name, false),
+      info(std::move(info)),
+      booted(world.now()),
+      world_(world),
+      ledger_(world, *this) {}
+
+void NodeProcess::start() {
+  NodeHost& host = *this;
+  node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
+  node_->start();
+  world_.timeline.after(world_.random.between(0ms, pace::tick), *this, [this] { tick(); });
+}
+
+void NodeProcess::tick() {
+  world_.timeline.after(pace::tick, *this, [this] { tick(); });
+  node_->tick();
+}
+
+void NodeProcess::kill() {
+  die();
+  if (machine.powered()) world_.network.close_sockets_of(*this);
+  for (WorkerProcess* worker : crew_) worker->kill();
+}
+
+void NodeProcess::save_soon() {
+  run([this] { node_->save_soon(); });
+}
+
+Time NodeProcess::now() { return machine.clock(); }
+std::uint64_t NodeProcess::random() { return world_.random.next(); }
+Store& NodeProcess::store() { return machine.disk; }
+
+void NodeProcess::note(std::string_view event, const std::string& detail) {
+  world_.event(event, &machine, detail);
+}
+
+Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
+  Connection*& connection = connections_[{node, lane}];
+  if (connection == nullptr) {
+    Machine& to = world_.machine_named(node.host);
+    const auto dial = [&to, node]() -> Process* {
+      return to.up() && to.node()->info.address == node ? to.node() : nullptr;
+    };
+    connection = &world_.network.connect(*this, to, dial, [=, this] {
+      world_.trace("{} lost its connection to {}", name, node.host);
+      node_->on_broken(node, lane);
+    });
+  }
+  return *connection;
+}
+
+void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
+  const std::size_t bytes = put_on_wire(world_.hardware, message);
+  connection_to(node, lane).send(bytes, [this, message = std::move(message)](Process& to) mutable {
+    if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
+    static_cast<NodeProcess&>(to).node_->on_message(std::move(message));
+  });
+}
+
+Crew NodeProcess::start_workers(Life life) {
+  for (WorkerProcess* worker : std::exchange(crew_, {})) worker->kill();
+  world_.trace("{} starts life {}", name, describe(life));
+  Crew crew{life};
+  for (std::uint16_t slot = 0; slot < world_.hardware.crews[machine.index]; ++slot) {
+    crew_.push_back(&workers_.emplace_back(world_, *this, life, slot));
+    crew.ports.push_back(static_cast<std::uint16_t>(workers_.size()));
+    crew.pids.push_back(static_cast<std::int32_t>(workers_.size()));
+  }
+  return crew;
+}
+
+void NodeProcess::tell_worker(std::uint16_t slot, ToWorker message) {
+  put_on_wire(world_.hardware, message);
+  crew_.at(slot)->hear(std::move(message));
+}
+
+void NodeProcess::hear(WorkerProcess& worker, Time when, FromWorker message) {
+  world_.timeline.at(when, this, [this, &worker, message = std::move(message)]() mutable {
+    if (crew_[worker.slot] != &worker) return;
+    if (world_.tracing()) world_.trace("{} <- {} {}", name, worker.name, describe(message));
+    node_->on_worker_message(worker.slot, std::move(message));
+  });
+}
+
+void NodeProcess::lose(WorkerProcess& worker, Time when, std::optional<Crash> crash) {
+  world_.timeline.at(when, this, [this, &worker, crash] {
+    if (crew_[worker.slot] == &worker) node_->on_worker_lost(crash);
+  });
+}
+
+void NodeProcess::ended(const Record& record) {
+  BW_REQUIRE(!ended_);
+  ended_ = true;
+  world_.trace("{} ends", name);
+  world_.tell(&Observer::on_ended, machine, record);
+}
+
+void NodeProcess::refuse(Failure why) {
+  world_.fail({"liveness", fmt::format("{} refused its own job: {}", name, why.reason)});
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/node.hpp"
+#include "world/ledger.hpp"
+#include "world/worker_process.hpp"
+
+namespace bw::sim {
+
+// The real Node, on a simulated host.
+class NodeProcess final : public Process, private NodeHost {
+ public:
+  NodeProcess(World& world, Machine& machine, NodeInfo info);
+
+  const NodeInfo info;
+  const Time booted;
+
+  void start();
+  void kill();  // its workers too
+  void save_soon();
+
+  bool has_ended() const { return ended_; }
+  const std::vector<WorkerProcess*>& crew() const { return crew_; }  // of the latest life
+  std::deque<WorkerProcess>& workers() { return workers_; }          // of every life
+
+  // Each is dropped if the worker's life is over by the time that it arrives.
+  void hear(WorkerProcess& worker, Time when, FromWorker message);
+  void lose(WorkerProcess& worker, Time when, std::optional<Crash> crash);
+
+ private:
+  Time now() override;
+  void note(std::string_view event, const std::string& detail) override;
+  std::uint64_t random() override;
+  Store& store() override;
+  Ledger& ledger() override { return ledger_; }
+  void send(const Address& node, Lane lane, NodeMessage message) override;
+  Crew start_workers(Life life) override;
+  void tell_worker(std::uint16_t slot, ToWorker message) override;
+  void ended(const Record& record) override;
+  void refuse(Failure why) override;
+
+  void tick();
+  Connection& connection_to(const Address& node, Lane lane);
+
+  World& world_;
+  LedgerClient ledger_;
+  std::map<std::pair<Address, Lane>, Connection*> connections_;
+  std::deque<WorkerProcess> workers_;
+  std::vector<WorkerProcess*> crew_;
+  bool ended_ = false;
+  std::optional<Node> node_;
+};
+
+}  // namespace bw::sim

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string_view>
+
+#include "protocol/messages.hpp"
+
+namespace bw::sim {
+
+class Machine;
+class WorkerProcess;
+
+// One run of a job's callback for one block, as it is about to begin.
+struct Call {
+  enum class Kind : std::uint8_t { load, work, value, send, receive };
+
+  Kind kind;
+  std::uint32_t step;  // in the plan
+  const Block& block;
+  const void* state;  // null for a load
+  std::span<const detail::Letter> letters{};
+};
+
+// Sees what really happens, which no part of the protocol does. Checkers and faults are observers.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  // A swap took effect. `before` is null for the first.
+  virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
+  virtual void on_pulse(const Pulse& /*pulse*/) {}
+  virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
+  virtual void on_letter(const Letter& /*letter*/, Machine& /*to*/) {}  // as it leaves its worker
+  // The protocol has just let the disk delete a good, synced blob.
+  virtual void on_discard(const Machine& /*machine*/, Hash /*blob*/) {}
+  virtual void on_ended(const Machine& /*machine*/, const Record& /*record*/) {}
+  // A note of the protocol's, or one of the simulator's own.
+  virtual void on_event(std::string_view /*event*/, Machine* /*machine*/) {}
+  // The job has been paused for so long, with no fault under way, that the operator steps in.
+  virtual void on_stuck(const Pulse& /*pulse*/) {}
+  virtual void on_second() {}
+};
+
+}  // namespace bw::sim

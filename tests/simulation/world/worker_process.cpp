@@ -1,0 +1,151 @@
+#include "world/worker_process.hpp"
+
+#include <csignal>
+
+#include "world/describe.hpp"
+#include "world/wire.hpp"
+
+namespace bw::sim {
+
+WorkerProcess::WorkerProcess(World& world, NodeProcess& node, Life life, std::uint16_t slot)
+    : Process(node.machine, fmt::format("{}.{}", node.name, slot), true),
+      life(life),
+      slot(slot),
+      world_(world),
+      node_(node),
+      worker_(*world.plan, world.settings, life, slot, *this) {}
+
+// Whatever a worker is told may give it something to do.
+void WorkerProcess::handle(const Action& event) {
+  world_.running = this;
+  if (event) event();
+  if (std::exchange(turn_due_, true)) return;
+  world_.timeline.after(world_.random.between(1us, 50us), *this, [this] { take_turn(); });
+}
+
+void WorkerProcess::take_turn() {
+  world_.running = this;
+  bool more = true;
+  for (auto steps = world_.random.between(1, 12); more && alive() && steps > 0; --steps) {
+    more = worker_.step();
+    if (spent_ > 5ms) break;
+  }
+  const Duration busy = std::exchange(spent_, 0s);
+  if (busy == 0s) return end_turn(more);
+  hold();
+  world_.timeline.after(busy, [=, this] {
+    // The turn ends before anything that came in the meantime is heard, unless it is also paused.
+    run_first([=, this] { end_turn(more); });
+    release();
+  });
+}
+
+void WorkerProcess::end_turn(bool more) {
+  world_.running = this;
+  turn_due_ = false;
+  if (more) handle(nullptr);
+  if (!alive() || (more && world_.random.one_in(3))) return;
+  const std::optional<Time> wanted = worker_.flush();
+  if (!wanted || (alarm_ && *alarm_ <= *wanted)) return;
+  alarm_ = wanted;
+  world_.timeline.after(std::max(*wanted - now(), Duration(0)), *this, [this, wanted] {
+    if (alarm_ != wanted) return;
+    alarm_.reset();
+    handle(nullptr);
+  });
+}
+
+Time WorkerProcess::next_on(InOrder& channel) {
+  return channel.no_sooner_than(world_.now() +
+                                world_.random.between(1us, world_.random.one_in(20) ? 5ms : 200us));
+}
+
+void WorkerProcess::hear(ToWorker message) {
+  world_.timeline.at(next_on(from_node_), this, [this, message = std::move(message)]() mutable {
+    if (world_.tracing()) world_.trace("{} <- {} {}", name, node_.name, describe(message));
+    if (const auto* orders = std::get_if<Orders>(&message); orders && orders->view) {
+      view_ = orders->view;
+    }
+    handle([&] { worker_.on_node_message(std::move(message)); });
+  });
+}
+
+void WorkerProcess::tell_node(FromWorker message) {
+  if (!alive()) return;
+  put_on_wire(world_.hardware, message);
+  node_.hear(*this, next_on(to_node_), std::move(message));
+}
+
+Connection& WorkerProcess::connection_to(const Member& member, std::uint16_t peer_slot) {
+  const Life peer = member.crew.life;
+  Connection*& connection = connections_[{peer, peer_slot}];
+  if (connection == nullptr) {
+    Machine& to = world_.machine_named(member.node.name);
+    const auto dial = [&to, peer, peer_slot]() -> Process* {
+      WorkerProcess* worker = to.up() ? to.node()->crew().at(peer_slot) : nullptr;
+      return worker != nullptr && worker->life == peer ? worker : nullptr;
+    };
+    connection = &world_.network.connect(*this, to, dial, [this, peer, &to] {
+      world_.trace("{} lost its connection to {}", name, to.name);
+      handle([&] { worker_.on_broken(peer); });
+    });
+  }
+  return *connection;
+}
+
+void WorkerProcess::send(const Member& member, std::uint16_t peer_slot, PeerMessage message) {
+  if (!alive()) return;
+  const std::size_t bytes = put_on_wire(world_.hardware, message);
+  if (const auto* batch = std::get_if<Letters>(&message.body)) {
+    Machine& to = world_.machine_named(member.node.name);
+    for (const Letter& letter : batch->letters) world_.tell(&Observer::on_letter, letter, to);
+  }
+  auto deliver = [this, message = std::move(message)](Process& to) mutable {
+    if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
+    auto& peer = static_cast<WorkerProcess&>(to);
+    peer.handle([&] { peer.worker_.on_peer_message(std::move(message)); });
+  };
+  connection_to(member, peer_slot).send(bytes, std::move(deliver));
+}
+
+void WorkerProcess::hang_up(Life peer) {
+  for (const auto& [key, connection] : connections_) {
+    if (key.first == peer) connection->hang_up();
+  }
+}
+
+Time WorkerProcess::now() { return machine.clock() + spent_; }
+
+void WorkerProcess::note(std::string_view event, const std::string& detail) {
+  if (alive()) world_.event(event, &machine, detail);
+}
+
+void WorkerProcess::enter_callback(BlockId block, Round round) {
+  in_callback_ = Crash{life, block, round, SIGSEGV};
+}
+
+void WorkerProcess::kill() {
+  if (!alive()) return;
+  die();
+  if (machine.powered()) world_.network.close_sockets_of(*this);
+}
+
+void WorkerProcess::crash() {
+  if (!alive()) return;
+  kill();
+  node_.lose(*this, next_on(to_node_), in_callback_);
+}
+
+Action WorkerProcess::pause() {
+  hold();
+  const auto woken = std::make_shared<bool>(false);
+  world_.timeline.after(pace::silence, [=, this] {
+    if (!*woken && alive()) node_.lose(*this, next_on(to_node_), std::nullopt);
+  });
+  return [=, this] {
+    *woken = true;
+    release();
+  };
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "protocol/worker.hpp"
+#include "world/network.hpp"
+
+namespace bw::sim {
+
+class NodeProcess;
+
+// The real Worker, on a simulated host. Callbacks take simulated time, in which it hears nothing.
+class WorkerProcess final : public Process, private WorkerHost {
+ public:
+  WorkerProcess(World& world, NodeProcess& node, Life life, std::uint16_t slot);
+
+  const Life life;
+  const std::uint16_t slot;
+
+  // The latest that it has been given. Null before the first.
+  const View* view() const { return view_.get(); }
+
+  void hear(ToWorker message);
+  void spend(Duration time) { spent_ += time; }  // inside a callback
+
+  void kill();
+  // Dies on its own, and its node notices. Inside a callback, that callback is blamed.
+  void crash();
+  // Returns what wakes it. Its node gives it up if that takes long.
+  Action pause();
+
+ private:
+  Time now() override;
+  void note(std::string_view event, const std::string& detail) override;
+  void send(const Member& machine, std::uint16_t slot, PeerMessage message) override;
+  void hang_up(Life life) override;
+  void tell_node(FromWorker message) override;
+  void enter_callback(BlockId block, Round round) override;
+  void leave_callback() override { in_callback_.reset(); }
+  void check_input() override {}
+
+  void handle(const Action& event);
+  void take_turn();
+  void end_turn(bool more);
+  Connection& connection_to(const Member& machine, std::uint16_t slot);
+  Time next_on(InOrder& channel);
+
+  World& world_;
+  NodeProcess& node_;
+  std::map<std::pair<Life, std::uint16_t>, Connection*> connections_;
+  InOrder from_node_;
+  InOrder to_node_;
+  std::shared_ptr<const View> view_;
+  std::optional<Crash> in_callback_;
+  Duration spent_{};  // in this turn
+  bool turn_due_ = false;
+  std::optional<Time> alarm_;
+  Worker worker_;
+};
+
+}  // namespace bw::sim
