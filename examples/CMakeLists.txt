@@ -1,0 +1,15 @@
+# Builds inside Blockwork's tree, and also alone against an installed one:
+#   cmake -S examples -B build-examples -DCMAKE_PREFIX_PATH=<where Blockwork is installed>
+cmake_minimum_required(VERSION 3.25)
+project(BlockworkExamples LANGUAGES CXX)
+
+if(PROJECT_IS_TOP_LEVEL)
+  find_package(Blockwork REQUIRED)
+endif()
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+foreach(source ${sources})
+  cmake_path(GET source STEM example)
+  add_executable(${example} ${source})
+  target_link_libraries(${example} PRIVATE Blockwork::blockwork)
+endforeach()
