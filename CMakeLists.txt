@@ -23,11 +23,8 @@ if(BLOCKWORK_SANITIZE)
 endif()
 
 add_subdirectory(src)
-foreach(folder apps examples)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
-endforeach()
+add_subdirectory(apps)
+add_subdirectory(examples)
 add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
 include(cmake/install.cmake)
 

@@ -1,8 +1,7 @@
 # One target for each layer, each using only those before it (tools/check_layers.py sees to that).
 function(add_layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cpp)
   add_library(blockwork_${name} STATIC ${sources})
-  set_target_properties(blockwork_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(blockwork_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(blockwork_${name} PUBLIC ${ARGN})
   set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_${name})

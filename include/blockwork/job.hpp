@@ -245,8 +245,8 @@ class Job {
 
   std::uint32_t next_step() const { return static_cast<std::uint32_t>(plan_.steps.size()); }
 
-  std::uint32_t add(detail::Step step) {
-    plan_.steps.push_back(std::move(step));
+  std::uint32_t add(auto step) {
+    plan_.steps.emplace_back(std::move(step));
     return next_step() - 1;
   }
 
