@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -56,12 +55,6 @@ void time_store(const Path& dir, std::size_t count, std::size_t size) {
     const File file(dir / "bare", O_WRONLY | O_CREAT);
     BW_REQUIRE(file.write(0, all.text()) && file.sync());
   };
-  const Task file_each = [&] {
-    for (std::size_t i = 0; i < count; ++i) {
-      BW_REQUIRE(replace_file(dir / std::to_string(i), all.slice(i * size, size).text()));
-    }
-    ::syncfs(File(dir, O_RDONLY).fd());
-  };
   const Task commit = [&] {
     store = open_store(dir, at_once);
     for (std::size_t i = 0; i < count; ++i) {
@@ -74,7 +67,6 @@ void time_store(const Path& dir, std::size_t count, std::size_t size) {
     BW_REQUIRE(await<std::vector<Hash>>([&](auto done) { store->lacking(hashes, done); }).empty());
   };
   time("one write and sync (the floor)", 3, bare, clear);
-  time("a file for each, one syncfs", 3, file_each, clear);
   time("open, put, sync", 3, commit, clear);
   time("reopen and check (cached)", 3, check, [&] { store.reset(); });
   clear();

@@ -194,6 +194,33 @@ TEST_F(Etcd, AClientRefusesAClusterThatWentBackInTime) {
   EXPECT_EQ(stranger.newest().record.text(), "other");
 }
 
+// tests/soak/etcd_members.sh repeats this with many seeds. One disk is lost, then members are
+// killed at every stage of its replacement. Each time, all three must come back with every write.
+TEST_F(Etcd, ForgetsNothingWhenMembersDieDuringAReplacement) {
+  const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  SCOPED_TRACE(seed);
+  std::mt19937 random(seed);
+  const int robbed = static_cast<int>(random() % 3);
+  signal(robbed, SIGKILL);
+  fs::remove_all(disk(robbed));
+  nlohmann::json stage;
+  for (int kills = 0; kills < 4; ++kills) {
+    // Until the robbed seat has moved on, or for a while.
+    for (auto tries = random() % 400; tries > 0 && member(robbed) == stage; --tries) {
+      cluster->tend();
+      std::this_thread::sleep_for(20ms);
+    }
+    stage = member(robbed);
+    for (int seat = 0; seat < 3; ++seat) {
+      if (!member(seat).at("pid").is_null() && random() % 2 == 0) signal(seat, SIGKILL);
+    }
+    cluster->tend();
+    for (int seat = 0; seat < 3; ++seat) ASSERT_TRUE(seat == robbed || serves(seat));
+    advance();
+  }
+  for (int seat = 0; seat < 3; ++seat) EXPECT_TRUE(serves(seat));
+}
+
 TEST(EtcdCluster, EndsWithAKilledOwnerAndStartsAgainFromItsDirectory) {
   const Scratch scratch;
   const fs::path dir = scratch / "etcd";
