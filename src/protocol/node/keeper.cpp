@@ -42,6 +42,9 @@ void Keeper::on_record(const Record& record) {
   }
   if (record.ending) named.insert(record.ending->result.manifest);
   std::erase_if(holdings_, [&](const auto& entry) { return !named.contains(entry.first); });
+  for (auto& [manifest, holding] : holdings_) {
+    if (holding.origin == Holding::Origin::own) holding.origin = Holding::Origin::found;
+  }
   has_garbage_ = true;
 
   look_for_copies();
@@ -75,9 +78,12 @@ Hash Keeper::hold_own(const Manifest& manifest) {
   const Bytes blob = to_bytes(manifest);
   const Hash hash = hash_of(blob);
   const auto known = holdings_.find(hash);
-  if (known != holdings_.end() && known->second.held) return hash;  // nothing in it has changed
-  put(hash, blob, [] {});
-  begin(hash, Holding::Origin::own).manifest = manifest;
+  if (known != holdings_.end() && known->second.held) {
+    known->second.origin = Holding::Origin::own;  // nothing in it has changed
+  } else {
+    put(hash, blob, [] {});
+    begin(hash, Holding::Origin::own).manifest = manifest;
+  }
   return hash;
 }
 
