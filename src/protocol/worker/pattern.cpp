@@ -31,7 +31,7 @@ class ExchangeRound final : public Pattern {
   }
 
   void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    BW_REQUIRE(
+    check_letters(
         std::ranges::equal(letters, exchange_.links.partners(block.id()), {}, &Letter::from));
     exchange_.receive(data.state.get(), letters, block);
   }
@@ -74,7 +74,7 @@ class MergeLevel final : public Pattern {
     BW_REQUIRE(data.carried.size() == 1);
     for (Letter& letter : letters) {
       covered += stride_;
-      BW_REQUIRE(position(letter) == covered);
+      check_letters(position(letter) == covered);
       data.carried.push_back(std::move(letter.body));
     }
     data.carried = {merge_.fold(data.carried)};
@@ -88,6 +88,10 @@ class MergeLevel final : public Pattern {
 };
 
 }  // namespace
+
+void check_letters(bool as_expected) {
+  if (!as_expected) throw Malformed("it got letters that do not belong to this round");
+}
 
 BlockOrder::BlockOrder(const detail::Plan& plan)
     : size_(plan.decomposition.block_count()), blocks_(plan.order), positions_(plan.order.size()) {

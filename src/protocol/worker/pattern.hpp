@@ -28,6 +28,11 @@ class Pattern {
   virtual void receive(BlockData& data, const Block& block, std::span<Letter> letters) const = 0;
 };
 
+// A replay whose merged values came out differently may take another way through the plan, and meet
+// letters from the first. So this throws, which leads to a rollback, where an invariant would
+// abort.
+void check_letters(bool as_expected);
+
 using Patterns = std::vector<std::unique_ptr<const Pattern>>;
 
 // The declared order of the blocks, both ways.

@@ -142,7 +142,7 @@ bool Worker::send(Resident& block, const Leg& leg) {
 bool Worker::receive(Resident& block, const Leg& leg) {
   std::vector<Letter>& letters = block.mailbox.current();
   if (letters.size() < block.expected) return false;
-  BW_REQUIRE(letters.size() == block.expected);
+  check_letters(letters.size() == block.expected);
 
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
@@ -175,6 +175,7 @@ void Worker::post(Letter&& letter) {
 }
 
 void Worker::deliver(Resident& block, Letter&& letter) {
+  if (letter.round < block.round) return raise_doubt("letter-unexpected");
   const bool is_current = letter.round == block.round;
   block.mailbox.put(std::move(letter), block.round);
   if (is_current && block.phase == Phase::sent &&
