@@ -66,12 +66,15 @@ class Copies : public Checker {
     if (world_.ledger.record()->ending || world_.ledger.pulse()->state == JobState::paused) return;
     if (std::ranges::count_if(world_.machines, &Machine::up) < 2) return;
     world_.event("check:copies-after-calm", nullptr);
-    for (const Hash blob : needed_) {
+    for (const Part& part : world_.ledger.record()->commit->parts) {
       const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
-        return machine.up() && machine.disk.kept(blob, machine.node()->booted);
+        const auto kept = [&](Hash blob) {
+          return machine.disk.kept(blob, machine.node()->booted);
+        };
+        return machine.up() && std::ranges::all_of(truth_.blobs_of(part), kept);
       });
-      expect(copies >= 2, "long after the last fault, blob {} has {} live copies", describe(blob),
-             copies);
+      expect(copies != 1, "long after the last fault, blocks {} have one live copy",
+             describe(part.blocks));
     }
   }
 

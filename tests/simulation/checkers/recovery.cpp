@@ -33,6 +33,12 @@ class Recoveries : public Checker {
     }
   }
 
+  void on_event(std::string_view event, Machine* /*machine*/) override {
+    if (event != "letter-differs" && event != "letter-unexpected" && event != "value-differs")
+      return;
+    expect(!truth_.deterministic(), "{}, though every callback is deterministic", event);
+  }
+
   void evicted(const Member& member) {
     if (callback_crashes() || !only_deaths()) return;
     expect(truth_.faults.victims().contains(world_.machine_named(member.node.name).index),
