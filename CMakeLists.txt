@@ -18,6 +18,7 @@ add_compile_options(-fno-semantic-interposition -Wall -Wextra -Wno-missing-field
 if(BLOCKWORK_SANITIZE)
   string(REPLACE address address,undefined sanitizers -fsanitize=${BLOCKWORK_SANITIZE})
   add_compile_options(${sanitizers} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which it ignores
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(${sanitizers})
 endif()

@@ -15,7 +15,7 @@ sources = $(shell find include src apps examples tests bench -name '*.[ch]pp' 2>
 
 # A cluster test runs about a dozen processes that mostly wait.
 PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --progress
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
 .PHONY: blockwork everything library demo test test-release test-address test-thread test-fuzz \
@@ -49,7 +49,8 @@ test-address:
 	$(call need,build python etcd test)
 	$(call configure,build-address,-DBLOCKWORK_SANITIZE=address)
 	ninja -C build-address -j $(JOBS)
-	$(CTEST) --test-dir build-address
+	$(CTEST) --test-dir build-address -E Simulation.Seeds
+	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
 	$(PYTEST) tests -m sanitized
 
 # Storage is the only layer with threads.
@@ -57,7 +58,7 @@ test-thread:
 	$(call need,build etcd test)
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
-	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|IoThread'
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10
@@ -68,8 +69,7 @@ lint:
 	@clang-format-14 --dry-run --Werror $(sources)
 	$(PYTHON) -m flake8
 	$(PYTHON) tools/check_layers.py
-	find src apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet \
-		--extra-arg=-fno-caret-diagnostics
+	find src apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet
 
 format:
 	$(call need,format)

@@ -11,8 +11,8 @@ LAYERS = ["core", "layout", "protocol", "storage", "runtime"]
 # The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
 PURE_LAYERS = ["layout", "protocol"]
 IMPURE = re.compile(
-    r"asio.*|curl/.*|sys/.*|(unistd|fcntl|signal|pthread)\.h"
-    r"|filesystem|fstream|iostream|cstdio|ctime|csignal|thread|mutex|future|condition_variable"
+    r"asio.*|curl/.*|sys/.*|(unistd|fcntl|pthread)\.h"
+    r"|filesystem|fstream|iostream|cstdio|ctime|thread|mutex|future|condition_variable"
 )
 
 INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -149,7 +150,7 @@ int usable_cores() {
   double quota_us = 0;
   double period_us = 0;
   if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us) {
-    return std::clamp(static_cast<int>(quota_us / period_us + 0.5), 1, cores);
+    return std::clamp(static_cast<int>(std::lround(quota_us / period_us)), 1, cores);
   }
   return cores;
 }

@@ -141,8 +141,10 @@ TEST_F(StoreTest, TheLockEndsWithItsOwnerThoughItsChildrenLive) {
   const fs::path ready = scratch / "ready";
   Child owner([&] {
     OpenStore store(dir);
-    if (::fork() != 0) overwrite(ready, "yes");
+    const bool is_owner = ::fork() != 0;
+    if (is_owner) overwrite(ready, "yes");
     eventually([&] { return !fs::exists(dir); });
+    if (!is_owner) ::_exit(0);  // a fork has no copy of the store's thread to join
     return true;
   });
   ASSERT_TRUE(eventually([&] { return fs::exists(ready); }));

@@ -160,7 +160,7 @@ CENSUS_KERNEL void paint(const Vortex& vortex, float depth_share, Canvas& canvas
       for (int lane = 0; lane < lanes; ++lane) {
         const float dx = static_cast<float>(first + lane) - x;
         const float inside = 1 - (dx * dx + dy * dy) * inverse_square;
-        const float turn = (inside > 0) & (first + lane < last) ? spin * inside * inside : 0;
+        const float turn = ((inside > 0) & (first + lane < last)) ? spin * inside * inside : 0;
         u[lane] -= turn * dy;
         v[lane] += turn * dx;
       }
