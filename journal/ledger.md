@@ -1,0 +1,71 @@
+# The two ledgers
+
+**Problem.** All safety rests on one compare-and-swap. It must take no lock, answer or give up within 2 s,
+and never go back in time unnoticed. A trivial job makes about four swaps and should end in 0.3 s.
+
+Times are from `bench/storage`, on a busy shared host (load 3 to 9 on 32 cores unless said), in ms.
+
+| median | directory | etcd, three members on loopback, TLS |
+| --- | --- | --- |
+| first swap | 3.1 | 8.9 |
+| swap of 2 kB | 0.84 | 2.0 |
+| read of a known version | 0.06 | 1.3 |
+| start the cluster, and again from its disks | | 289, 185 |
+
+Each kind is three blocking calls. One wrapper gives each call its own thread, so a pulse never waits for a
+swap, and a fourth thread completes whatever hangs. It cannot cancel a system call, so it leaves it behind.
+
+## Directory
+- A reader probes for version + 1, and syncs the directory once for each new version that it sees: the
+  writer may have stopped between its `link` and its sync.
+- Records more than 16 versions old are emptied, and keep their names. A reader that finds one empty looks
+  for a newer; if there is none, the record is damaged and there is no answer.
+- A swap just after a pulse took 1.2 ms against 0.84. We blamed the flush that ext4 starts on a rename over a
+  file, and tried `fallocate` to avoid it. In three pairs of runs both took 0.58 to 0.79 ms, with or without a
+  pulse. So the plain rename stays. Under load 26 the gap was back (1.6 against 0.9), and is unexplained.
+- The steps for NFS (open the directory before probing; compare inodes after a failed `link`) follow its
+  documented behaviour. **They have not been run on NFS.**
+
+## etcd
+**Short tries.** Time to the next successful swap when the members are killed in turn, 18 kills, load 26:
+
+| one try may take | median | most |
+| --- | --- | --- |
+| the whole call (1.8 s) | 1,830 | 1,855 |
+| **300 ms**, growing after each timeout | **753** | 1,302 |
+
+The first was a change of one constant, not committed. Repeating a swap is safe, but one that then fails its
+compare may have lost to itself, so it is reported as unknown.
+
+**Start-up took 2.15 s** when all three members were launched at once: each asks the others whether it has been
+a member before, and they listen but do not yet answer. Launched one by one, each after the last has made its
+log, they take 0.16 to 0.57 s.
+
+**Linking libcurl** costs an empty program 3.3 ms at start (4.0 against 0.7; NetCDF costs 5.2). Nodes and workers
+are forked, so a job pays once. That did not justify `dlopen`. It is initialised at the first request.
+
+**etcd 3.4 logs a warning for every request** through the gateway with client certificates. We guessed that a
+certificate without a common name would stop it; it does not. Our members log errors only.
+
+**Quota.** With 25 records of 100 kB and 25 pulses a second, and compaction every 10 s, the database was 61 MB
+after 20 s and 75 MB after 60 s, by when 150 MB had been written. Longer runs were not measured.
+
+## When may a member come back?
+Replacing every member that dies is simplest, and trusts no disk. But it needs a quorum, so two deaths would end
+the job, and it takes about 6 s (etcd refuses `member add` until the others have been connected for 5 s). So a
+member restarts on its disk if we can vouch for it, and is replaced otherwise:
+
+- Its log directory has the same inode and birth time. This is saved, so it holds across a resume.
+- Its log reaches as far as it did at the last `tend`. This is not saved: after a loss of power it could name
+  writes that were never synced, and condemn all three disks.
+- It has not exited twice in a row by itself, as etcd does when it finds a bad checksum.
+
+A new member gets a new peer port, so etcd's own list says which step of a replacement is next, whatever was
+interrupted. 40 seeds of kills during a replacement (`tests/soak/etcd_members.sh`) lost nothing.
+
+**What this cannot see:** log files overwritten in place with old ones while nothing runs (or with ones newer than
+the last `tend`), and a rollback of the whole file system. Behind it stands the client, which refuses a reply from
+another cluster, an earlier revision or another history of the record; but only a process that saw the later state can.
+
+Four bugs were planted, and the tests caught each: `rename` for `link`, no sync of the directory, no check of the
+log's length, and a client that accepts any history.
