@@ -27,7 +27,8 @@ std::optional<Record> Coordinator::finish(Copies& copies, const Progress& total)
     Part result = *report->result;
     result.holders = {MachineId(i)};
     // A machine that has only just fallen silent still counts, until it is evicted.
-    const bool is_alone = copies.keepers() < 2 && roll_.absences(view()).silent.empty();
+    const bool is_alone =
+        !copies.has_keeper_besides(MachineId(i)) && roll_.absences(view()).silent.empty();
     if (!copies.secure(result, is_alone ? 1 : 2, 0, 1)) return std::nullopt;
     Record next = record();
     next.ending = Ending{Verdict::done, "", std::move(result), total.read_seconds};

@@ -15,6 +15,9 @@ class Copies {
 
   // How many machines can take copies.
   std::size_t keepers() const { return keepers_.size(); }
+  bool has_keeper_besides(MachineId machine) const {
+    return keepers_.size() > 1 || (keepers_.size() == 1 && keepers_.front() != machine);
+  }
 
   // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
   // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
