@@ -166,6 +166,7 @@ struct Directive {
   bool same_commit = false;      // the commit is left out too
   Cut cut;
   std::vector<Errand> errands;
+  bool powerless = false;  // the coordinator cannot reach the ledger
 };
 
 // From a node that cannot hear the coordinator, to one that might replace it.

@@ -167,6 +167,7 @@ void Coordinator::direct(Contact& contact) {
   if (!is_member && (!contact.report || now - contact.spoke_at > pace::silence)) return;
 
   Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut_};
+  directive.powerless = ledger_.silent();
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
   const bool is_new_version = contact.told.version != directive.version;
   if (!is_new_version && contact.told.cut == cut_ && contact.told.errands == directive.errands &&

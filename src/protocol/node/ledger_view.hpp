@@ -17,6 +17,7 @@ class LedgerView {
   // Version 0, with no view, until there is one.
   const Record& record() const { return record_; }
   bool was_read() const { return read_at_.has_value(); }
+  bool silent() const { return silent_; }  // the last read got no answer
 
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
@@ -40,6 +41,7 @@ class LedgerView {
   Changed changed_;
   Record record_;
   bool reading_ = false;
+  bool silent_ = false;
   std::optional<Time> asked_at_;
   std::optional<Time> read_at_;
   bool swapping_ = false;

@@ -81,7 +81,7 @@ void Node::on_broken(const Address& node, Lane lane) {
 void Node::on_record(const Record& before) {
   const View& view = *record().view;
   if (!before.view || before.view->coordinator.boot != view.coordinator.boot) {
-    succession_.on_coordinator_heard();
+    succession_.on_coordinator_heard(false);
     coordinator_.reset();
     if (view.coordinator.boot == context_.self.boot)
       coordinator_.emplace(context_, ledger_, before);
@@ -124,7 +124,7 @@ void Node::on_directive(Directive directive) {
   const std::pair stamp(directive.version, directive.serial);
   if (directive.version != record().version || stamp <= directive_seen_ || record().ending) return;
   directive_seen_ = stamp;
-  succession_.on_coordinator_heard();
+  succession_.on_coordinator_heard(directive.powerless);
   keeper_.on_errands(directive.errands);
   if (std::exchange(cut_, directive.cut) != directive.cut) give_orders();
   report();

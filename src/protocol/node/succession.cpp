@@ -16,8 +16,9 @@ constexpr std::size_t challengers = 5;
 
 }  // namespace
 
-void Succession::on_coordinator_heard() {
+void Succession::on_coordinator_heard(bool powerless) {
   heard_at_ = context_.now;
+  if (!powerless) effective_at_ = context_.now;
   broken_ = false;
   supporters_.clear();
 }
@@ -35,13 +36,15 @@ void Succession::tick() {
       view->coordinator.address == context_.self.address) {
     return take_over("it was this machine, before it restarted");
   }
-  if (!broken_ && silence() < uneasy_after) return;
+  // One that is cut off from the ledger can decide nothing, however well it is heard.
+  const Duration absence = context_.now - effective_at_;
+  if (!broken_ && absence < uneasy_after) return;
 
   // Thousands may be watching, so those far down the line look less often.
   const Duration wait = turn * std::bit_width(rank());
   ledger_.refresh(pace::pulse / 2 + wait / 4);
   if (silence() > pace::silence - uneasy_after) give_support();
-  if (silence() < (broken_ ? pace::silence_after_break : pace::silence) + wait) return;
+  if (absence < (broken_ ? pace::silence_after_break : pace::silence) + wait) return;
 
   std::erase_if(supporters_, [&](auto& one) { return context_.now - one.second > support_lasts; });
   if (ledger_.pulse_stalled_for() >= stalled_after + wait) {

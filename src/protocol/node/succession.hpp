@@ -12,7 +12,7 @@ class Succession {
   Succession(NodeContext& context, LedgerView& ledger, bool founder)
       : context_(context), ledger_(ledger), founder_(founder) {}
 
-  void on_coordinator_heard();
+  void on_coordinator_heard(bool powerless);
   void on_coordinator_broken() { broken_ = true; }
   void on_support(const Support& support);
   void tick();
@@ -30,6 +30,7 @@ class Succession {
   LedgerView& ledger_;
   bool founder_;
   Time heard_at_{};
+  Time effective_at_{};  // when it was last heard, and could reach the ledger
   bool broken_ = false;
   Time supported_at_{};
   std::map<Boot, Time> supporters_;
