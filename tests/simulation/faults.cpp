@@ -30,6 +30,10 @@ void draw_trigger(Random& random, Fault& fault) {
 
 }  // namespace
 
+bool is_death(std::string_view kind) {
+  return kind.ends_with("-death") || kind == "empty-disk" || kind == "corrupt-disk";
+}
+
 FaultPlan draw_faults(Random& random, Duration job_time) {
   const std::vector<const Harm*> urn = draw_urn(random);
   FaultPlan plan(random.pick({0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6, 10}));
@@ -39,7 +43,7 @@ FaultPlan draw_faults(Random& random, Duration job_time) {
     fault.wait = random.between(0s, job_time / plan.size() + random.pick<Duration>({50ms, 500ms}));
     if (random.one_in(2)) draw_trigger(random, fault);
     fault.aim = random.pick({Aim::anyone, Aim::coordinator, Aim::actor, Aim::holder});
-    if (harm.may_last && random.one_in(3)) continue;
+    if (harm.may_last && random.one_in(is_death(harm.name) ? 3 : 8)) continue;
     fault.lasts = random.between(0s, random.pick<Duration>({100ms, 1s, 3s, 3s, 12s}));
   }
   return plan;
@@ -95,6 +99,7 @@ void Faults::strike(Machine* actor) {
     });
   } else {
     repairs_.push_back(std::move(undo));
+    hindered_ = hindered_ || !is_death(fault.kind);
   }
   arm();
 }
@@ -121,6 +126,8 @@ std::optional<Time> Faults::calm_since() const {
 
 bool Faults::repair() {
   if (repairs_.empty()) return false;
+  world_.trace("every fault is repaired");
+  hindered_ = false;
   last_change_ = world_.now();
   for (const Action& undo : std::exchange(repairs_, {})) undo();
   return true;

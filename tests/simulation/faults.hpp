@@ -30,6 +30,9 @@ using FaultPlan = std::vector<Fault>;
 
 FaultPlan draw_faults(Random& random, Duration job_time);
 
+// The machine is down until the fault is undone.
+bool is_death(std::string_view kind);
+
 // Carries out a plan, and remembers what it did so that checkers know what to excuse.
 class Faults : public Observer {
  public:
@@ -42,6 +45,9 @@ class Faults : public Observer {
   const std::vector<std::string>& struck() const { return struck_; }  // kinds
   bool has_struck(std::string_view kind) const { return std::ranges::count(struck_, kind) > 0; }
   const std::set<std::size_t>& victims() const { return victims_; }
+
+  // A fault that does not heal by itself keeps some machine that is up from doing its part.
+  bool hindered() const { return hindered_; }
 
   // Undoes the faults that do not heal by themselves. False if there were none.
   bool repair();
@@ -60,6 +66,7 @@ class Faults : public Observer {
   bool armed_ = false;
   std::uint32_t matches_ = 0;
   int healing_ = 0;
+  bool hindered_ = false;
   Time last_change_{};
   std::vector<Action> repairs_;
   std::vector<std::string> struck_;

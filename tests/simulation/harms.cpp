@@ -124,9 +124,15 @@ Action two_way_cut(World& world, Machine& victim) {
   return cut_between(world, side_of(world, victim), true, true);
 }
 
+// Without acknowledgements, TCP stops the other way too in the end. Here that takes very long.
 Action one_way_cut(World& world, Machine& victim) {
   const bool outward = world.random.one_in(2);
-  return cut_between(world, side_of(world, victim), outward, !outward);
+  const std::vector<bool> side = side_of(world, victim);
+  const auto heal = std::make_shared<Action>(cut_between(world, side, outward, !outward));
+  world.timeline.after(20s, [&world, side, heal] {
+    if (*heal) *heal = both(*heal, cut_between(world, side, true, true));
+  });
+  return [heal] { std::exchange(*heal, nullptr)(); };
 }
 
 Action cut_from_all(World& world, Machine& victim) {
@@ -192,22 +198,22 @@ constexpr std::array harms{
     Harm{"old-disk", 2, false, old_disk},
     Harm{"blackout", 2, false, blackout},
     Harm{"worker-crash", 3, false, worker_crash},
-    Harm{"machine-pause", 3, false, machine_pause},
-    Harm{"node-pause", 1, false, node_pause},
-    Harm{"worker-pause", 2, false, worker_pause},
+    Harm{"machine-pause", 3, true, machine_pause},
+    Harm{"node-pause", 1, true, node_pause},
+    Harm{"worker-pause", 2, true, worker_pause},
     Harm{"clock-jump", 1, false, clock_jump},
-    Harm{"two-way-cut", 2, false, two_way_cut},
-    Harm{"one-way-cut", 2, false, one_way_cut},
-    Harm{"cut-from-all", 2, false, cut_from_all},
-    Harm{"pair-cut", 1, false, pair_cut},
-    Harm{"worker-cut", 2, false, worker_cut},
+    Harm{"two-way-cut", 2, true, two_way_cut},
+    Harm{"one-way-cut", 2, true, one_way_cut},
+    Harm{"cut-from-all", 2, true, cut_from_all},
+    Harm{"pair-cut", 1, true, pair_cut},
+    Harm{"worker-cut", 2, true, worker_cut},
     Harm{"connection-reset", 3, false, connection_reset},
     Harm{"congestion", 2, false, congestion},
-    Harm{"ledger-cut", 1, false, ledger_cut},
+    Harm{"ledger-cut", 1, true, ledger_cut},
     Harm{"ledger-down", 1, false, ledger_down},
     Harm{"ledger-flaky", 3, false, ledger_flaky},
-    Harm{"full-disk", 2, false, full_disk},
-    Harm{"slow-disk", 1, false, slow_disk},
+    Harm{"full-disk", 2, true, full_disk},
+    Harm{"slow-disk", 1, true, slow_disk},
     Harm{"disk-rot", 1, false, disk_rot},
     Harm{"save-soon", 1, false, save_soon},
 };

@@ -2,6 +2,15 @@
 
 namespace bw::sim {
 
+namespace {
+
+bool can_finish(Machine& machine) {
+  return machine.up() && !machine.node()->held() && machine.cut_from_ledger == 0 &&
+         machine.disk.full == 0;
+}
+
+}  // namespace
+
 std::optional<Time> Operator::calm_since() const {
   const std::optional<Time> calm = faults_.calm_since();
   return calm ? std::max(calm, started_over_) : std::nullopt;
@@ -19,10 +28,11 @@ void Operator::on_second() {
   const std::optional<Time> calm = calm_since();
   if (!calm) return;
   const Record* record = world_.ledger.record();
-  if (std::ranges::none_of(world_.machines, &Machine::up)) {
+  // A machine that is cut off or stopped can learn of the ending only once it is repaired.
+  const bool ended = record != nullptr && record->ending;
+  if (ended || std::ranges::none_of(world_.machines, can_finish)) {
     faults_.repair();
-  } else if (paused_since_ && !record->ending &&
-             world_.now() > std::max(*calm, *paused_since_) + patience) {
+  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + patience) {
     world_.tell(&Observer::on_stuck, *world_.ledger.pulse());
     if (!faults_.repair() && !started_over_) start_over();
   }

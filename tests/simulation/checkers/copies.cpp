@@ -17,7 +17,8 @@ class Copies : public Checker {
       adopt(after.commit->parts, *after.view, after.commit->replicated ? 2 : 1);
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
-      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk");
+      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk") ||
+                         truth_.faults.has_struck("disk-rot");
       adopt({after.ending->result}, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
@@ -64,7 +65,8 @@ class Copies : public Checker {
     const std::optional<Time> calm = truth_.person.calm_since();
     if (!calm || world_.now() < *calm + Operator::patience || needed_.empty()) return;
     if (world_.ledger.record()->ending || world_.ledger.pulse()->state == JobState::paused) return;
-    if (std::ranges::count_if(world_.machines, &Machine::up) < 2) return;
+    if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)
+      return;
     world_.event("check:copies-after-calm", nullptr);
     for (const Part& part : world_.ledger.record()->commit->parts) {
       const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {

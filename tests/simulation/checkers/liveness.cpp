@@ -8,7 +8,7 @@ namespace {
 
 class Liveness : public Checker {
  public:
-  explicit Liveness(const Truth& truth) : Checker(truth, "liveness"), allowed_(allowance()) {}
+  explicit Liveness(const Truth& truth) : Checker(truth, "liveness") {}
 
  private:
   // Enough for one worker to do all the work twice, with a slow commit after every round.
@@ -17,19 +17,20 @@ class Liveness : public Checker {
     std::size_t workers = 0;
     for (const std::uint16_t crew : hardware.crews) workers += crew;
     const std::size_t blocks = truth_.history.front().states.size();
+    const bool slow = std::ranges::any_of(
+        world_.machines, [](const Machine& machine) { return machine.disk.slow > 0; });
+    const Duration disk_latency = slow ? Disk::slowest : hardware.disk_latency;
     const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * pace::tick +
-                           4 * blocks * hardware.disk_latency;
+                           4 * blocks * disk_latency;
     return 60s + 2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s);
   }
 
   void on_second() override {
     const std::optional<Time> calm = truth_.person.calm_since();
-    expect(!calm || world_.now() < *calm + allowed_,
+    expect(!calm || world_.now() < *calm + allowance(),
            "the job has not ended long after the last fault");
   }
-
-  Duration allowed_;
 };
 
 }  // namespace

@@ -20,8 +20,12 @@ class Pauses : public Checker {
   void on_stuck(const Pulse& pulse) override {
     const Record& record = *world_.ledger.record();
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
-    expect(truth_.faults.struck().size() > 1 || !record.commit->replicated,
+    expect(truth_.faults.struck().size() > 1 ||
+               truth_.faults.struck()[0].find("cut") != std::string::npos ||
+               !record.commit->replicated,
            "one fault has lost committed blocks");
+
+    if (truth_.faults.hindered()) return;  // then a copy may be live and still out of reach
 
     // The protocol keeps track of parts, so one block with no copy holds up all of its part.
     std::vector<BlockRange> gone;

@@ -82,8 +82,7 @@ class Recoveries : public Checker {
   // Or faults that no machine should be blamed for.
   bool only_deaths() const {
     return std::ranges::all_of(truth_.faults.struck(), [](const std::string& kind) {
-      return kind.ends_with("-death") || kind == "empty-disk" || kind == "corrupt-disk" ||
-             kind == "worker-crash" || kind == "save-soon";
+      return is_death(kind) || kind == "worker-crash" || kind == "save-soon";
     });
   }
 

@@ -8,7 +8,7 @@ namespace bw::sim {
 // Operations that a dead node had asked for never happen.
 void Disk::enqueue(Action operation) {
   Duration delay = world_.random.between(0ms, world_.hardware.disk_latency);
-  if (slow > 0) delay += world_.random.between(100ms, 3s);
+  if (slow > 0) delay += world_.random.between(100ms, slowest);
   world_.timeline.at(operations_.no_sooner_than(world_.now() + delay), machine_.node(),
                      std::move(operation));
 }

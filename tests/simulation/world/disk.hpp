@@ -32,6 +32,7 @@ class Disk : public Store {
   // ---- Faults
   int full = 0;  // counts, since faults overlap
   int slow = 0;
+  static constexpr Duration slowest = 3s;  // for one operation
   void lose_power();
   void damage(std::uint32_t one_in);
   void replace(Contents contents);

@@ -14,6 +14,7 @@ using Action = std::function<void()>;
 class Thread {
  public:
   bool alive() const { return alive_; }
+  bool held() const { return holds_ > 0; }
 
   void run(Action action);
   // While it is held: ahead of all else that waits.
