@@ -25,6 +25,15 @@ We give each worker up to 4 runs, of at least 4 blocks. Two guesses were wrong:
 - We expected 4 runs to spread the drill's hot blocks. They do not: its 64 hot blocks are exactly
   one run. A job that knows its heat gives `weights` or `stripe`; otherwise only moving blocks helps.
 
+We also timed that drill (30 rounds, 16 KiB messages, set through `stripe`) twice for each choice.
+The host was badly overloaded, with a load average of 300 to 700 on 32 cores, and two runs of one
+choice differ as much as the choices do. So these settle nothing, and want repeating on a quiet host.
+
+| runs | 1 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- |
+| even, seconds | 2.8, 3.0 | 6.1, 2.7 | 4.0, 2.9 | 4.1, 2.0 |
+| `--hot fixed`, seconds | 8.1, 7.5 | 11.0, 7.7 | 14.1, 7.5 | 11.5, 8.7 |
+
 As plain structs a run takes 16 bytes, and etcd takes 1.5 MiB at most. Packed it takes 2: a size and
 a slot, with the machine and epoch only where they change. Gaps and overlaps cannot be expressed.
 
