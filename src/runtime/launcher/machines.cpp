@@ -79,7 +79,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
 
 // Runs in a worker, which may be one of the victims and so goes last.
 void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
-  if (done.exchange(true)) return;
+  if (done) return;
   const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;
   if (fault.kind == Fault::Kind::kill) destroyed_[fault.machine] = true;
   bool victim = false;
@@ -87,6 +87,7 @@ void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
     victim = victim || pid == getpid();
     if (pid > 0 && pid != getpid()) kill(pid, signal);
   }
+  done = true;  // only now, or other workers could run on while this one waits for a core
   if (victim) kill(getpid(), signal);
 }
 
