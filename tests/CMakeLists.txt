@@ -1,7 +1,7 @@
-# The tests of real processes, in cluster/ and packaging/, are run by pytest and need no building.
+# The tests of real processes, in cluster/ and packaging/, are run by pytest.
 include(GoogleTest)
 
-foreach(folder unit simulation fuzz)
+foreach(folder unit simulation fuzz cluster)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

@@ -110,7 +110,7 @@ class Launcher {
       try {
         replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no);
       } catch (const JobFailed& error) {
-        log_.write("record_not_copied", error.what());
+        log_.write("record-not-copied", error.what());
       }
     }
     Status status = status_of(ledger.latest());

@@ -56,13 +56,13 @@ class NodeProcess final : public NodeHost {
                     node_.on_worker_message(slot, std::move(message));
                   },
                   [this](const std::string& what, std::optional<Crash> crash) {
-                    note("worker_ended", what);
+                    note("worker-ended", what);
                     node_.on_worker_lost(crash);
                   }}),
         node_(job.plan, job.settings, self_, machine.founder, *this) {}
 
   void run() {
-    note("node_started", node_name(self_.address));
+    note("node-started", node_name(self_.address));
     node_.start();
     schedule_tick();
     io_.run();

@@ -107,7 +107,7 @@ class WorkerProcess final : public WorkerHost {
                       : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
     return Dialer::dial(io_, job_.secret, {endpoint, name, stream_},
                         [this, life, slot, peer = machine.node.name](std::string_view why) {
-                          note("connection_broke", fmt::format("to {}.{}: {}", peer, slot, why));
+                          note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
                           dialers_.erase({life, slot});
                           worker_.on_broken(life);
                         });

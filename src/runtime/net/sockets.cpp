@@ -103,7 +103,8 @@ Path inspect_path(Socket& socket, Clock::duration since_last_look) {
     return Path::idle;  // a Unix socket cannot be cut
   }
   if (info.tcpi_state == TCP_SYN_SENT) return Path::unanswered;
-  const bool asked = info.tcpi_probes > 0 ||
+  // One probe may go unanswered: Linux answers those of a full window at most twice a second.
+  const bool asked = info.tcpi_probes > 1 ||
                      (info.tcpi_unacked > 0 && info.tcpi_last_data_sent <= info.tcpi_last_ack_recv);
   if (asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= since_last_look) {
     return Path::unanswered;

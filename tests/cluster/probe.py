@@ -1,0 +1,37 @@
+"""Drives probe_job.cpp: a job that stays alive for as long as a test needs, and no longer."""
+
+from harness import BLOCKWORK, wait_until, words
+
+PROGRAM = BLOCKWORK.parent / "probe_job"
+BLOCKS = 12
+
+
+class Probe:
+    def __init__(self, jobs, rounds=3000, mischief="none"):
+        self.jobs, self.rounds = jobs, rounds
+        self.input = jobs.folder / "input"
+        self.input.write_text("the sea")
+        self.arguments = [rounds, self.input, mischief]
+
+    def start(self, *options):
+        return self.jobs.start(*self.arguments, *options, program=PROGRAM)
+
+    def command(self, *options):
+        return [PROGRAM, *words(*self.arguments, *options)]
+
+    def set(self, switch):
+        """slow, hold or mended."""
+        self.input.with_suffix(f".{switch}").touch()
+        return self
+
+    def clear(self, switch):
+        self.input.with_suffix(f".{switch}").unlink()
+
+    def wait_until_held(self):
+        wait_until(self.input.with_suffix(".held").exists, "block 5 to reach round 3")
+
+    def answer(self):
+        ring = list(range(BLOCKS))
+        for _ in range(self.rounds):
+            ring = [(3 * ring[b] + 2 * ring[b - 1] + 1) % 2**64 for b in range(BLOCKS)]
+        return "".join(f"{word};" for word in ring)

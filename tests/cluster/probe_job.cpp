@@ -1,0 +1,68 @@
+// A ring of blocks that the tests can slow down, hold up and make fail. See probe.py.
+//
+//   probe_job ROUNDS INPUT MISCHIEF [run options]
+//
+// It crawls while INPUT.slow exists. Block 5 waits in round 3 while INPUT.hold exists, and then
+// does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
+
+#include <blockwork/blockwork.hpp>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using Word = std::uint64_t;
+
+constexpr std::uint32_t block_count = 12;
+
+bool exists(const std::string& path) { return std::filesystem::exists(path); }
+
+void misbehave(const std::string& input, const std::string& mischief, bw::Outbox<Word>& outbox) {
+  if (exists(input + ".hold")) std::ofstream(input + ".held").put('\n');
+  while (exists(input + ".hold")) std::this_thread::sleep_for(10ms);
+  if (exists(input + ".mended")) return;
+  if (mischief == "throw") throw std::runtime_error("the sea is on fire");
+  if (mischief == "stray") outbox.send(bw::BlockId(9), 0);
+  if (mischief == "crash") std::abort();
+}
+
+void run(const bw::RunOptions& options) {
+  const std::string input = options.arguments.at(1);
+  const std::string mischief = options.arguments.at(2);
+  const bw::Links ring(block_count, [](bw::BlockId block) {
+    return std::vector{bw::BlockId((block.value + 1) % block_count)};
+  });
+
+  bw::Job<Word> job(options, bw::Grid{.cells = 10 * block_count, .blocks = block_count});
+  job.load([](const bw::Block& block) { return Word{block.id().value}; }, bw::Rereadable{{input}});
+  job.repeat(std::stoi(options.arguments.at(0)), [&] {
+    job.exchange<Word>(
+        ring,
+        [=](Word& word, bw::Outbox<Word>& outbox, const bw::Block& block) {
+          if (exists(input + ".slow")) std::this_thread::sleep_for(50ms);
+          if (block.id().value == 5 && block.round().value == 3) misbehave(input, mischief, outbox);
+          outbox.send(outbox.links().front(), word);
+        },
+        [](Word& word, bw::Inbox<Word>& inbox) {
+          for (const auto& [from, message] : inbox) word = 3 * word + 2 * message + 1;
+        });
+  });
+  const auto all = job.merge([](Word& word) { return std::to_string(word) + ";"; }, std::plus());
+  job.run([&](bw::Result& result) { result.notes["answer"] = result.get(all); });
+}
+
+void own_handler(int /*signal*/) {}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const auto options = bw::RunOptions::parse(argc, argv);
+  std::signal(SIGTERM, own_handler);
+  run(options);
+  if (options.arguments.at(2) == "twice") run(options);
+  return std::signal(SIGTERM, SIG_DFL) == own_handler ? 0 : 3;
+}

@@ -1,0 +1,181 @@
+"""Status, progress, signals and resuming, on stand-in machines."""
+
+import json
+import os
+import pty
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BLOCKWORK, blockwork, drill_answer, send_signal, wait_until
+from probe import BLOCKS, Probe
+
+LAYOUT = "--machines 3 --processes 2"
+
+
+@pytest.fixture
+def probe(jobs):
+    return Probe(jobs).set("slow")
+
+
+def finish(probe, job):
+    probe.clear("slow")
+    outcome = job.outcome()
+    assert outcome["answer"] == probe.answer()
+    return outcome
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("ledger", ["dir", "etcd"])
+def test_status_follows_a_job_through_a_death(probe, ledger):
+    job = probe.start(LAYOUT, "--commit 5 --ledger", ledger)
+    status = job.wait_for(lambda s: s["committed_round"] and s["state"] == "running")
+    assert status["round"] >= status["committed_round"] and status["missing_blocks"] == []
+    assert sorted(m["name"] for m in status["machines"]) == ["m0", "m1", "m2"]
+    for machine in status["machines"]:
+        node, *workers = machine["pids"]
+        assert machine["alive"] and machine["store"] == str(job.dir / machine["name"])
+        assert [parent_of(pid) for pid in machine["pids"]] == [job.process.pid, node, node]
+
+    first = status["coordinator"]
+    job.destroy_machine(first)
+    status = job.wait_for(lambda s: s["coordinator"] != first and s["state"] == "running")
+    assert [m["name"] for m in status["machines"] if not m["alive"]] == [first]
+    assert first in blockwork("status", job.dir).stdout
+    assert finish(probe, job)["recoveries"] >= 1
+    assert (job.status()["state"], job.status()["running"]) == ("done", False)
+
+
+def parent_of(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
+def test_one_copy_is_not_a_committed_round(probe):
+    job = probe.start("--processes 2 --commit 5")
+    assert job.wait_for(lambda status: status["commits"] > 0)["committed_round"] is None
+    finish(probe, job)
+
+
+def test_a_terminal_gets_a_bar_with_round_commit_and_recovery(tmp_path):
+    ours, theirs = pty.openpty()
+    command = f"drill {LAYOUT} --commit every --kill m1@5 --dir job".split()
+    launcher = subprocess.Popen([BLOCKWORK, *command], cwd=tmp_path, stderr=theirs)
+    os.close(theirs)
+    screen = b""
+    with pytest.raises(OSError):  # which is how a terminal ends
+        while True:
+            screen += os.read(ours, 4096)
+    assert launcher.wait() == 0
+    assert re.search(rb"\r.*\[#+\] 100% done, round \d+, committed \d+, \d+ recover", screen)
+
+
+def test_a_job_makes_its_own_dir_and_clears_the_stores_away(tmp_path):
+    done = blockwork("drill", LAYOUT, cwd=tmp_path)
+    assert done.stdout.strip() == drill_answer("")
+    (dir,) = tmp_path.iterdir()
+    assert str(dir) in done.stderr and "\r" not in done.stderr
+    assert not list(dir.glob("m[0-9]*")) and (dir / "logs/m0.jsonl").exists()
+    assert (dir / "secret").stat().st_mode & 0o077 == 0
+
+
+def test_a_program_can_launch_twice_and_keeps_its_signal_handlers(jobs):
+    probe = Probe(jobs, 5, "twice")
+    job = jobs.spawn(probe.command(LAYOUT, "--json"), jobs.folder)
+    assert job.wait() == 0
+    assert [json.loads(line)["answer"] for line in job.stdout.splitlines()] == [probe.answer()] * 2
+
+
+def test_nothing_outlives_a_killed_launcher_even_if_stopped(probe):
+    job = probe.start(LAYOUT)
+    job.wait_for_round(2)
+    job.signal_machine("m1", signal.SIGSTOP)
+    job.process.kill()
+    assert job.wait() == -signal.SIGKILL
+    status = job.status()
+    assert not status["running"] and not any(m["alive"] for m in status["machines"])
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+def test_a_signal_saves_and_a_resume_goes_on_from_there(jobs, probe, kill, number):
+    job = probe.start(LAYOUT, "--commit 100000")
+    reached = job.wait_for_round(4)["round"]
+    kill(job.process.pid, number)
+    assert f"blockwork resume {job.dir}" in job.outcome(exit_status=1)["reason"]
+    assert job.status()["committed_round"] >= reached - 1
+    finish(probe, jobs.resume(job))
+
+
+@pytest.mark.parametrize("ledger", ["dir", "etcd"])
+def test_resume_after_everything_died_and_again_when_done(jobs, probe, ledger):
+    job = probe.start(LAYOUT, "--commit 5 --ledger", ledger)
+    committed = job.wait_for_commit()["committed_round"]
+    running = jobs.resume(job)
+    assert running.wait() == 2 and "still running" in running.stderr
+    job.kill()
+    resumed = jobs.resume(job)
+    assert resumed.wait_for(lambda s: s["state"] == "running")["committed_round"] >= committed
+    assert finish(probe, resumed) | {"seconds": 0} == jobs.resume(job).outcome() | {"seconds": 0}
+
+
+def test_when_all_machines_die_it_says_how_to_resume_but_not_with_other_input(jobs, probe):
+    job = probe.start(LAYOUT)
+    machines = job.wait_for_round(2)["machines"]
+    send_signal([machine["pids"][0] for machine in machines], signal.SIGKILL)
+    assert job.wait() == 1 and f"blockwork resume {job.dir}" in job.stderr
+    probe.input.write_text("another sea")
+    assert "input" in jobs.resume(job).outcome(exit_status=2)["reason"]
+
+
+def test_lost_copies_pause_the_job_until_the_operator_restarts_it(jobs, probe):
+    job = probe.start(LAYOUT, "--commit 5")
+    job.wait_for_commit()
+    assert blockwork("restart", job.dir).returncode == 2
+    job.kill()
+    for name in ["m0", "m1", "m2"]:
+        shutil.rmtree(job.dir / name)
+    job = jobs.resume(job)
+    status = job.wait_for(lambda s: s["missing_blocks"] == [[0, BLOCKS - 1]])
+    assert status["state"] == "paused" and status["missing_held_by"] == ["m0", "m1", "m2"]
+    wait_until(lambda: f"blocks 0-{BLOCKS - 1} lie in cells [0:120]" in job.stderr, "the places")
+    assert blockwork("restart", job.dir).returncode == 0
+    finish(probe, job)
+
+
+def test_a_stopped_worker_is_replaced(probe):
+    job = probe.start(LAYOUT)
+    job.wait_for_round(2)
+    send_signal(job.machine("m1")["pids"][-1:], signal.SIGSTOP)
+    assert finish(probe, job)["recoveries"] >= 1
+    assert any("has stopped" in note["detail"] for note in job.events())
+
+
+def listening_sockets(pids):
+    """(address in hex, port) of each TCP socket that those processes listen on."""
+    files = {os.readlink(fd) for pid in pids for fd in Path(f"/proc/{pid}/fd").iterdir()
+             if fd.is_socket()}
+    rows = [line.split() for name in ["tcp", "tcp6"] for line in open(f"/proc/net/{name}")]
+    places = {row[1] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in files}
+    return [(place.split(":")[0], int(place.split(":")[1], 16)) for place in places]
+
+
+@pytest.mark.sanitized
+def test_a_long_callback_and_strangers_harm_nothing(jobs):
+    probe = Probe(jobs, 10).set("hold")
+    job = probe.start(LAYOUT)
+    probe.wait_until_held()
+    places = listening_sockets(job.processes())
+    assert len(places) == 9 and {address for address, _ in places} == {"0100007F"}
+    strangers = [socket.create_connection(("127.0.0.1", port)) for _, port in places * 4]
+    for stranger in strangers[len(places):]:
+        stranger.send(os.urandom(1000))
+    time.sleep(5)  # longer than any timeout for a death or a cut
+    probe.clear("hold")
+    outcome = job.outcome()
+    assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)

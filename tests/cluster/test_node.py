@@ -1,0 +1,68 @@
+"""`blockwork node`: one command for each machine."""
+
+import json
+
+import pytest
+from harness import BLOCKWORK, blockwork, words
+from probe import Probe
+
+NAMES = ["ash", "birch", "cedar"]
+
+
+@pytest.fixture
+def start_node(jobs):
+    secret = jobs.folder / "secret"
+    assert blockwork("secret", secret).returncode == 0
+
+    def start(name, program):
+        dir = jobs.folder / name
+        options = words("node --machines 3 --processes 2 --name", name, "--store", dir,
+                        f"--listen 127.0.0.{2 + NAMES.index(name)} --secret", secret,
+                        "--ledger", jobs.folder / "ledger")
+        return jobs.spawn([BLOCKWORK, *options, "--", *program], dir)
+
+    return start
+
+
+def answers(nodes):
+    return {name: node.outcome().get("answer") for name, node in nodes.items()}
+
+
+@pytest.mark.sanitized
+def test_one_holder_delivers_and_either_can_again(jobs, start_node):
+    probe = Probe(jobs, 20)
+    nodes = {name: start_node(name, probe.command("--json")) for name in NAMES}
+    given = answers(nodes)
+    assert [answer for answer in given.values() if answer] == [probe.answer()]
+    for name in NAMES:
+        assert given[name] or json.loads(nodes[name].stdout)["delivered_by"] in NAMES
+    again = answers({name: start_node(name, probe.command("--json")) for name in NAMES})
+    assert [answer for answer in again.values() if answer] == [probe.answer()] * 2
+
+
+def test_a_node_can_start_late_and_again(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    command = probe.command("--json --commit 5")
+    nodes = {name: start_node(name, command) for name in NAMES[:2]}
+    nodes["ash"].wait_for(lambda status: status["coordinator"])
+    nodes["cedar"] = start_node("cedar", command)
+    nodes["ash"].wait_for_commit()
+    nodes["birch"].kill()
+    nodes["ash"].wait_for(lambda status: status["recoveries"] > 0)
+    nodes["birch"] = start_node("birch", command)
+    nodes["birch"].wait_for(lambda s: [m["alive"] for m in s["machines"]] == [True] * 3)
+    probe.clear("slow")
+    assert set(answers(nodes).values()) == {None, probe.answer()}
+
+
+def test_a_node_with_another_plan_is_refused(jobs, start_node):
+    first = start_node("ash", Probe(jobs, 20).command())
+    first.wait_for(lambda status: status["coordinator"])
+    other = start_node("birch", [BLOCKWORK, "drill"])
+    assert other.wait() == 2 and "another" in other.stderr
+
+
+def test_a_secret_that_others_can_read_is_refused(jobs, start_node):
+    (jobs.folder / "secret").chmod(0o640)
+    node = start_node("ash", [BLOCKWORK, "drill"])
+    assert node.wait() == 2 and "chmod 600" in node.stderr

@@ -1,0 +1,110 @@
+#include <gtest/gtest.h>
+
+#include "runtime/net/dialer.hpp"
+#include "runtime/net/listener.hpp"
+
+namespace bw {
+namespace {
+
+Secret new_secret() {
+  const fs::path file = fs::temp_directory_path() / ("secret-" + std::to_string(random_number()));
+  Secret::create(file);
+  const Secret secret = Secret::load(file, "test");
+  fs::remove(file);
+  return secret;
+}
+
+// The two ends have an io_context each, so that either can be kept busy.
+class Connection : public testing::Test {
+ protected:
+  void listen() {
+    listener_.emplace(their_io_, secret_, "worker", std::move(listening_),
+                      [this](const Bytes& body) { received_.push_back(from_bytes<Bytes>(body)); });
+  }
+
+  void dial(const Secret& secret, const std::string& name) {
+    dialer_ = Dialer::dial(our_io_, secret, {endpoint_, name, 1, 500ms, 500ms},
+                           [this](std::string_view why) { broken_ = why; });
+    dialer_->send(make_frame(secret.job(), Bytes::copy_of("first")));
+  }
+
+  void run_until_received(std::size_t count) {
+    const auto deadline = Clock::now() + 60s;
+    while (received_.size() < count && !broken_ && Clock::now() < deadline) {
+      for (asio::io_context* io : {&our_io_, &their_io_}) {
+        io->restart();
+        io->run_for(1ms);
+      }
+    }
+  }
+
+  Secret secret_ = new_secret();
+  Secret other_secret_ = new_secret();
+  asio::io_context our_io_, their_io_;
+  Fd listening_ = listen_on("127.0.0.1", {});
+  Endpoint endpoint_ = bound_endpoint(listening_.get());
+  std::optional<Listener> listener_;
+  std::shared_ptr<Dialer> dialer_;
+  std::vector<Bytes> received_;
+  std::optional<std::string> broken_;
+};
+
+TEST_F(Connection, WaitsForABusyPeerBeforeTheGreetingAndWithAFullWindow) {
+  dial(secret_, "worker");
+  our_io_.run_for(1500ms);
+  listen();
+  run_until_received(1);
+  const Bytes large = Bytes::copy_of(std::string(40 << 20, 'x'));
+  dialer_->send(make_frame(secret_.job(), large));
+  our_io_.run_for(4s);
+  EXPECT_GT(dialer_->queued_bytes(), 0);
+  run_until_received(2);
+  EXPECT_EQ(broken_, std::nullopt);
+  EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large}));
+}
+
+TEST_F(Connection, DialsAgainInSilenceIfItsGreetingIsDropped) {
+  dial(secret_, "worker");
+  while (!Fd(accept(listening_.get(), nullptr, nullptr))) our_io_.run_for(1ms);
+  listen();
+  run_until_received(1);
+  EXPECT_EQ(broken_, std::nullopt);
+  EXPECT_EQ(received_.size(), 1);
+}
+
+TEST_F(Connection, AnotherSecretGetsNothingThrough) {
+  listen();
+  dial(other_secret_, "worker");
+  run_until_received(1);
+  EXPECT_EQ(broken_, "someone else answered");
+  EXPECT_TRUE(received_.empty());
+}
+
+TEST_F(Connection, AReusedPortGetsNothingMeantForItsFormerOwner) {
+  listen();
+  dial(secret_, "an earlier worker");
+  run_until_received(1);
+  EXPECT_EQ(broken_, "someone else answered");
+  EXPECT_TRUE(received_.empty());
+}
+
+TEST_F(Connection, BreaksWhenNobodyListens) {
+  listening_ = Fd();
+  dial(secret_, "worker");
+  run_until_received(1);
+  EXPECT_TRUE(broken_);
+}
+
+TEST_F(Connection, BreaksWhenAFrameIsDamaged) {
+  listen();
+  dial(secret_, "worker");
+  const Frame frame = make_frame(secret_.job(), Bytes::copy_of("second"));
+  frame.back().data()[frame.back().size() - 1] ^= std::byte{1};
+  dialer_->send(frame);
+  run_until_received(2);
+  EXPECT_TRUE(broken_);
+  EXPECT_EQ(received_.size(), 1);
+}
+
+}  // namespace
+}  // namespace bw
