@@ -44,6 +44,7 @@ class Coordinator {
   std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
   std::optional<Record> repair(Copies& copies);
   std::size_t copies_needed(std::size_t keepers) const;
+  bool is_asked_to_save() const;
   bool commit_is_due(const Copies& copies, const Progress& total) const;
   std::uint64_t largest_state_bytes() const;
 

@@ -50,7 +50,8 @@ struct Cut {
   };
   Stage stage = Stage::none;
   Round round{};
-  bool hold = false;  // blocks wait at `round` for the next generation
+  bool hold = false;    // blocks wait at `round` for the next generation
+  bool urgent = false;  // at the next round, whatever `--commit N` says
 
   friend bool operator==(const Cut&, const Cut&) = default;
 };

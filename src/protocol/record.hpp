@@ -22,7 +22,7 @@ using Boot = Id<struct BootTag, std::uint64_t>;
 // admitted to the job at most once: whatever happened to a machine, it returns as a newcomer.
 using Life = Id<struct LifeTag, std::uint64_t>;
 
-// Rises with every epoch and every commit. A generation has at most one cut.
+// Rises with every epoch, commit and dropped cut. A generation has at most one cut.
 using Generation = Id<struct GenerationTag, std::uint64_t>;
 
 struct Address {

@@ -52,6 +52,7 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     if (!roll_.absences(view()).silent.empty()) return std::nullopt;
     cut_.stage = needed == 0 ? Stage::never : Stage::none;
     if (needed > 0 && commit_is_due(copies, *total)) cut_.stage = Stage::asking;
+    cut_.urgent = cut_.stage == Stage::asking && is_asked_to_save();
     return std::nullopt;
   }
   if (cut_.stage == Stage::asking) {
@@ -62,6 +63,14 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     return std::nullopt;
   }
   if (needed == 0) return std::nullopt;
+  // A cut of `--commit N` is announced up to N rounds ahead. Only a new generation can drop it.
+  if (context_.settings.commit_every > 1 && !cut_.urgent && total->slowest < cut_.round &&
+      !total->finished && is_asked_to_save()) {
+    context_.host.note("cut-dropped", "for an earlier one, since the job is about to be stopped");
+    Record next = record();
+    next.generation = next.generation + 1;
+    return next;
+  }
 
   Commit commit{record().generation, cut_.round, needed > 1, {}};
   bool all_saved = true;
@@ -94,16 +103,21 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
   return next;
 }
 
-bool Coordinator::commit_is_due(const Copies& copies, const Progress& total) const {
-  const auto& commit = record().commit;
-  if (total.finished) return false;
-  if (context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable)) return true;
+bool Coordinator::is_asked_to_save() const {
   for (const auto& [name, contact] : roll_.contacts()) {
     if (roll_.present(contact) && contact.report->save_soon &&
         contact.report->version == record().version) {
       return true;
     }
   }
+  return false;
+}
+
+bool Coordinator::commit_is_due(const Copies& copies, const Progress& total) const {
+  const auto& commit = record().commit;
+  if (total.finished) return false;
+  if (context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable)) return true;
+  if (is_asked_to_save()) return true;
   if (total.recovering || total.slowest <= (commit ? commit->round : Round())) return false;
   if (commit && std::ranges::any_of(commit->parts, [&](const Part& part) {
         return copies.holders(part.manifest).empty();

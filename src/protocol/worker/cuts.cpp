@@ -42,7 +42,7 @@ void Worker::set_limit() {
     }
   } else if (!commit_ && !plan_.rereadable) {
     limit_ = reached;
-  } else if (every > 0) {
+  } else if (every > 0 && !cut_.urgent) {
     limit_ = Round((next.value + every - 1) / every * every);
   } else if (cut_.stage == Cut::Stage::asking) {
     limit_ = next;
