@@ -41,7 +41,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file)
   for (std::size_t i = 0; i < machines_.size(); ++i) {
     const std::string name = file.node ? file.node->name : fmt::format("m{}", i);
     machines_[i].setup = {.name = name,
-                          .founder = file.node ? file.machines == 1 : i == 0,
+                          .founder = i == 0,  // real machines each try, and the first to start wins
                           .network = file.node ? file.node->network : Network(),
                           .store = dir.store(name),
                           .log = dir.log(name),
