@@ -37,6 +37,7 @@ class Coordinator {
   std::optional<Record> end_in_failure() const;
   std::optional<Record> choose_schedules() const;
   void direct(Contact& contact);
+  void bring_up_to_date(Contact& contact, bool is_member);
   void beat();
 
   // coordinator/commits.cpp

@@ -158,13 +158,19 @@ struct Errand {
   friend bool operator==(const Errand&, const Errand&) = default;
 };
 
+// A record that is in the ledger, for a node that is behind. What is large and has not changed
+// since version `base` is left out.
+struct Update {
+  Record record;  // with a null view if that is left out
+  bool same_commit = false;
+  std::uint64_t base = 0;
+};
+
 // The coordinator's heartbeat to a node.
 struct Directive {
   std::uint64_t version = 0;  // of the record that the rest belongs to
   std::uint64_t serial = 0;   // rises with each directive
   Boot to;
-  std::optional<Record> record;  // if the node is behind; without the view if it has that already
-  bool same_commit = false;      // the commit is left out too
   Cut cut;
   std::vector<Errand> errands;
   bool powerless = false;  // the coordinator cannot reach the ledger
@@ -185,6 +191,6 @@ struct BlobGiven {
   std::optional<Bytes> blob;  // nothing if the sender has no good copy
 };
 
-using NodeMessage = std::variant<Report, Directive, Support, BlobsWanted, BlobGiven>;
+using NodeMessage = std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven>;
 
 }  // namespace bw

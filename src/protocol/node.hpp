@@ -61,6 +61,7 @@ class Node {
   std::vector<Crash> crashes_;
 
   std::pair<std::uint64_t, std::uint64_t> directive_seen_;  // its version and serial
+  std::optional<Directive> early_directive_;                // it has overtaken its record
   Cut cut_;
   std::map<Address, Outage> outages_;  // of the bulk lane
   std::optional<std::uint64_t> save_after_commits_;

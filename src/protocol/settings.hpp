@@ -18,6 +18,8 @@ struct Settings {
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
+  // How many nodes each passes a new record on to.
+  std::uint32_t relay_width = 16;
 };
 
 // The protocol's pace. None of these bears on safety.

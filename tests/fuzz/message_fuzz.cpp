@@ -16,7 +16,8 @@ std::vector<Bytes> seeds() {
                       .parts = record.commit->parts,
                       .holds = {Hash{1, 2}}};
   return {to_bytes(NodeMessage{report}),
-          to_bytes(NodeMessage{Directive{.record = record, .errands = {Errand{}}}}),
+          to_bytes(NodeMessage{Update{.record = record}}),
+          to_bytes(NodeMessage{Directive{.errands = {Errand{}}}}),
           to_bytes(NodeMessage{Support{}}),
           to_bytes(NodeMessage{BlobsWanted{.hashes = {Hash{1, 2}}}}),
           to_bytes(NodeMessage{BlobGiven{.blob = payload}}),

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 namespace {
 
@@ -13,7 +15,7 @@ using namespace std::chrono_literals;
 // A decision looks at every machine, so in a larger job it is made once a tick, not once a report.
 constexpr std::size_t most_machines_for_instant_decisions = 32;
 constexpr Duration between_ledger_reads = 500ms;
-constexpr Duration resend_record_after = 1s;
+constexpr Duration resend_record_after = 500ms;
 constexpr int fatal_crashes = 3;
 
 std::optional<std::string> find_fatal_crash(const std::vector<Crash>& crashes) {
@@ -174,20 +176,27 @@ void Coordinator::direct(Contact& contact) {
       now - contact.told_at < pace::heartbeat) {
     return;
   }
+  bring_up_to_date(contact, is_member);
   directive.serial = ++serial_;
   contact.told = directive;
   contact.told_at = now;
-
-  const std::uint64_t known = contact.report ? contact.report->version : 0;
-  if (known < record().version &&
-      (is_new_version || contact.broken || now - contact.record_sent_at > resend_record_after)) {
-    contact.record_sent_at = now;
-    directive.record = record();
-    directive.same_commit = known >= commit_version_;
-    if (directive.same_commit) directive.record->commit = nullptr;
-    if (known >= view_version_) directive.record->view = nullptr;
-  }
   context_.host.send(contact.node.address, Lane::control, std::move(directive));
+}
+
+void Coordinator::bring_up_to_date(Contact& contact, bool is_member) {
+  const std::uint64_t known = contact.report ? contact.report->version : 0;
+  if (known >= record().version) return;
+  const bool is_new_version = contact.told.version != record().version;
+  const bool is_relayed = is_member && !record().ending;
+  if (is_relayed && known >= contact.told.version) contact.record_sent_at = context_.now;
+  const bool is_overdue =
+      contact.broken || context_.now - contact.record_sent_at > resend_record_after;
+  if (!is_overdue && (is_relayed || !is_new_version)) return;
+
+  contact.record_sent_at = context_.now;
+  context_.host.send(
+      contact.node.address, Lane::control,
+      make_update(record(), known, known >= view_version_, known >= commit_version_));
 }
 
 void Coordinator::beat() {

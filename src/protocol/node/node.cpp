@@ -1,5 +1,7 @@
 #include "protocol/node.hpp"
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 namespace {
 
@@ -55,6 +57,8 @@ void Node::on_message(NodeMessage message) {
   if (record().ending) return;
   if (auto* report = std::get_if<Report>(&message)) {
     if (coordinator_) coordinator_->on_report(std::move(*report));
+  } else if (auto* update = std::get_if<Update>(&message)) {
+    if (auto next = apply_update(std::move(*update), record())) ledger_.learn(std::move(*next));
   } else if (auto* directive = std::get_if<Directive>(&message)) {
     on_directive(std::move(*directive));
   } else if (const auto* support = std::get_if<Support>(&message)) {
@@ -92,6 +96,7 @@ void Node::on_record(const Record& before) {
     return;
   }
 
+  relay(context_, before, record());
   keeper_.on_record(record());
   restorer_.on_record(record());
   if (record().generation != before.generation) {
@@ -110,16 +115,15 @@ void Node::on_record(const Record& before) {
     begin_life();
   }
   if (coordinator_) coordinator_->on_record(before);
+  if (early_directive_) on_directive(*std::exchange(early_directive_, std::nullopt));
   report();
 }
 
 void Node::on_directive(Directive directive) {
   if (directive.to != context_.self.boot) return;
-  if (directive.record && directive.version > record().version) {
-    Record& next = *directive.record;
-    if (!next.view) next.view = record().view;
-    if (directive.same_commit) next.commit = record().commit;
-    ledger_.learn(std::move(next));
+  if (directive.version > record().version) {
+    early_directive_ = std::move(directive);
+    return;
   }
   const std::pair stamp(directive.version, directive.serial);
   if (directive.version != record().version || stamp <= directive_seen_ || record().ending) return;

@@ -80,9 +80,13 @@ std::string show(const Report& report) {
          flag(report.store_failing, "store-failing");
 }
 
+std::string show(const Update& update) {
+  return format("update v{} on v{}", update.record.version, update.base);
+}
+
 std::string show(const Directive& directive) {
   return format("directive v{} {}", directive.version, show(directive.cut)) +
-         flag(directive.record.has_value(), "record") +
+         flag(directive.powerless, "powerless") +
          list("errands", directive.errands, [](const Errand& errand) {
            return describe(errand.manifest) + list("", errand.sources, std::mem_fn(&Address::host));
          });
