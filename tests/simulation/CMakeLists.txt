@@ -18,3 +18,8 @@ file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_executable(simulation_stories ${stories})
 target_link_libraries(simulation_stories PRIVATE simulator GTest::gtest_main)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation TIMEOUT 1800)
+
+# A sanitizer finds nothing new in them, and they would double its build.
+if(NOT BLOCKWORK_SANITIZE)
+  add_subdirectory(planted)
+endif()

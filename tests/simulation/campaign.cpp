@@ -76,7 +76,7 @@ CampaignResult run_campaign(const Campaign& campaign) {
   };
 
   const std::uint64_t end = campaign.first_seed + campaign.seeds;
-  const auto wanted = [&] { return total.failures.size() < campaign.most_failures; };
+  const auto wanted = [&] { return !campaign.is_enough(total); };
   for (std::uint64_t next = campaign.first_seed;;) {
     for (; next < end && wanted() && running.size() < campaign.processes; next += seeds_per_batch) {
       start(next, std::min(next + seeds_per_batch, end));

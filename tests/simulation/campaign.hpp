@@ -4,17 +4,17 @@
 
 namespace bw::sim {
 
-struct Campaign {
-  std::uint64_t first_seed = 1;
-  std::uint64_t seeds = 5000;
-  std::uint32_t processes = 1;
-  std::size_t most_failures = 10;  // it stops soon after this many
-};
-
 struct CampaignResult {
   std::uint64_t seeds_run = 0;
   std::map<std::uint64_t, Violation> failures;
   EventCounts seeds_reaching;  // for each event, how many seeds reached it
+};
+
+struct Campaign {
+  std::uint64_t first_seed = 1;
+  std::uint64_t seeds = 5000;
+  std::uint32_t processes = 1;
+  std::function<bool(const CampaignResult&)> is_enough;  // to stop early
 };
 
 // Runs seeds in child processes, so that one that aborts or never returns is reported like any

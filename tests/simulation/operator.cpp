@@ -9,6 +9,16 @@ bool can_finish(Machine& machine) {
          machine.disk.full == 0;
 }
 
+// An answer has to be written somewhere.
+bool is_out_of_space(World& world) {
+  const Record* record = world.ledger.record();
+  const auto is_full = [&](const Member& member) {
+    return !member.alive || world.machine_named(member.node.name).disk.full > 0;
+  };
+  return record != nullptr && record->view->started() &&
+         std::ranges::all_of(record->view->members, is_full);
+}
+
 }  // namespace
 
 std::optional<Time> Operator::calm_since() const {
@@ -30,7 +40,7 @@ void Operator::on_second() {
   const Record* record = world_.ledger.record();
   // A machine that is cut off or stopped can learn of the ending only once it is repaired.
   const bool ended = record != nullptr && record->ending;
-  if (ended || std::ranges::none_of(world_.machines, can_finish)) {
+  if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_)) {
     faults_.repair();
   } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + patience) {
     world_.tell(&Observer::on_stuck, *world_.ledger.pulse());

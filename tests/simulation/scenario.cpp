@@ -28,7 +28,8 @@ JobShape draw_job(Random& random) {
               .ghost = 1,
               .periodic = {random.one_in(3), random.one_in(3)}};
   job.rereadable = !random.one_in(3);
-  job.culprit = BlockId(random.below(rows * columns));
+  job.culprit =
+      BlockId(random.one_in(2) ? 0 : random.below(rows * columns));  // 0 is often the root
   job.lingers = random.one_in(12);
   if (random.one_in(5)) job.flaw = Flaw::rolls_dice;
   if (random.one_in(25))
@@ -57,6 +58,7 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   if (random.one_in(8)) settings.log_budget_bytes = random.pick({0, 200, 2000});
   // The states are tiny, so only an absurd price keeps `auto` from committing.
   settings.save_bytes_per_second = random.pick({40e6, 1e4, 1.0});
+  settings.relay_width = random.pick({1, 2, 16, 16});
   return settings;
 }
 

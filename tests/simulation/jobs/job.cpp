@@ -28,9 +28,11 @@ class Author {
  public:
   Author(const JobShape& shape, Mischief& mischief)
       : shape_(shape), mischief_(mischief), random_(shape.seed), job_(RunOptions{}, shape.grid) {
-    const auto load = [](const Block& block) {
+    const auto load = [ballast_bytes = shape.ballast_bytes](const Block& block) {
       const std::uint64_t start = mix(1, block.id().value);
-      return Tile{.loud = start, .field = Array<std::uint64_t>(block.ghost_bounds(), start)};
+      return Tile{.loud = start,
+                  .field = Array<std::uint64_t>(block.ghost_bounds(), start),
+                  .ballast = std::vector<std::byte>(ballast_bytes)};
     };
     job_.load(load, shape.rereadable ? std::optional(Rereadable{}) : std::nullopt);
   }
@@ -141,9 +143,11 @@ class Author {
 
   void read_merged() {
     if (readable_.empty()) some_merge();
-    job_.each([read = random_.pick(readable_)](Tile& tile, const Block& block) {
-      tile.loud = mix(tile.loud, read(block));
-    });
+    absorb_merged(random_.pick(readable_));
+  }
+
+  void absorb_merged(const Reader& read) {
+    job_.each([read](Tile& tile, const Block& block) { tile.loud = mix(tile.loud, read(block)); });
   }
 
   void repeat() {
@@ -189,6 +193,10 @@ class Author {
       tile.rolls.push_back(mischief.roll(block.id(), tile.rolls.size()));
       tile.*member = mix(tile.*member, tile.rolls.back());
     });
+    if (member == &Tile::silent && random_.one_in(2)) {
+      affine_merge();
+      absorb_merged(readable_.back());
+    }
   }
 
   void merge_rolls() {

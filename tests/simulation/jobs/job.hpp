@@ -15,6 +15,7 @@ struct Tile {
   std::uint32_t fuel = 0;    // for how long it passes messages on in a quiet loop
   Array<std::uint64_t> field;
   std::vector<std::uint64_t> rolls;  // every number that chance has given it
+  std::vector<std::byte> ballast;
 };
 
 // Each block's rolls. With them, a job that is not deterministic can be run again by the model.
@@ -35,6 +36,7 @@ enum class Flaw : std::uint8_t { none, rolls_dice, throws, crashes_always, crash
 struct JobShape {
   std::uint64_t seed = 0;  // decides the steps
   Grid grid;
+  std::size_t ballast_bytes = 0;  // in each block
   bool rereadable = true;
   Flaw flaw = Flaw::none;
   BlockId culprit{};     // the block that misbehaves or lingers

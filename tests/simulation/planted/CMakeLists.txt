@@ -1,0 +1,30 @@
+# simulate_planted is the simulator linked against a copy of the protocol with bugs in it.
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+
+set(protocol ${PROJECT_SOURCE_DIR}/src/protocol)
+set(copy ${CMAKE_CURRENT_BINARY_DIR}/protocol)
+file(GLOB_RECURSE originals CONFIGURE_DEPENDS ${protocol}/*.cpp)
+string(REPLACE ${protocol} ${copy} copies "${originals}")
+add_custom_command(
+  OUTPUT ${copies} ${copy}/planted.inc
+  COMMAND Python3::Interpreter plant.py bugs.toml ${protocol} ${copy}
+  DEPENDS plant.py bugs.toml ${originals}
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+
+# Its own objects define all of the protocol, so the linker takes nothing from the real library.
+add_executable(simulate_planted planted.cpp ${copies} ${copy}/planted.inc)
+target_include_directories(simulate_planted PRIVATE ${copy})
+target_compile_options(simulate_planted PRIVATE -include planted/planted.hpp)
+target_link_libraries(simulate_planted PRIVATE simulator_main simulator)
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS bugs.toml)
+file(READ bugs.toml text)
+string(REGEX MATCHALL "[a-z-]+.\ncaught_by = .[a-z]+" bugs "${text}")
+string(REPLACE "]\ncaught_by = \"" ":" bugs "${bugs}")
+foreach(entry ${bugs})
+  string(REPLACE ":" ";" entry ${entry})
+  list(GET entry 0 bug)
+  list(GET entry 1 checker)
+  add_test(NAME Planted.${bug} COMMAND simulate_planted --seeds 100000 --processes 2 --until-caught-by ${checker})
+  set_tests_properties(Planted.${bug} PROPERTIES ENVIRONMENT PLANTED_BUG=${bug} LABELS simulation TIMEOUT 1800)
+endforeach()
