@@ -108,6 +108,8 @@ std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint1
 // Each stripe goes to the worker that has least so far, which is round-robin for equal weights.
 std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
                                std::uint32_t stripe) {
+  stripe =
+      std::min<std::uint32_t>(stripe, (blocks.size() + workers - 1) / workers);  // none is idle
   std::vector<Deal> deals;
   std::vector<double> loads(workers);
   for (BlockId first = blocks.first; first < blocks.end; first = deals.back().blocks.end) {

@@ -114,6 +114,11 @@ TEST(Place, DealsOutStripes) {
   }
 }
 
+TEST(Place, ShortensStripesThatWouldLeaveWorkersIdle) {
+  const Placement placement = place(48, {.stripe = 48}, cluster(2, 3), Epoch(1));
+  EXPECT_EQ(placement.runs.size(), 6);
+}
+
 TEST(Spread, MovesOnlyTheLostBlocksToAsManyWorkersAsItCan) {
   std::mt19937 random(8);
   for (int trial = 0; trial < 500; ++trial) {

@@ -74,7 +74,9 @@ void Worker::load(Resident& block) {
   } else {
     const Time start = host_.now();
     const MergedValues none;
-    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0)));
+    const BlockId run_end = view_->placement.find(block.id).blocks.end;
+    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0),
+                                        run_end.value - block.id.value - 1));
     progress_.read_seconds += std::chrono::duration<double>(host_.now() - start).count();
     if (unloaded_ == 1) host_.check_input();
   }
