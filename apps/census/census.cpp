@@ -70,6 +70,7 @@ struct Request {
   std::uint64_t seed = 1;
   std::optional<std::string> blocks;
   std::string catalog;
+  std::optional<std::string> map;
   Criteria criteria;
   CLI::App app{"Lists every eddy core in every snapshot, and links them into tracks.",
                "blockwork census"};
@@ -77,6 +78,7 @@ struct Request {
   Request() {
     app.add_option("FILE", files, "NetCDF files, joined along time in this order");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
+    app.add_option("--map", map, "a PNG of the last eddies and all tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
     app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma");
@@ -103,6 +105,10 @@ struct Request {
     require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
             fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
     check_writable(catalog);
+    if (map) {
+      require(map->ends_with(".png"), "the name of the --map must end in .png");
+      check_writable(*map);
+    }
     for (const std::string& file : files) {
       std::error_code absent;
       require(!std::filesystem::equivalent(file, catalog, absent),
@@ -132,6 +138,11 @@ int main(bw::RunOptions options) {
     const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
     write_by_rename(request.catalog,
                     [&](const std::string& path) { write(catalog, source->axes(), path); });
+    if (request.map) {
+      write_by_rename(*request.map, [&](const std::string& path) {
+        write_map(catalog, *source, request.criteria.zero_is_land, path);
+      });
+    }
     result.notes["eddies"] = catalog.size();
     result.notes["blocks"] = fmt::format("{}", fmt::join(survey.grid.blocks, ","));
     result.notes["catalog"] = request.catalog;

@@ -8,16 +8,20 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/cut.hpp"
+#include "census/input/fetcher.hpp"
 
 namespace census {
 namespace {
 
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
-  std::vector<Velocities> velocities;           // these three have an entry for each snapshot
-  std::vector<std::vector<Slice>> slices;       // of the block
-  std::vector<Labelled> labelled;               //
-  std::map<std::int64_t, Collected> collected;  // the snapshots of which it is the collector
+  Rim rim;
+  // These three have an entry for each of the block's snapshots.
+  std::vector<Velocities> fetched;
+  std::vector<std::vector<Slice>> slices;
+  std::vector<Labelled> labelled;
+  // The snapshots of which it is the collector.
+  std::map<std::int64_t, Collected> collected;
 };
 
 // The runs on one side of a block, for the block beyond it.
@@ -33,8 +37,7 @@ class Plan {
       : survey_(survey), geometry_(survey.source.axes()), job_(std::move(options), survey.grid) {}
 
   void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
-    job_.load([this](const bw::Block& block) { return Tile{survey_.source.read(block.bounds())}; },
-              bw::Rereadable{survey_.files});
+    load();
     find_candidates();
     if (survey_.criteria.threshold) {
       label_below_threshold();
@@ -49,23 +52,38 @@ class Plan {
   }
 
  private:
+  void load() {
+    job_.hint({.stripe = fetcher_.stripe()});
+    const auto make = [this](const bw::Block& block) {
+      Tile tile{.fetched = fetcher_.fetch(block)};
+      tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_);
+      return tile;
+    };
+    job_.load(make, bw::Rereadable{survey_.files});
+  }
+
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
-    const auto send = [this](Tile& tile, bw::Outbox<GhostCells>& outbox, const bw::Block& block) {
-      send_ghosts(tile.velocities, survey_.source, block, outbox);
+    using Patches = std::vector<Patch>;
+    const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
+      for (auto& [to, patches] : std::exchange(tile.rim, {}))
+        outbox.send(to, std::exchange(patches, {}));
     };
-    const auto receive = [this](Tile& tile, bw::Inbox<GhostCells>& inbox, const bw::Block& block) {
-      const bw::Box bounds = block.bounds();
-      const auto patches = receive_ghosts(tile.velocities, survey_.source, block, inbox);
-      for (std::int64_t t = 0; t < std::ssize(patches); ++t) {
-        const auto& encodings = survey_.source.encodings(bounds.lower[time_axis] + t);
-        tile.slices.push_back(
-            okubo_weiss(patches[t], encodings, bounds, geometry_, survey_.criteria));
-        tile.velocities[t] = {};
+    const auto receive = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
+      std::map<std::int64_t, Patches> ghosts;
+      for (const auto [from, patches] : inbox) {
+        for (const Patch& patch : patches) ghosts[patch.snapshot].push_back(patch);
       }
-      tile.velocities.clear();
+      const bw::Box bounds = block.bounds();
+      for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
+        const Velocities fetched = std::move(tile.fetched[t - bounds.lower[time_axis]]);
+        const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t, fetched);
+        const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t)};
+        tile.slices.push_back(okubo_weiss(field, geometry_, survey_.criteria));
+      }
+      tile.fetched.clear();
     };
-    job_.exchange<GhostCells>(ghost_links(job_.decomposition()), send, receive);
+    job_.exchange<Patches>(ghost_links_, send, receive);
   }
 
   void label_below_threshold() {
@@ -183,6 +201,8 @@ class Plan {
   const Survey& survey_;
   Geometry geometry_;
   bw::Job<Tile> job_;
+  bw::Links ghost_links_ = ghost_links(job_.decomposition());
+  Fetcher fetcher_{survey_.source, job_.decomposition()};
 };
 
 }  // namespace

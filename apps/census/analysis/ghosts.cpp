@@ -49,27 +49,6 @@ std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition,
   return positions;
 }
 
-std::byte* copy_strip(const bw::Bytes& cells, const bw::Box& bounds, const bw::Box& strip,
-                      std::int64_t cell_bytes, std::byte* out) {
-  const bw::Coords shape = bounds.shape();
-  const std::int64_t row_bytes = strip.shape()[x_axis] * cell_bytes;
-  const std::int64_t column = strip.lower[x_axis] - bounds.lower[x_axis];
-  for (std::int64_t k = 0; k < shape[depth_axis]; ++k) {
-    for (std::int64_t j = strip.lower[y_axis]; j < strip.upper[y_axis]; ++j, out += row_bytes) {
-      const std::int64_t row = k * shape[y_axis] + j - bounds.lower[y_axis];
-      std::memcpy(out, cells.data() + (row * shape[x_axis] + column) * cell_bytes, row_bytes);
-    }
-  }
-  return out;
-}
-
-Patch patch_of(const Strip& strip, const bw::Box& bounds) {
-  return {.first_row = strip.box.lower[y_axis] - bounds.lower[y_axis],
-          .first_column = strip.box.lower[x_axis] + strip.shift - bounds.lower[x_axis],
-          .rows = strip.box.shape()[y_axis],
-          .columns = strip.box.shape()[x_axis]};
-}
-
 }  // namespace
 
 bw::Links ghost_links(const bw::Decomposition& decomposition) {
@@ -92,57 +71,27 @@ bw::Links ghost_links(const bw::Decomposition& decomposition) {
           }};
 }
 
-// A message holds strip after strip, each with u and v of one snapshot after another.
-void send_ghosts(const std::vector<Velocities>& own, const Source& source, const bw::Block& block,
-                 bw::Outbox<GhostCells>& outbox) {
+Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
+             const bw::Links& links) {
   const bw::Box bounds = block.bounds();
-  const std::int64_t columns = bounds.shape()[y_axis] * bounds.shape()[x_axis];
-  std::size_t column_bytes = 0;  // through all snapshots and levels
-  for (const auto& [u, v] : own) column_bytes += (u.size() + v.size()) / columns;
-
-  for (const bw::BlockId to : outbox.links()) {
-    const std::vector<Strip> parts = strips(block.decomposition(), block.id(), to);
-    std::size_t bytes = 0;
-    for (const Strip& strip : parts) {
-      bytes += strip.box.shape()[y_axis] * strip.box.shape()[x_axis] * column_bytes;
-    }
-    if (bytes == 0) continue;
-    std::byte* out = outbox.make(to, bytes).data();
-    for (const Strip& strip : parts) {
-      for (std::int64_t t = 0; t < std::ssize(own); ++t) {
-        const Components<Encoding>& encodings = source.encodings(bounds.lower[time_axis] + t);
-        for (const int c : {0, 1}) {
-          out = copy_strip(own[t][c], bounds, strip.box, encodings[c].cell_bytes(), out);
-        }
-      }
+  std::vector<Area> areas;
+  std::vector<std::pair<bw::BlockId, Area>> destinations;
+  for (const bw::BlockId to : links.targets(block.id())) {
+    for (const Strip& strip : strips(block.decomposition(), block.id(), to)) {
+      Area area = areas.emplace_back(Area::of(strip.box));
+      area.first_column += strip.shift;
+      destinations.emplace_back(to, area);
     }
   }
-}
-
-std::vector<std::vector<Patch>> receive_ghosts(const std::vector<Velocities>& own,
-                                               const Source& source, const bw::Block& block,
-                                               const bw::Inbox<GhostCells>& inbox) {
-  const bw::Box bounds = block.bounds();
-  std::vector<std::vector<Patch>> patches;
-  for (const auto& [u, v] : own) {
-    patches.push_back({patch_of({bounds}, bounds)});
-    patches.back()[0].cells = {u.data(), v.data()};
-  }
-  for (const auto [from, message] : inbox) {
-    const std::byte* next = message.data();
-    for (const Strip& strip : strips(block.decomposition(), from, block.id())) {
-      const std::int64_t cells = strip.box.cells() / std::ssize(own);
-      for (std::int64_t t = 0; t < std::ssize(own); ++t) {
-        Patch& patch = patches[t].emplace_back(patch_of(strip, bounds));
-        for (const int c : {0, 1}) {
-          patch.cells[c] = next;
-          next += cells * source.encodings(bounds.lower[time_axis] + t)[c].cell_bytes();
-        }
-      }
+  Rim rim;
+  for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
+    const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
+    std::vector<Velocities> cells = copy_areas(*reader, source.encodings(t), bounds, areas);
+    for (std::size_t i = 0; i < areas.size(); ++i) {
+      rim[destinations[i].first].push_back({t, destinations[i].second, std::move(cells[i])});
     }
-    if (next != message.data() + message.size()) throw bw::Malformed("ghosts of the wrong size");
   }
-  return patches;
+  return rim;
 }
 
 }  // namespace census

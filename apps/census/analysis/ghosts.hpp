@@ -1,37 +1,30 @@
 #pragma once
 
-// The census's one ghost swap. Unlike Job::swap_ghosts it needs no margin around a block's cells:
-// ghosts are read straight from the messages that brought them, in the file's own encoding.
+// The census's one ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
+// ghosts are used straight from the messages that brought them, in the file's own encoding.
 
 #include <blockwork/block.hpp>
 #include <blockwork/links.hpp>
-#include <blockwork/messages.hpp>
+#include <map>
 
 #include "census/input/source.hpp"
 
 namespace census {
 
-using GhostCells = std::span<const std::byte>;
-
-// A rectangle of cells, through all the levels of a block in one snapshot.
+// Some of a block's ghosts, through all of its levels.
 struct Patch {
-  std::int64_t first_row = 0;  // counted from the block's own first, so negative for some ghosts
-  std::int64_t first_column = 0;
-  std::int64_t rows = 0;
-  std::int64_t columns = 0;
-  Components<const std::byte*> cells{};
+  std::int64_t snapshot = 0;
+  Area area;  // across the seam, its columns lie outside the grid
+  Velocities cells;
 };
+
+// What a block has for the ghost layers of others.
+using Rim = std::map<bw::BlockId, std::vector<Patch>>;
 
 // To each block whose ghost layer holds any of a block's cells.
 bw::Links ghost_links(const bw::Decomposition& decomposition);
 
-void send_ghosts(const std::vector<Velocities>& own, const Source& source, const bw::Block& block,
-                 bw::Outbox<GhostCells>& outbox);
-
-// For each snapshot, the patches that cover the block's ghost bounds as far as the grid goes. They
-// point into `own` and the inbox.
-std::vector<std::vector<Patch>> receive_ghosts(const std::vector<Velocities>& own,
-                                               const Source& source, const bw::Block& block,
-                                               const bw::Inbox<GhostCells>& inbox);
+Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
+             const bw::Links& links);
 
 }  // namespace census

@@ -44,28 +44,103 @@ class Window {
   std::vector<float*> slots_;
 };
 
+// Unpacks rows of a field with their ghosts, one level after another and from south to north.
+class Feed {
+ public:
+  Feed(const Field& field, std::int64_t ghost_width)
+      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - ghost_width) {
+    for (const Patch& patch : field.ghosts) {
+      ghosts_.emplace_back().fill(std::vector<float>(patch.area.cells()));
+    }
+  }
+
+  // Most patches have short rows, so they are unpacked whole.
+  void start_level(std::int64_t level) {
+    level_ = level;
+    band_ = {};
+    for (std::size_t i = 0; i < ghosts_.size(); ++i) {
+      const Patch& patch = field_.ghosts[i];
+      const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.area.cells();
+      for (const int c : {0, 1}) {
+        field_.encodings[c].unpack(patch.cells[c].data() + before * cell_bytes_[c],
+                                   patch.area.cells(), ghosts_[i][c].data());
+      }
+    }
+  }
+
+  // `out` starts at the westmost ghost. What lies outside the grid is left as it is.
+  void unpack(std::int64_t row, const Components<float*>& out) {
+    for (std::size_t i = 0; i < ghosts_.size(); ++i) {
+      const Area& area = field_.ghosts[i].area;
+      if (!area.has_row(row)) continue;
+      for (const int c : {0, 1}) {
+        std::copy_n(&ghosts_[i][c][(row - area.first_row) * area.columns], area.columns,
+                    out[c] + (area.first_column - west_));
+      }
+    }
+    if (!own_.has_row(row)) return;
+    if (!band_.has_row(row)) read_band(row);
+    for (const int c : {0, 1}) {
+      const std::byte* cells = planes_[c].row(row - band_.first_row);
+      field_.encodings[c].unpack(cells, own_.columns, out[c] + (own_.first_column - west_));
+    }
+  }
+
+  // In a file, a narrow block's rows lie too far apart for the processor to foresee.
+  void prefetch(std::int64_t row, int component, std::int64_t from_byte, std::int64_t bytes) const {
+    if (!band_.has_row(row)) return;
+    const std::byte* cells = planes_[component].row(row - band_.first_row);
+    const std::int64_t end = std::min(from_byte + bytes, own_.columns * cell_bytes_[component]);
+    for (std::int64_t byte = from_byte; byte < end; byte += 64)
+      __builtin_prefetch(cells + byte, 0, 2);
+  }
+
+ private:
+  // A band fits the cache, in case the reader has to make it.
+  void read_band(std::int64_t row) {
+    const std::int64_t rows = std::max<std::int64_t>((1 << 16) / own_.columns, 32);
+    band_ = {row, own_.first_column, std::min(rows, own_.first_row + own_.rows - row),
+             own_.columns};
+    planes_ = field_.own.read(level_, band_);
+  }
+
+  const Field& field_;
+  Area own_;
+  std::int64_t west_;
+  Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
+                                       field_.encodings[1].cell_bytes()};
+  std::vector<Components<std::vector<float>>> ghosts_;
+  std::int64_t level_ = 0;
+  Area band_;
+  Components<Plane> planes_;
+};
+
 class Sweep {
  public:
-  Sweep(std::span<const Patch> patches, const Components<Encoding>& encodings,
-        const bw::Box& bounds, const Geometry& geometry, const Criteria& criteria)
-      : patches_(patches),
-        encodings_(encodings),
+  Sweep(const Field& field, const Geometry& geometry, const Criteria& criteria)
+      : feed_(field, criteria.ghost_width()),
         geometry_(geometry),
         criteria_(criteria),
-        first_row_(bounds.lower[y_axis]),
-        rows_(bounds.shape()[y_axis]),
-        columns_(bounds.shape()[x_axis]) {
-    std::copy_n(&geometry.ax[bounds.lower[x_axis]], columns_, ax_.begin());
+        first_row_(field.bounds.lower[y_axis]),
+        rows_(field.bounds.shape()[y_axis]),
+        columns_(field.bounds.shape()[x_axis]) {
+    std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_.begin());
   }
 
   Slice slice(std::int64_t level) {
     Slice slice{.mask = std::vector<std::uint64_t>(rows_ * words_)};
     Candidate* end = kept_.get();
+    feed_.start_level(level);
     const std::int64_t ghost = criteria_.ghost_width();
+    const std::int64_t share =
+        round_up(divide_up(columns_ * 4, std::max<std::int64_t>(smooth_, 1)), 64);
     for (std::int64_t row = -ghost; row < rows_ + ghost; ++row) {
-      unpack(level, row);
+      unpack(first_row_ + row);
       for (std::int64_t pass = 0; pass < std::min(smooth_, (row + ghost) / 2); ++pass) {
-        for (const Window& window : windows_) smooth_row(window.rows(pass, 0), width_);
+        for (const int c : {0, 1}) {
+          feed_.prefetch(first_row_ + row + 2, c, pass * share, share);
+          smooth_row(windows_[c].rows(pass, 0), width_);
+        }
       }
       if (row >= ghost) end = finish(row - ghost, slice, end);
     }
@@ -75,18 +150,15 @@ class Sweep {
 
  private:
   // Column 0 of a window is `smooth` cells west of the block, which is where the first pass starts.
-  void unpack(std::int64_t level, std::int64_t row) {
-    const Components<float*> out{windows_[0].advance(), windows_[1].advance()};
-    for (const int c : {0, 1}) {
-      std::fill_n(out[c] - 1, width_ + 2, undefined);
-      for (const Patch& patch : patches_) {
-        if (row < patch.first_row || row >= patch.first_row + patch.rows) continue;
-        const std::int64_t cell = (level * patch.rows + row - patch.first_row) * patch.columns;
-        encodings_[c].unpack(patch.cells[c] + cell * cell_bytes_[c], patch.columns,
-                             out[c] + smooth_ + patch.first_column);
-      }
+  void unpack(std::int64_t row) {
+    const Components<float*> out{windows_[0].advance() - 1, windows_[1].advance() - 1};
+    const bool outside = row < 0 || row >= std::ssize(geometry_.ay);
+    for (float* cells : out) {
+      // Columns outside the grid are undefined from the start, and smoothing keeps them so.
+      if (outside) std::fill_n(cells, width_ + 2, undefined);
     }
-    mark_land(out[0] - lanes, out[1] - lanes, width_ + 2 * lanes, criteria_.zero_is_land);
+    feed_.unpack(row, out);
+    mark_land(out[0] + 1 - lanes, out[1] + 1 - lanes, width_ + 2 * lanes, criteria_.zero_is_land);
   }
 
   Candidate* finish(std::int64_t row, Slice& slice, Candidate* end) {
@@ -109,8 +181,7 @@ class Sweep {
                               room_for_rounding);
   }
 
-  std::span<const Patch> patches_;
-  const Components<Encoding>& encodings_;
+  Feed feed_;
   const Geometry& geometry_;
   const Criteria& criteria_;
   std::int64_t first_row_;
@@ -119,7 +190,6 @@ class Sweep {
   std::int64_t smooth_ = criteria_.smooth;
   std::int64_t width_ = round_up(columns_ + 2 * smooth_, lanes);
   std::int64_t words_ = divide_up(columns_, 64);
-  Components<std::int64_t> cell_bytes_{encodings_[0].cell_bytes(), encodings_[1].cell_bytes()};
   Components<Window> windows_{Window(smooth_, width_), Window(smooth_, width_)};
   // Undefined past the block's last column, and so W is too.
   std::vector<float> ax_ = std::vector<float>(words_ * 64, undefined);
@@ -132,14 +202,14 @@ class Sweep {
 
 }  // namespace
 
-std::vector<Slice> okubo_weiss(std::span<const Patch> patches,
-                               const Components<Encoding>& encodings, const bw::Box& bounds,
-                               const Geometry& geometry, const Criteria& criteria) {
-  Sweep sweep(patches, encodings, bounds, geometry, criteria);
+std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
+                               const Criteria& criteria) {
+  Sweep sweep(field, geometry, criteria);
   std::vector<Slice> slices;
-  for (std::int64_t level = 0; level < bounds.shape()[depth_axis]; ++level) {
-    slices.push_back(sweep.slice(level));
+  for (std::int64_t k = field.bounds.lower[depth_axis]; k < field.bounds.upper[depth_axis]; ++k) {
+    slices.push_back(sweep.slice(k));
   }
+  field.own.verify();
   return slices;
 }
 

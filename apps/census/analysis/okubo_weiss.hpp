@@ -19,9 +19,16 @@ struct Slice {
   Moments moments;
 };
 
-// Steps 1 and 2 of census.md for one snapshot of the block `bounds`: a slice for each level.
-std::vector<Slice> okubo_weiss(std::span<const Patch> patches,
-                               const Components<Encoding>& encodings, const bw::Box& bounds,
-                               const Geometry& geometry, const Criteria& criteria);
+// One snapshot of a block, with ghosts as far as the grid goes.
+struct Field {
+  bw::Box bounds;
+  Reader& own;
+  std::span<const Patch> ghosts;
+  const Components<Encoding>& encodings;
+};
+
+// Steps 1 and 2 of census.md: a slice for each level.
+std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
+                               const Criteria& criteria);
 
 }  // namespace census

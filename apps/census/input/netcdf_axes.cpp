@@ -131,9 +131,11 @@ bool same(const Coordinate& a, const Coordinate& b) {
 FileAxes read_axes(const NetcdfFile& file, const Components<int>& variables) {
   const std::vector<int> dimensions = shared_dimensions(file, variables);
   const std::size_t leading = dimensions.size() - 2;
-  Axes axes{.snapshots = 1,
-            .y = read_horizontal(file, dimensions[leading]),
-            .x = read_horizontal(file, dimensions[leading + 1])};
+  // Set one by one: GCC 12 frees `depth` twice if a later initializer of the aggregate throws.
+  Axes axes;
+  axes.snapshots = 1;
+  axes.y = read_horizontal(file, dimensions[leading]);
+  axes.x = read_horizontal(file, dimensions[leading + 1]);
   axes.spherical = in_degrees(axes.x);
   if (in_degrees(axes.y) != axes.spherical) {
     file.refuse(fmt::format("x has units '{}' but y '{}'; give both in degrees, or both as lengths",

@@ -1,94 +1,129 @@
 #include "census/input/netcdf_source.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <map>
 
+#include "census/input/chunks.hpp"
+#include "census/input/mapped_file.hpp"
 #include "census/input/netcdf_axes.hpp"
-#include "census/input/netcdf_variable.hpp"
 
 namespace census {
 namespace {
 
 struct InputFile {
   std::string path;
+  FileStamp stamp;
   std::int64_t first_snapshot = 0;
+  bw::Coords shape;
   std::vector<Axis> stored;
-  Components<Storage> storages;
-  Components<Encoding> encodings;
+  Components<Variable> variables;
+  Components<Encoding> encodings{variables[0].encoding, variables[1].encoding};
+
+  // The part of `box` that the file holds, with snapshots counted from the file's first.
+  bw::Box part_of(bw::Box box) const {
+    box.lower[time_axis] -= first_snapshot;
+    box.upper[time_axis] -= first_snapshot;
+    return box.intersect({{0, 0, 0, 0}, shape});
+  }
 };
 
-// Reads from one file, which it opens in the way that is first needed.
-class FileReader {
+// Reads each component from what was fetched or, if it is plain, from the file.
+class FileReader : public Reader {
  public:
-  explicit FileReader(const InputFile& file) : file_(file) {}
-  FileReader(const FileReader&) = delete;
-  FileReader& operator=(const FileReader&) = delete;
-  ~FileReader() {
-    if (descriptor_ >= 0) close(descriptor_);
+  FileReader(const InputFile& file, Mappings& mappings, const bw::Box& box, std::int64_t snapshot,
+             const Velocities& fetched)
+      : file_(file), mappings_(mappings), box_(box), snapshot_(snapshot), fetched_(fetched) {}
+
+  Components<Plane> read(std::int64_t level, const Area& area) override {
+    if (level != level_) planes_ = {whole_level(0, level), whole_level(1, level)};
+    level_ = level;
+    Components<Plane> planes = planes_;
+    for (const int c : {0, 1}) {
+      planes[c].first = planes[c].row(area.first_row - own_.first_row) +
+                        (area.first_column - own_.first_column) * file_.encodings[c].cell_bytes();
+    }
+    return planes;
   }
 
-  const InputFile& file() const { return file_; }
-
-  // `box` is one snapshot, counted from the file's first.
-  bw::Bytes read(int component, const bw::Box& box) {
-    const Storage& storage = file_.storages[component];
-    bw::Bytes cells(box.cells() * file_.encodings[component].cell_bytes());
-    if (storage.kind == Storage::Kind::plain) {
-      read_plain(storage, box, cells.data());
-    } else {
-      read_opaque(storage, box, cells.data());
-    }
-    return cells;
+  void verify() const override {
+    if (FileStamp::of(file_.path) == file_.stamp) return;
+    throw bw::BadInput(fmt::format("{}: changed while it was being read; run again", file_.path));
   }
 
  private:
-  void read_plain(const Storage& storage, const bw::Box& box, std::byte* out) {
+  Plane whole_level(int component, std::int64_t level) {
+    const Storage& storage = file_.variables[component].storage;
+    const std::int64_t row_bytes = own_.columns * file_.encodings[component].cell_bytes();
+    if (storage.kind != Storage::Kind::plain) {
+      const std::int64_t rows_before = (level - box_.lower[depth_axis]) * own_.rows;
+      return {fetched_[component].data() + rows_before * row_bytes, row_bytes};
+    }
     const bw::Coords& strides = storage.strides;
-    const std::int64_t row_bytes = box.shape()[x_axis] * strides[x_axis];
-    const std::int64_t rows_at_once = row_bytes == strides[y_axis] ? box.shape()[y_axis] : 1;
-    const std::int64_t start = storage.offset + box.lower[time_axis] * strides[time_axis] +
-                               box.lower[x_axis] * strides[x_axis];
-    for (std::int64_t k = box.lower[depth_axis]; k < box.upper[depth_axis]; ++k) {
-      for (std::int64_t j = box.lower[y_axis]; j < box.upper[y_axis]; j += rows_at_once) {
-        read_at(start + k * strides[depth_axis] + j * strides[y_axis], rows_at_once * row_bytes,
-                out);
-        out += rows_at_once * row_bytes;
-      }
-    }
-  }
-
-  void read_at(std::int64_t offset, std::int64_t bytes, std::byte* out) {
-    if (descriptor_ < 0) descriptor_ = open(file_.path.c_str(), O_RDONLY | O_CLOEXEC);
-    for (std::int64_t done = 0; done < bytes;) {
-      const ssize_t got =
-          descriptor_ < 0 ? -1 : pread(descriptor_, out + done, bytes - done, offset + done);
-      if (got < 0 && errno == EINTR) continue;
-      if (got <= 0) {
-        throw bw::BadInput(fmt::format("{}: cannot be read: {}", file_.path,
-                                       got == 0 ? "it is truncated" : std::strerror(errno)));
-      }
-      done += got;
-    }
-  }
-
-  void read_opaque(const Storage& storage, const bw::Box& box, std::byte* out) {
-    if (!library_) library_.emplace(file_.path);
-    std::vector<std::size_t> start;
-    std::vector<std::size_t> count;
-    for (const Axis axis : file_.stored) {
-      start.push_back(box.lower[axis]);
-      count.push_back(box.shape()[axis]);
-    }
-    library_->check(nc_get_vara(library_->id(), storage.variable, start.data(), count.data(), out));
+    const std::int64_t offset = storage.offset +
+                                (snapshot_ - file_.first_snapshot) * strides[time_axis] +
+                                level * strides[depth_axis] + own_.first_row * strides[y_axis];
+    mapped_[component] =
+        mappings_.map(file_.path, offset, own_.rows * strides[y_axis], own_.rows * row_bytes);
+    return {mapped_[component].get() + own_.first_column * strides[x_axis], strides[y_axis]};
   }
 
   const InputFile& file_;
-  int descriptor_ = -1;
-  std::optional<NetcdfFile> library_;
+  Mappings& mappings_;
+  bw::Box box_;
+  Area own_ = Area::of(box_);
+  std::int64_t snapshot_;
+  const Velocities& fetched_;
+  std::int64_t level_ = -1;
+  Components<std::shared_ptr<const std::byte>> mapped_;
+  Components<Plane> planes_;
+};
+
+// One snapshot of a block, in a file's terms, and where its cells go.
+struct Order {
+  bw::Box box;
+  std::byte* out;
+};
+
+// Each chunk that any order needs, by its first cell, with the orders that need it.
+using ChunkOrders = std::map<std::array<std::int64_t, bw::max_axes>, std::vector<Order>>;
+
+void add_order(const Order& order, const bw::Coords& grain, ChunkOrders& chunks) {
+  const auto first = [&](Axis axis) { return order.box.lower[axis] / grain[axis] * grain[axis]; };
+  const bw::Coords& end = order.box.upper;
+  for (std::int64_t k = first(depth_axis); k < end[depth_axis]; k += grain[depth_axis]) {
+    for (std::int64_t j = first(y_axis); j < end[y_axis]; j += grain[y_axis]) {
+      for (std::int64_t i = first(x_axis); i < end[x_axis]; i += grain[x_axis]) {
+        chunks[{first(time_axis), k, j, i}].push_back(order);
+      }
+    }
+  }
+}
+
+// A file that the libraries have open.
+struct OpenFile {
+  explicit OpenFile(const InputFile& input) : input(input) {}
+
+  void fill(int component, const ChunkOrders& chunks) {
+    const Variable& variable = input.variables[component];
+    std::optional<ChunkReader>& reader = readers[component];
+    if (!reader) reader.emplace(library, variable, input.stored);
+    for (const auto& [origin, orders] : chunks) {
+      bw::Box chunk{bw::Coords(origin), input.shape};
+      for (int axis = 0; axis < bw::max_axes; ++axis) {
+        chunk.upper[axis] =
+            std::min(origin[axis] + variable.storage.grain[axis], input.shape[axis]);
+      }
+      reader->load(chunk);
+      for (const Order& order : orders) reader->copy(order.box, order.out);
+    }
+  }
+
+  const InputFile& input;
+  NetcdfFile library{input.path};
+  Components<std::optional<ChunkReader>> readers;
 };
 
 class NetcdfSource : public Source {
@@ -102,34 +137,38 @@ class NetcdfSource : public Source {
   }
 
   const Axes& axes() const override { return axes_; }
-  bw::Coords grain() const override { return files_[0].storages[0].grain; }
+  bw::Coords grain() const override { return file_of(0).variables[0].storage.grain; }
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
     return file_of(snapshot).encodings;
   }
 
-  std::vector<Velocities> read(const bw::Box& box) override {
-    std::vector<Velocities> snapshots;
-    for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
-      const InputFile& file = file_of(t);
-      if (!reader_ || &reader_->file() != &file) reader_.emplace(file);
-      bw::Box part = box;
-      part.lower[time_axis] = t - file.first_snapshot;
-      part.upper[time_axis] = part.lower[time_axis] + 1;
-      snapshots.push_back({reader_->read(0, part), reader_->read(1, part)});
+  std::vector<std::vector<Velocities>> fetch(std::span<const bw::Box> boxes) override {
+    std::vector<std::vector<Velocities>> fetched = Source::fetch(boxes);
+    const InputFile* last = &file_of(boxes.back().upper[time_axis] - 1);
+    for (const InputFile* file = &file_of(boxes[0].lower[time_axis]); file <= last; ++file) {
+      for (const int c : {0, 1}) {
+        if (file->variables[c].storage.kind != Storage::Kind::plain)
+          fetch(*file, c, boxes, fetched);
+      }
     }
-    return snapshots;
+    return fetched;
+  }
+
+  std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
+                               const Velocities& fetched) override {
+    return std::make_unique<FileReader>(file_of(snapshot), mappings_, box, snapshot, fetched);
   }
 
  private:
   void add(const std::string& path, const Components<std::string>& names) {
+    const FileStamp stamp = FileStamp::of(path);
     const std::optional<ClassicHeader> classic = ClassicHeader::read(path);
     const NetcdfFile file(path);
     const auto [axes, stored] =
         read_axes(file, {find_variable(file, names[0]), find_variable(file, names[1])});
-    const Variable u = inspect_variable(file, classic, names[0], stored);
-    const Variable v = inspect_variable(file, classic, names[1], stored);
-    files_.push_back(
-        {path, axes_.snapshots, stored, {u.storage, v.storage}, {u.encoding, v.encoding}});
+    const Components<Variable> variables{inspect_variable(file, classic, names[0], stored),
+                                         inspect_variable(file, classic, names[1], stored)};
+    files_.push_back({path, stamp, axes_.snapshots, axes.shape(), stored, variables});
     if (files_.size() == 1) {
       axes_ = axes;
     } else {
@@ -141,9 +180,29 @@ class NetcdfSource : public Source {
     return *std::prev(std::ranges::upper_bound(files_, snapshot, {}, &InputFile::first_snapshot));
   }
 
+  void fetch(const InputFile& file, int component, std::span<const bw::Box> boxes,
+             std::vector<std::vector<Velocities>>& fetched) {
+    ChunkOrders chunks;
+    for (std::size_t i = 0; i < boxes.size(); ++i) {
+      const bw::Box part = file.part_of(boxes[i]);
+      for (std::int64_t t = part.lower[time_axis]; t < part.upper[time_axis]; ++t) {
+        bw::Box box = part;
+        box.lower[time_axis] = t;
+        box.upper[time_axis] = t + 1;
+        bw::Bytes& cells =
+            fetched[i][file.first_snapshot + t - boxes[i].lower[time_axis]][component];
+        cells = bw::Bytes(box.cells() * file.encodings[component].cell_bytes());
+        add_order({box, cells.data()}, file.variables[component].storage.grain, chunks);
+      }
+    }
+    if (!open_ || &open_->input != &file) open_.emplace(file);
+    open_->fill(component, chunks);
+  }
+
   Axes axes_;
   std::vector<InputFile> files_;
-  std::optional<FileReader> reader_;  // a worker keeps only its latest file open
+  Mappings mappings_;
+  std::optional<OpenFile> open_;  // a worker keeps only its latest file open
 };
 
 }  // namespace

@@ -1,12 +1,13 @@
 #include "census/input/netcdf_variable.hpp"
 
 #include <fmt/format.h>
-#include <hdf5.h>
 #include <netcdf_filter.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
+
+#include "census/input/chunks.hpp"
 
 namespace census {
 namespace {
@@ -65,17 +66,6 @@ Encoding read_encoding(const NetcdfFile& file, int variable, const std::string& 
   // clang-format on
 }
 
-// Where a contiguous variable of a NetCDF-4 file starts, unless it was never written.
-std::optional<std::int64_t> hdf5_offset(const std::string& path, const std::string& name) {
-  const hid_t file = H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
-  const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
-  const haddr_t offset = H5Dget_storage_size(dataset) > 0 ? H5Dget_offset(dataset) : HADDR_UNDEF;
-  H5Dclose(dataset);
-  H5Fclose(file);
-  if (offset == HADDR_UNDEF) return std::nullopt;
-  return offset;
-}
-
 void make_plain(Variable& variable, std::int64_t offset, std::endian order, const NetcdfFile& file,
                 const std::vector<Axis>& stored) {
   Storage& storage = variable.storage;
@@ -90,6 +80,37 @@ void make_plain(Variable& variable, std::int64_t offset, std::endian order, cons
   }
 }
 
+void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const std::vector<Axis>& stored) {
+  Storage& storage = variable.storage;
+  int layout = 0;
+  int endian = 0;
+  std::array<std::size_t, bw::max_axes> chunk{};
+  file.check(nc_inq_var_chunking(file.id(), storage.variable, &layout, chunk.data()));
+  file.check(nc_inq_var_endian(file.id(), storage.variable, &endian));
+  const std::endian order = endian == NC_ENDIAN_BIG ? std::endian::big : std::endian::little;
+  if (layout != NC_CHUNKED) {
+    if (const auto offset = Hdf5Dataset(file.path(), variable.name).offset()) {
+      make_plain(variable, *offset, order, file, stored);
+    } else {
+      storage.grain[x_axis] = static_cast<std::int64_t>(
+          file.dimension_length(file.dimensions(storage.variable).back()));
+    }
+    return;
+  }
+
+  for (std::size_t i = 0; i < stored.size(); ++i) {
+    storage.grain[stored[i]] = static_cast<std::int64_t>(chunk[i]);
+  }
+  std::size_t count = 0;
+  file.check(nc_inq_var_filter_ids(file.id(), storage.variable, &count, nullptr));
+  std::vector<unsigned> filters(count);
+  file.check(nc_inq_var_filter_ids(file.id(), storage.variable, &count, filters.data()));
+  storage.deflated = !filters.empty() && filters.back() == H5Z_FILTER_DEFLATE;
+  storage.shuffled = !filters.empty() && filters.front() == H5Z_FILTER_SHUFFLE;
+  const std::size_t known = (storage.deflated ? 1 : 0) + (storage.shuffled ? 1 : 0);
+  if (known == count && order == std::endian::native) storage.kind = Storage::Kind::chunked;
+}
+
 }  // namespace
 
 int find_variable(const NetcdfFile& file, const std::string& name) {
@@ -101,32 +122,15 @@ int find_variable(const NetcdfFile& file, const std::string& name) {
 Variable inspect_variable(const NetcdfFile& file, const std::optional<ClassicHeader>& classic,
                           const std::string& name, const std::vector<Axis>& stored) {
   const int id = find_variable(file, name);
-  Variable variable{{.variable = id}, read_encoding(file, id, name)};
-  if (classic) {
-    const ClassicHeader::Variable& place = classic->variables.at(id);
-    make_plain(variable, static_cast<std::int64_t>(place.offset), std::endian::big, file, stored);
-    if (place.has_records) {
-      variable.storage.strides[stored[0]] = static_cast<std::int64_t>(classic->record_bytes);
-    }
+  Variable variable{name, {.variable = id}, read_encoding(file, id, name)};
+  if (!classic) {
+    inspect_netcdf4(variable, file, stored);
     return variable;
   }
-
-  int layout = 0;
-  int order = 0;
-  std::size_t filters = 0;
-  std::array<std::size_t, bw::max_axes> chunk{};
-  file.check(nc_inq_var_chunking(file.id(), id, &layout, chunk.data()));
-  file.check(nc_inq_var_endian(file.id(), id, &order));
-  file.check(nc_inq_var_filter_ids(file.id(), id, &filters, nullptr));
-  if (layout == NC_CONTIGUOUS) {
-    if (const auto offset = hdf5_offset(file.path(), name)) {
-      make_plain(variable, *offset, order == NC_ENDIAN_BIG ? std::endian::big : std::endian::little,
-                 file, stored);
-    }
-  } else if (filters > 0) {
-    for (std::size_t i = 0; i < stored.size(); ++i) {
-      variable.storage.grain[stored[i]] = static_cast<std::int64_t>(chunk[i]);
-    }
+  const ClassicHeader::Variable& place = classic->variables.at(id);
+  make_plain(variable, static_cast<std::int64_t>(place.offset), std::endian::big, file, stored);
+  if (place.has_records) {
+    variable.storage.strides[stored[0]] = static_cast<std::int64_t>(classic->record_bytes);
   }
   return variable;
 }

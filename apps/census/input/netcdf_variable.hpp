@@ -9,20 +9,26 @@ namespace census {
 // How u or v lies in one file.
 struct Storage {
   enum class Kind {
-    plain,   // in C order at a known offset, so that it is read without any library
-    opaque,  // only the NetCDF library can read it
+    plain,    // in C order at a known offset, so that it can be mapped
+    chunked,  // in chunks that ChunkReader decodes by itself
+    opaque,   // only the NetCDF library can read it
   };
 
   Kind kind = Kind::opaque;
   int variable = 0;
-  bw::Coords grain{1, 1, 1, 1};  // of its compressed chunks
 
   // If plain, in bytes: where it starts, and the step along each axis.
   std::int64_t offset = 0;
   bw::Coords strides{0, 0, 0, 0};
+
+  // Otherwise, the shape of what is read at once.
+  bw::Coords grain{1, 1, 1, 1};
+  bool shuffled = false;
+  bool deflated = false;
 };
 
 struct Variable {
+  std::string name;
   Storage storage;
   Encoding encoding;
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
+#include <memory>
 
 #include "census/geometry.hpp"
 #include "census/input/encoding.hpp"
@@ -16,7 +17,45 @@ using Components = std::array<T, 2>;
 // The cells of a box in one snapshot, in C order and still encoded.
 using Velocities = Components<bw::Bytes>;
 
+// A rectangle of one level.
+struct Area {
+  std::int64_t first_row = 0;
+  std::int64_t first_column = 0;
+  std::int64_t rows = 0;
+  std::int64_t columns = 0;
+
+  static Area of(const bw::Box& box) {
+    return {box.lower[y_axis], box.lower[x_axis], box.upper[y_axis] - box.lower[y_axis],
+            box.upper[x_axis] - box.lower[x_axis]};
+  }
+  std::int64_t cells() const { return rows * columns; }
+  bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
+};
+
+// The encoded cells of an area, wherever they happen to lie.
+struct Plane {
+  const std::byte* first = nullptr;
+  std::int64_t stride_bytes = 0;  // from one row to the next
+
+  const std::byte* row(std::int64_t index) const { return first + index * stride_bytes; }
+};
+
+// Reads from one snapshot of one box.
+class Reader {
+ public:
+  virtual ~Reader() = default;
+
+  // Valid until the next call.
+  virtual Components<Plane> read(std::int64_t level, const Area& area) = 0;
+
+  // Throws bw::BadInput if the input has changed, so that what was read cannot be trusted.
+  virtual void verify() const {}
+};
+
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
+//
+// Fresh memory costs more than the census's arithmetic, so a block keeps a copy of its cells only
+// if they are dear to get. Otherwise they are used where they lie, or made as they are needed.
 class Source {
  public:
   virtual ~Source() = default;
@@ -27,8 +66,16 @@ class Source {
   // The shape of the pieces that can only be read whole.
   virtual bw::Coords grain() const { return {1, 1, 1, 1}; }
 
-  // One entry for each snapshot of `box`.
-  virtual std::vector<Velocities> read(const bw::Box& box) = 0;
+  // What a block has to keep of each snapshot of each box. A grain that boxes share is read once.
+  virtual std::vector<std::vector<Velocities>> fetch(std::span<const bw::Box> boxes);
+
+  // `fetched` outlives the reader.
+  virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
+                                       const Velocities& fetched) = 0;
 };
+
+// Copies of some areas of the reader's box, each through all of its levels.
+std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
+                                   const bw::Box& box, std::span<const Area> areas);
 
 }  // namespace census

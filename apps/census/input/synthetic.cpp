@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "census/kernel.hpp"
 
 namespace census {
 namespace {
+
+constexpr double latitudes = 140;  // degrees, from the southern edge to the northern
+constexpr double most_tilt = 4;    // cells
 
 // Random numbers that are a function of a few whole numbers.
 class Dice {
@@ -53,8 +57,7 @@ class Terrain {
     for (std::int64_t j = 0; j < side; ++j) {
       for (std::int64_t i = 0; i < side; ++i) {
         const std::int64_t row = (2 * j + 1) * rows_ / (2 * side);
-        samples_.push_back(
-            heights({{row, i * columns_ / side}, {row + 1, i * columns_ / side + 1}})[0]);
+        samples_.push_back(heights({row, i * columns_ / side, 1, 1})[0]);
       }
     }
     std::ranges::sort(samples_);
@@ -65,8 +68,7 @@ class Terrain {
     return samples_[whole((1 - share) * static_cast<double>(samples_.size()))];
   }
 
-  // Over rows and columns.
-  std::vector<float> heights(const bw::Box& area) const {
+  std::vector<float> heights(const Area& area) const {
     std::vector<float> heights(area.cells());
     float amplitude = 1;
     for (std::int64_t knots = 7; knots == 7 || knots * 2 < columns_; knots *= 3) {
@@ -78,15 +80,15 @@ class Terrain {
 
  private:
   // Interpolates between random heights on a lattice that has `knots` around the globe.
-  void add_noise(const bw::Box& area, std::int64_t knots, float amplitude, float* heights) const {
-    const std::int64_t width = area.shape()[1];
+  void add_noise(const Area& area, std::int64_t knots, float amplitude, float* heights) const {
+    const std::int64_t width = area.columns;
     const auto line = [&](std::int64_t knot_row) {
       std::vector<float> values(width);
       for (std::int64_t i = 0; i < width;) {
-        const std::int64_t knot = (area.lower[1] + i) * knots / columns_;
+        const std::int64_t knot = (area.first_column + i) * knots / columns_;
         const double west = Dice(seed_, knots, knot_row, knot).between(0, amplitude);
         const double east = Dice(seed_, knots, knot_row, (knot + 1) % knots).between(0, amplitude);
-        for (std::int64_t past = (area.lower[1] + i) * knots - knot * columns_;
+        for (std::int64_t past = (area.first_column + i) * knots - knot * columns_;
              i < width && past < columns_; ++i, past += knots) {
           const double share = static_cast<double>(past) / static_cast<double>(columns_);
           values[i] = static_cast<float>(west + (east - west) * share);
@@ -97,7 +99,7 @@ class Terrain {
     std::int64_t knot_row = -1;
     std::vector<float> south;
     std::vector<float> north;
-    for (std::int64_t j = area.lower[0]; j < area.upper[0]; ++j, heights += width) {
+    for (std::int64_t j = area.first_row; j < area.first_row + area.rows; ++j, heights += width) {
       const double place = static_cast<double>(j * knots) / static_cast<double>(2 * rows_);
       if (whole(place) != knot_row) {
         knot_row = whole(place);
@@ -125,17 +127,29 @@ struct Vortex {
   float spin = 0;
   float tilt_x = 0;  // from the top of a layer to its bottom
   float tilt_y = 0;
+
+  bool may_touch(const Area& area) const {
+    const auto near = [&](double centre, std::int64_t cells) {
+      return centre > -radius - most_tilt &&
+             centre < static_cast<double>(cells) + radius + most_tilt;
+    };
+    return near(y - static_cast<double>(area.first_row), area.rows) &&
+           near(static_cast<double>(column - area.first_column) + x, area.columns);
+  }
 };
 
-// One level of a box, in rows that have room for a whole vector past their end.
-struct Canvas {
-  std::int64_t first_row;
-  std::int64_t first_column;
-  std::int64_t rows;
-  std::int64_t columns;
-  std::int64_t stride = columns + lanes;
-  std::vector<float> u = std::vector<float>(rows * stride);
-  std::vector<float> v = u;
+// An area, in rows that have room for a whole vector past their end.
+struct Canvas : Area {
+  std::int64_t stride = 0;
+  std::vector<float> u;
+  std::vector<float> v;
+
+  void clear(const Area& area) {
+    static_cast<Area&>(*this) = area;
+    stride = columns + lanes;
+    u.assign(rows * stride, 0);
+    v.assign(rows * stride, 0);
+  }
 };
 
 CENSUS_KERNEL void paint(const Vortex& vortex, float depth_share, Canvas& canvas) {
@@ -168,97 +182,55 @@ CENSUS_KERNEL void paint(const Vortex& vortex, float depth_share, Canvas& canvas
   }
 }
 
-CENSUS_KERNEL void finish_row(const float* __restrict painted, float scale, float flow,
-                              const float* __restrict heights, float sea_level, std::int64_t count,
-                              float* __restrict out) {
-  for (std::int64_t i = 0; i < count; ++i) {
-    out[i] = heights[i] > sea_level ? undefined : (painted[i] + flow) * scale;
+CENSUS_KERNEL void finish_row(float* __restrict painted, float scale, float flow,
+                              const float* __restrict heights, float sea_level,
+                              std::int64_t count) {
+  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
+    painted[i] = heights[i] > sea_level ? undefined : (painted[i] + flow) * scale;
   }
 }
 
-class Synthetic : public Source {
+// Vortices stand in zonal files, each of which drifts at its own speed. All lengths are in cells.
+class Currents {
  public:
-  Synthetic(const bw::Coords& shape, std::uint64_t seed)
-      : shape_(shape), seed_(seed), terrain_(shape, seed) {
-    const auto evenly = [&](Axis axis, double first, double step) {
-      std::vector<double> values(shape[axis]);
-      for (std::size_t i = 0; i < values.size(); ++i)
-        values[i] = first + step * static_cast<double>(i);
-      return values;
-    };
-    const double dx = 360 / extent(x_axis);
-    const double dy = 140 / extent(y_axis);
-    axes_ = {.snapshots = shape[time_axis],
-             .time = {evenly(time_axis, 0, 1), "days since 2000-01-01"},
-             .depth = {evenly(depth_axis, 0, 1), "m"},
-             .y = {evenly(y_axis, dy / 2 - 70, dy), "degrees_north", metres_per_degree},
-             .x = {evenly(x_axis, dx / 2, dx), "degrees_east", metres_per_degree},
-             .spherical = true};
-    for (double& level : axes_.depth.values) level = 5 + level * (10 + 2 * level);
-  }
-
-  const Axes& axes() const override { return axes_; }
-  const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const override {
-    return encodings_;
-  }
-
-  std::vector<Velocities> read(const bw::Box& box) override {
-    const bw::Box area{{box.lower[y_axis], box.lower[x_axis]},
-                       {box.upper[y_axis], box.upper[x_axis]}};
-    const std::vector<float> heights = terrain_.heights(area);
-    const std::size_t bytes = box.shape()[depth_axis] * area.cells() * sizeof(float);
-    Canvas canvas{area.lower[0], area.lower[1], area.shape()[0], area.shape()[1]};
-    std::vector<Velocities> snapshots;
-    for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
-      const Velocities& out =
-          snapshots.emplace_back(Velocities{bw::Bytes(bytes), bw::Bytes(bytes)});
-      const std::vector<Vortex> vortices = vortices_near(area, t);
-      for (std::int64_t k = box.lower[depth_axis]; k < box.upper[depth_axis]; ++k) {
-        const std::int64_t offset = (k - box.lower[depth_axis]) * area.cells();
-        make_level(k, vortices, heights, canvas, reinterpret_cast<float*>(out[0].data()) + offset,
-                   reinterpret_cast<float*>(out[1].data()) + offset);
-      }
-    }
-    return snapshots;
-  }
-
- private:
-  // Vortices stand in zonal files, each of which drifts at its own speed. All in cells.
-  static constexpr double spacing = 21;
-  static constexpr double reach = 30;  // from a vortex's place in its file to its furthest effect
-  // The flow reverses from one layer to the next, so a deep ocean has as many eddies for its size.
-  static constexpr std::int64_t layer_levels = 16;
-
-  double extent(Axis axis) const { return static_cast<double>(shape_[axis]); }
+  Currents(const bw::Coords& shape, std::uint64_t seed)
+      : rows_(static_cast<double>(shape[y_axis])),
+        columns_(static_cast<double>(shape[x_axis])),
+        seed_(seed) {}
 
   // 1 along the middle of each of three jets, and 0 half way between them.
   double jet(double y) const {
-    const double across = 0.5 + 0.5 * wave(3 * y / extent(y_axis) - 0.25);
+    const double across = 0.5 + 0.5 * wave(3 * y / rows_ - 0.25);
     return across * across;
   }
 
-  std::vector<Vortex> vortices_near(const bw::Box& area, std::int64_t snapshot) const {
-    const std::int64_t count =
-        std::max<std::int64_t>(whole(extent(x_axis) / spacing / 2 + 0.5), 1) * 2;
-    const double step = extent(x_axis) / static_cast<double>(count);
-    const auto from = [&](int axis) { return static_cast<double>(area.lower[axis]) - reach; };
-    const auto to = [&](int axis) { return static_cast<double>(area.upper[axis]) + reach; };
+  // Always in the same order, as their velocities are summed in it.
+  std::vector<Vortex> vortices_near(const Area& area, std::int64_t snapshot) const {
+    const std::int64_t count = std::max<std::int64_t>(whole(columns_ / spacing / 2 + 0.5), 1) * 2;
+    const double step = columns_ / static_cast<double>(count);
+    const auto steps = [](std::int64_t cell, double beyond, double size) {
+      return whole((static_cast<double>(cell) + beyond) / size);
+    };
     const auto time = static_cast<double>(snapshot);
     std::vector<Vortex> vortices;
-    for (std::int64_t file = whole(from(0) / spacing); file <= whole(to(0) / spacing); ++file) {
+    const std::int64_t last_file = steps(area.first_row + area.rows, reach, spacing);
+    for (std::int64_t file = steps(area.first_row, -reach, spacing); file <= last_file; ++file) {
       const double y = static_cast<double>(file) * spacing;
       const double drift = (3 * jet(y) - 1) * time;
-      for (std::int64_t i = whole((from(1) - drift) / step); i <= whole((to(1) - drift) / step);
-           ++i) {
+      const std::int64_t last = steps(area.first_column + area.columns, reach - drift, step);
+      for (std::int64_t i = steps(area.first_column, -reach - drift, step); i <= last; ++i) {
         Dice dice(seed_, file, wrapped(i, count));
-        const bool present = dice.between(0, 1) < 0.55 + 0.9 * jet(y);
-        if (!present) continue;
+        if (dice.between(0, 1) > 0.55 + 0.9 * jet(y)) continue;
         const double x = static_cast<double>(i) * step + drift;
         vortices.push_back(make_vortex(dice, x, y, time, (file + i) % 2 == 0 ? 1 : -1));
       }
     }
     return vortices;
   }
+
+ private:
+  static constexpr double spacing = 21;
+  static constexpr double reach = 30;  // from a vortex's place in its file to its furthest effect
 
   Vortex make_vortex(Dice& dice, double x, double y, double time, double sign) const {
     const auto swing = [&](double shortest, double longest) {
@@ -271,41 +243,118 @@ class Synthetic : public Source {
             .y = y + 4.5 * swing(25, 60),
             .radius = static_cast<float>(dice.between(12, 18)),
             .spin = static_cast<float>(sign * life * dice.between(0.05, 0.07) * (1 + 0.3 * jet(y))),
-            .tilt_x = static_cast<float>(dice.between(-4, 4)),
-            .tilt_y = static_cast<float>(dice.between(-4, 4))};
+            .tilt_x = static_cast<float>(dice.between(-most_tilt, most_tilt)),
+            .tilt_y = static_cast<float>(dice.between(-most_tilt, most_tilt))};
   }
 
-  void make_level(std::int64_t level, const std::vector<Vortex>& vortices,
-                  const std::vector<float>& heights, Canvas& canvas, float* u, float* v) const {
-    const std::int64_t layers = divide_up(shape_[depth_axis], layer_levels);
-    const double depth = (static_cast<double>(level) + 0.5) / extent(depth_axis);
-    const double layer = depth * static_cast<double>(layers);
-    const bool reversed = whole(layer) % 2 == 1;
-    const double down = reversed ? std::ceil(layer) - layer : layer - std::floor(layer);
-    std::ranges::fill(canvas.u, 0);
-    std::ranges::fill(canvas.v, 0);
-    for (const Vortex& vortex : vortices) paint(vortex, static_cast<float>(down), canvas);
+  double rows_;
+  double columns_;
+  std::uint64_t seed_;
+};
 
-    const float sea_level = terrain_.sea_level(0.28 + 0.04 * depth);
-    const double strength = (reversed ? -1 : 1) * (1 - 0.6 * depth);
-    const double aspect = (360 / extent(x_axis)) / (140 / extent(y_axis));
-    for (std::int64_t j = 0; j < canvas.rows; ++j) {
-      // Scaling u by the shape of a cell keeps the flow free of divergence.
-      const std::int64_t row = canvas.first_row + j;
-      const double narrowing = aspect * wave(axes_.y.values[row] / 360 + 0.25);
-      const std::int64_t at = j * canvas.columns;
-      finish_row(&canvas.u[j * canvas.stride], static_cast<float>(strength * narrowing),
-                 static_cast<float>(0.2 * jet(static_cast<double>(row))), &heights[at], sea_level,
-                 canvas.columns, u + at);
-      finish_row(&canvas.v[j * canvas.stride], static_cast<float>(strength), 0, &heights[at],
-                 sea_level, canvas.columns, v + at);
+struct Ocean {
+  Axes axes;
+  Terrain terrain;
+  Currents currents;
+};
+
+class Painter : public Reader {
+ public:
+  Painter(const Ocean& ocean, const Area& bounds, std::int64_t snapshot)
+      : ocean_(ocean),
+        bounds_(bounds),
+        heights_(ocean.terrain.heights(bounds)),
+        vortices_(ocean.currents.vortices_near(bounds, snapshot)) {
+    heights_.resize(heights_.size() + lanes);
+    // Scaling u by the shape of a cell keeps the flow free of divergence.
+    const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
+                          (latitudes * static_cast<double>(ocean.axes.x.values.size()));
+    for (std::int64_t row = bounds.first_row; row < bounds.first_row + bounds.rows; ++row) {
+      narrowing_.push_back(
+          static_cast<float>(aspect * wave(ocean.axes.y.values[row] / 360 + 0.25)));
+      flow_.push_back(static_cast<float>(0.2 * ocean.currents.jet(static_cast<double>(row))));
     }
   }
 
-  bw::Coords shape_;
-  std::uint64_t seed_;
-  Terrain terrain_;
-  Axes axes_;
+  Components<Plane> read(std::int64_t level, const Area& area) override {
+    const std::int64_t levels = std::ssize(ocean_.axes.depth.values);
+    const double depth = (static_cast<double>(level) + 0.5) / static_cast<double>(levels);
+    const double layer = depth * static_cast<double>(divide_up(levels, layer_levels));
+    const bool reversed = whole(layer) % 2 == 1;
+    const double down = reversed ? 1 - (layer - std::floor(layer)) : layer - std::floor(layer);
+    canvas_.clear(area);
+    for (const Vortex& vortex : vortices_) {
+      if (vortex.may_touch(area)) paint(vortex, static_cast<float>(down), canvas_);
+    }
+
+    const float sea_level = ocean_.terrain.sea_level(0.28 + 0.04 * depth);
+    const auto strength = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
+    const std::int64_t count = round_up(area.columns, lanes);
+    for (std::int64_t j = 0; j < area.rows; ++j) {
+      const std::int64_t row = area.first_row - bounds_.first_row + j;
+      const float* heights =
+          &heights_[row * bounds_.columns + area.first_column - bounds_.first_column];
+      finish_row(&canvas_.u[j * canvas_.stride], strength * narrowing_[row], flow_[row], heights,
+                 sea_level, count);
+      finish_row(&canvas_.v[j * canvas_.stride], strength, 0, heights, sea_level, count);
+    }
+    const auto plane = [&](const std::vector<float>& values) {
+      return Plane{reinterpret_cast<const std::byte*>(values.data()),
+                   canvas_.stride * static_cast<std::int64_t>(sizeof(float))};
+    };
+    return {plane(canvas_.u), plane(canvas_.v)};
+  }
+
+ private:
+  // The flow reverses from one layer to the next, so a deep ocean has as many eddies for its size.
+  static constexpr std::int64_t layer_levels = 16;
+
+  const Ocean& ocean_;
+  Area bounds_;
+  std::vector<float> heights_;
+  std::vector<Vortex> vortices_;
+  std::vector<float> narrowing_;  // of each row
+  std::vector<float> flow_;       // of the jets, in each row
+  Canvas canvas_;
+};
+
+Axes make_axes(const bw::Coords& shape) {
+  const auto middles = [&](Axis axis, double edge, double length) {
+    std::vector<double> values(shape[axis]);
+    const double step = length / static_cast<double>(shape[axis]);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      values[i] = edge + step * (static_cast<double>(i) + 0.5);
+    }
+    return values;
+  };
+  Axes axes{.snapshots = shape[time_axis],
+            .time = {std::vector<double>(shape[time_axis]), "days since 2000-01-01"},
+            .depth = {std::vector<double>(shape[depth_axis]), "m"},
+            .y = {middles(y_axis, -latitudes / 2, latitudes), "degrees_north", metres_per_degree},
+            .x = {middles(x_axis, 0, 360), "degrees_east", metres_per_degree},
+            .spherical = true};
+  std::iota(axes.time.values.begin(), axes.time.values.end(), 0);
+  std::iota(axes.depth.values.begin(), axes.depth.values.end(), 0);
+  for (double& level : axes.depth.values) level = 5 + level * (10 + 2 * level);
+  return axes;
+}
+
+class Synthetic : public Source {
+ public:
+  Synthetic(const bw::Coords& shape, std::uint64_t seed)
+      : ocean_{make_axes(shape), Terrain(shape, seed), Currents(shape, seed)} {}
+
+  const Axes& axes() const override { return ocean_.axes; }
+  const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const override {
+    return encodings_;
+  }
+  std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
+                               const Velocities& /*fetched*/) override {
+    return std::make_unique<Painter>(ocean_, Area::of(box), snapshot);
+  }
+
+ private:
+  Ocean ocean_;
   Components<Encoding> encodings_;
 };
 

@@ -10,6 +10,11 @@ namespace {
 
 using Attributes = NetcdfFile::Attributes;
 
+struct Band {
+  bw::Box box;
+  Velocities cells;
+};
+
 Attributes time_attributes(const Axes& axes) {
   return {{"standard_name", "time"}, {"units", axes.time.units}, {"calendar", axes.calendar}};
 }
@@ -149,16 +154,15 @@ void write_field(Source& source, std::int64_t first, std::int64_t end, const std
   const Components<int> variables{add_component("u", "eastward_sea_water_velocity"),
                                   add_component("v", "northward_sea_water_velocity")};
 
-  using Band = std::pair<bw::Box, Velocities>;
   InOrder<Band> bands([&](const Band& band) {
     std::array<std::size_t, bw::max_axes> start{};
     std::array<std::size_t, bw::max_axes> count{};
-    std::ranges::copy(band.first.lower, start.begin());
-    std::ranges::copy(band.first.shape(), count.begin());
+    std::ranges::copy(band.box.lower, start.begin());
+    std::ranges::copy(band.box.shape(), count.begin());
     start[time_axis] -= first;
     for (const int c : {0, 1}) {
       file.check(
-          nc_put_vara(file.id(), variables[c], start.data(), count.data(), band.second[c].data()));
+          nc_put_vara(file.id(), variables[c], start.data(), count.data(), band.cells[c].data()));
     }
   });
   const bw::Coords shape = axes.shape();
@@ -169,7 +173,10 @@ void write_field(Source& source, std::int64_t first, std::int64_t end, const std
       const bw::Box box{
           {t, 0, j, 0},
           {t + 1, shape[depth_axis], std::min(j + rows, shape[y_axis]), shape[x_axis]}};
-      bands.add([&source, box] { return Band(box, source.read(box)[0]); });
+      bands.add([&source, box, t] {
+        return Band{box, copy_areas(*source.open(box, t, {}), source.encodings(t), box,
+                                    std::array{Area::of(box)})[0]};
+      });
     }
   }
   bands.finish();

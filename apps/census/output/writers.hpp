@@ -12,7 +12,10 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
 // As CF point data, with a variable for each column.
 void write_netcdf(const Catalog& catalog, const Axes& axes, const std::string& path);
 
-// The velocities of the snapshots from `first` up to, but not including, `end`. They are float32.
+// As a PNG.
+void write_map(const Catalog& catalog, Source& source, bool zero_is_land, const std::string& path);
+
+// The snapshots of a synthetic source from `first` up to, but not including, `end`.
 void write_field(Source& source, std::int64_t first, std::int64_t end, const std::string& path);
 
 }  // namespace census

@@ -1,0 +1,120 @@
+#include "census/input/chunks.hpp"
+
+#include <hdf5.h>
+#include <libdeflate.h>
+
+#include <algorithm>
+
+#include "census/kernel.hpp"
+
+namespace census {
+namespace {
+
+// A shuffled chunk has the first bytes of all its cells, then the second bytes, and so on.
+template <int Bytes>
+CENSUS_KERNEL void unshuffle(const std::byte* __restrict first_bytes, std::int64_t chunk_cells,
+                             std::int64_t count, std::byte* __restrict out) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    for (int byte = 0; byte < Bytes; ++byte) {
+      out[i * Bytes + byte] = first_bytes[byte * chunk_cells + i];
+    }
+  }
+}
+
+std::int64_t index_in(const bw::Coords& lower, const bw::Coords& shape, const bw::Coords& cell) {
+  std::int64_t index = 0;
+  for (int axis = 0; axis < bw::max_axes; ++axis) {
+    index = index * shape[axis] + cell[axis] - lower[axis];
+  }
+  return index;
+}
+
+}  // namespace
+
+Hdf5Dataset::Hdf5Dataset(const std::string& path, const std::string& name)
+    : file_(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT)),
+      dataset_(H5Dopen2(file_, name.c_str(), H5P_DEFAULT)) {}
+
+Hdf5Dataset::~Hdf5Dataset() {
+  H5Dclose(dataset_);
+  H5Fclose(file_);
+}
+
+std::optional<std::int64_t> Hdf5Dataset::offset() const {
+  const haddr_t offset = H5Dget_storage_size(dataset_) > 0 ? H5Dget_offset(dataset_) : HADDR_UNDEF;
+  if (offset == HADDR_UNDEF) return std::nullopt;
+  return offset;
+}
+
+bool Hdf5Dataset::read_chunk(std::span<const std::size_t> origin,
+                             std::vector<std::byte>& stored) const {
+  const std::vector<hsize_t> at(origin.begin(), origin.end());
+  hsize_t bytes = 0;
+  if (H5Dget_chunk_storage_size(dataset_, at.data(), &bytes) < 0 || bytes == 0) return false;
+  stored.resize(bytes);
+  std::uint32_t skipped = 0;
+  return H5Dread_chunk(dataset_, H5P_DEFAULT, at.data(), &skipped, stored.data()) >= 0 &&
+         skipped == 0;
+}
+
+ChunkReader::ChunkReader(const NetcdfFile& file, const Variable& variable,
+                         const std::vector<Axis>& axes)
+    : file_(file),
+      storage_(variable.storage),
+      axes_(axes),
+      cell_bytes_(variable.encoding.cell_bytes()),
+      dataset_(file.path(), variable.name),
+      inflater_(libdeflate_alloc_decompressor(), libdeflate_free_decompressor) {}
+
+void ChunkReader::load(const bw::Box& chunk) {
+  chunk_ = chunk;
+  std::vector<std::size_t> origin;
+  std::vector<std::size_t> count;
+  for (const Axis axis : axes_) {
+    origin.push_back(chunk.lower[axis]);
+    count.push_back(chunk.shape()[axis]);
+  }
+  if (storage_.kind == Storage::Kind::chunked && load_directly(origin)) return;
+  shape_ = chunk.shape();
+  shuffled_ = false;
+  cells_.resize(chunk.cells() * cell_bytes_);
+  file_.check(
+      nc_get_vara(file_.id(), storage_.variable, origin.data(), count.data(), cells_.data()));
+}
+
+bool ChunkReader::load_directly(std::span<const std::size_t> origin) {
+  shape_ = storage_.grain;
+  shuffled_ = storage_.shuffled && cell_bytes_ > 1;
+  const std::size_t bytes = shape_.product() * cell_bytes_;
+  if (!storage_.deflated) return dataset_.read_chunk(origin, cells_) && cells_.size() == bytes;
+  cells_.resize(bytes);
+  return inflater_ && dataset_.read_chunk(origin, stored_) &&
+         libdeflate_zlib_decompress(inflater_.get(), stored_.data(), stored_.size(), cells_.data(),
+                                    bytes, nullptr) == LIBDEFLATE_SUCCESS;
+}
+
+void ChunkReader::copy(const bw::Box& box, std::byte* out) const {
+  const bw::Box common = box.intersect(chunk_);
+  if (common.cells() == 0) return;
+  const auto gather = cell_bytes_ == 2   ? unshuffle<2>
+                      : cell_bytes_ == 4 ? unshuffle<4>
+                                         : unshuffle<8>;
+  const std::int64_t chunk_cells = shape_.product();
+  const bw::Coords shape = box.shape();
+  const Area area = Area::of(common);
+  bw::Coords cell = common.lower;
+  for (; cell[depth_axis] < common.upper[depth_axis]; ++cell[depth_axis]) {
+    std::int64_t from = index_in(chunk_.lower, shape_, cell);
+    std::int64_t to = index_in(box.lower, shape, cell);
+    for (std::int64_t j = 0; j < area.rows; ++j, from += shape_[x_axis], to += shape[x_axis]) {
+      if (shuffled_) {
+        gather(&cells_[from], chunk_cells, area.columns, out + to * cell_bytes_);
+      } else {
+        std::memcpy(out + to * cell_bytes_, &cells_[from * cell_bytes_],
+                    area.columns * cell_bytes_);
+      }
+    }
+  }
+}
+
+}  // namespace census

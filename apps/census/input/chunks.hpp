@@ -1,0 +1,56 @@
+#pragma once
+
+#include "census/input/netcdf_variable.hpp"
+
+struct libdeflate_decompressor;
+
+namespace census {
+
+// A variable of a NetCDF-4 file, opened through HDF5, which tells more about how it is stored.
+class Hdf5Dataset {
+ public:
+  Hdf5Dataset(const std::string& path, const std::string& name);
+  Hdf5Dataset(const Hdf5Dataset&) = delete;
+  Hdf5Dataset& operator=(const Hdf5Dataset&) = delete;
+  ~Hdf5Dataset();
+
+  // Where it starts in the file, if it is contiguous and has been written.
+  std::optional<std::int64_t> offset() const;
+
+  // A chunk as it is stored. False if it was never written, or skipped one of the filters.
+  bool read_chunk(std::span<const std::size_t> origin, std::vector<std::byte>& stored) const;
+
+ private:
+  std::int64_t file_;
+  std::int64_t dataset_;
+};
+
+// Reads a variable one whole chunk at a time. The usual filters, shuffle and deflate, are undone
+// here, several times as fast as by the NetCDF library, to which all else is left.
+class ChunkReader {
+ public:
+  ChunkReader(const NetcdfFile& file, const Variable& variable, const std::vector<Axis>& axes);
+
+  // `chunk` is cut off at the edges of the variable. Throws bw::BadInput.
+  void load(const bw::Box& chunk);
+
+  // Copies the loaded cells that are in `box`, a box of one snapshot, to their places in `out`.
+  void copy(const bw::Box& box, std::byte* out) const;
+
+ private:
+  bool load_directly(std::span<const std::size_t> origin);
+
+  const NetcdfFile& file_;
+  const Storage& storage_;
+  const std::vector<Axis>& axes_;
+  std::int64_t cell_bytes_;
+  Hdf5Dataset dataset_;
+  std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> inflater_;
+  std::vector<std::byte> stored_;
+  std::vector<std::byte> cells_;
+  bw::Box chunk_;
+  bw::Coords shape_;  // of `cells_`
+  bool shuffled_ = false;
+};
+
+}  // namespace census
