@@ -1,0 +1,51 @@
+"""For one cut, the catalog is the same to the byte whatever the layout, schedule or faults."""
+
+import pytest
+from oceans import census, check, swirls
+
+CUT = "--smooth 3 --blocks 4,1,4,4"
+LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
+# The ghost swap, a merge of three levels and its way back, three exchanges, and the last merge.
+ROUNDS = 11
+
+
+@pytest.fixture
+def ocean(jobs):
+    return swirls((6, 3, 40, 60)).write(jobs.folder / "ocean.nc")
+
+
+@pytest.fixture
+def expected(jobs, ocean):
+    catalog = census(jobs, ocean, CUT, name="expected.csv", layout="--processes 1")
+    assert check(catalog, ocean, "--smooth 3")
+    return catalog.read_bytes()
+
+
+@pytest.mark.parametrize("cut, layouts", [
+    (CUT, ["--processes 7", "--machines 3 --processes 2 --commit every", "--schedule 64"]),
+    ("--blocks 3,2,5,3", ["--schedule 90", "--schedule 3,5,6", "--machines 2 --schedule 2,45"]),
+    ("", ["--processes 5", "--machines 4 --processes 1"]),
+])
+def test_layouts_and_schedules(jobs, ocean, cut, layouts):
+    layouts = [each if "--processes" in each else f"{each} --processes 3" for each in layouts]
+    catalogs = {census(jobs, ocean, cut, layout=layout).read_bytes()
+                for layout in ["--processes 1", *layouts]}
+    assert len(catalogs) == 1
+
+
+@pytest.mark.parametrize("how", ["", "--commit every", "--commit every --recovery rollback"])
+@pytest.mark.parametrize("victim", ["m0", "m2"], ids=["coordinator", "follower"])
+@pytest.mark.parametrize("round", range(1, ROUNDS + 1))
+def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, round, victim, how):
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", ocean, CUT, "-o", catalog, LAYOUT, how, f"--kill {victim}@{round}")
+    assert job.outcome()["recoveries"] >= 1
+    assert not (job.dir / victim).exists()
+    assert catalog.read_bytes() == expected
+
+
+@pytest.mark.parametrize("round", [1, 6])
+def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
+    ocean = swirls((6, 3, 40, 60), storage=dict(zlib=True, chunksizes=(2, 1, 40, 60)))
+    path = ocean.write(jobs.folder / "ocean.nc")
+    assert check(census(jobs, path, CUT, layout=f"{LAYOUT} --kill m1@{round}"), path, "--smooth 3")

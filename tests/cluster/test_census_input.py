@@ -1,0 +1,128 @@
+"""Bad input gets one clear line, exit status 2, and leaves no file."""
+
+import os
+
+import netCDF4
+import numpy as np
+import pytest
+from harness import blockwork
+from oceans import swirls
+
+pytestmark = pytest.mark.sanitized
+
+SHAPE = (2, 2, 12, 16)
+
+
+@pytest.fixture
+def refused(tmp_path):
+    """Runs a command in a folder that holds a good ocean.nc, and returns its complaint."""
+    swirls(SHAPE).write(tmp_path / "ocean.nc")
+
+    def run(command):
+        before = sorted(tmp_path.iterdir())
+        done = blockwork(command, cwd=tmp_path)
+        assert (done.returncode, done.stdout, done.stderr.count("\n")) == (2, "", 1), done.stderr
+        assert sorted(tmp_path.iterdir()) == before
+        return done.stderr
+
+    return run
+
+
+@pytest.mark.parametrize("command, says", [
+    ("census absent.nc -o c.csv", "absent.nc"),
+    ("census . -o c.csv", "directory"),
+    ("census ocean.nc --u east -o c.csv", "time, depth, y, x, u, v"),
+    ("census ocean.nc --u x --v x -o c.csv", "axes"),
+    ("census ocean.nc", "--output"),
+    ("census -o c.csv", "--synthetic"),
+    ("census ocean.nc --synthetic 1,1,9,9 -o c.csv", "either"),
+    ("census ocean.nc -o c.txt", ".csv or .nc"),
+    ("census ocean.nc -o absent/c.csv", "cannot write absent/c.csv"),
+    ("census ocean.nc -o /proc/c.csv", "cannot write"),
+    ("census ocean.nc -o ./ocean.nc", "replace the input"),
+    ("census ocean.nc -o c.csv --map absent/m.png", "cannot write absent/m.png"),
+    ("census ocean.nc -o c.csv --blocks 2,2", "T,Z,Y,X"),
+    ("census ocean.nc -o c.csv --blocks 1,0,1,1", "positive"),
+    ("census ocean.nc -o c.csv --blocks 1,3,1,1", "depth"),
+    ("census ocean.nc -o c.csv --blocks 1,1,3,4 --schedule 5,2", "12"),
+    ("census ocean.nc -o c.csv --smooth -1", "--smooth"),
+    ("census ocean.nc -o c.csv --smooth many", "--smooth"),
+    ("census ocean.nc -o c.csv --sigma nan", "--sigma"),
+    ("census ocean.nc -o c.csv --threshold 1e-11", "negative"),
+    ("census ocean.nc -o c.csv --smoth 3", "--smoth"),
+    ("census --synthetic 1,1,9,x -o c.csv", "T,Z,Y,X"),
+    ("census --synthetic 1,9,99999,99999 --blocks 1,1,1,1 -o c.csv", "more --blocks"),
+    ("synth 4,1,9,9 --snapshots 3:5 -o s.nc", "--snapshots"),
+    ("synth 4,1,9,9 --snapshots 2:2 -o s.nc", "--snapshots"),
+    ("synth 4,1,9,9 -o absent/s.nc", "cannot write"),
+])
+def test_bad_usage(refused, command, says):
+    assert says in refused(command)
+
+
+@pytest.mark.parametrize("records", [False, True])
+@pytest.mark.parametrize("format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET",
+                                    "NETCDF3_64BIT_DATA", "NETCDF4"])
+def test_truncated_files(refused, tmp_path, format, records):
+    path = swirls(SHAPE, format=format, records=records).write(tmp_path / "cut.nc")
+    size = path.stat().st_size
+    for length in size - 1, size // 2, 100, 3, 0:
+        os.truncate(path, length)
+        assert "cut.nc: " in (line := refused("census ocean.nc cut.nc -o c.csv"))
+        assert "truncated" in line
+
+
+def test_a_damaged_chunk(jobs):
+    path = swirls((2, 2, 60, 80), storage=dict(zlib=True)).write(jobs.folder / "ocean.nc")
+    with path.open("r+b") as file:
+        file.seek(-20000, os.SEEK_END)
+        file.write(bytes(64))
+    job = jobs.start("census", path, "-o c.csv --processes 2")
+    assert job.wait() == 2
+    assert "ocean.nc: cannot be read" in job.stderr and not (jobs.folder / "c.csv").exists()
+
+
+def stagger(file):
+    file.createDimension("x_face", 16)
+    file.renameVariable("u", "centered")
+    file.createVariable("u", "f4", ("time", "depth", "y", "x_face"))
+
+
+def bend(file):
+    file.renameVariable("x", "column")
+    file.createVariable("lon", "f8", ("y", "x"))
+
+
+def assign(name, index, value):
+    return lambda file: file[name].__setitem__(index, value)
+
+
+@pytest.mark.parametrize("spoil, says", [
+    (stagger, "staggered"),
+    (bend, "curvilinear"),
+    (lambda file: file.renameVariable("depth", "level"), "'depth' has no 1-D coordinate"),
+    (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
+    (lambda file: file["y"].delncattr("units"), "units"),
+    (lambda file: file["y"].setncattr("units", "km"), "both in degrees"),
+    (lambda file: file["u"].setncattr("scale_factor", "big"), "scale_factor"),
+    (assign("x", 3, 0), "neither rises nor falls"),
+    (assign("y", 3, np.nan), "missing values"),
+    (assign("y", -1, 120), "latitude"),
+])
+def test_grids_that_are_refused(refused, tmp_path, spoil, says):
+    path = swirls(SHAPE, format="NETCDF3_CLASSIC").write(tmp_path / "bad.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        spoil(file)
+    assert says in refused("census bad.nc -o c.csv")
+
+
+@pytest.mark.parametrize("shape, grid, says", [
+    ((2, 2, 12, 17), {}, "x"),
+    ((2, 3, 12, 16), {}, "depth"),
+    (SHAPE, dict(y=np.linspace(-60, 67, 12)), "y"),
+    (SHAPE, dict(units=("m", "m")), "x"),
+])
+def test_files_that_do_not_match(refused, tmp_path, shape, grid, says):
+    swirls(shape, **grid).write(tmp_path / "other.nc")
+    assert (f"other.nc does not match ocean.nc: its {says} coordinate"
+            in refused("census ocean.nc other.nc -o c.csv"))
