@@ -39,9 +39,7 @@ void check_plan(const detail::Plan& plan, const Settings& settings) {
   if (!plan.load) throw BadInput("the job has no input: call load() before run()");
   check_order(plan.order, block_count);
   if (!settings.schedule.empty()) check_schedule(settings.schedule, block_count);
-  if (!plan.hints.weights.empty() && plan.hints.weights.size() != block_count) {
-    throw BadInput("the placement hints must give one weight for each block, or none");
-  }
+  check_hints(plan.hints, block_count);
   for (const detail::Step& step : plan.steps) {
     const auto* exchange = std::get_if<detail::Exchange>(&step);
     if (exchange != nullptr && exchange->links.block_count() != block_count) {

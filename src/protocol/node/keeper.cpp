@@ -130,8 +130,7 @@ void Keeper::check(Hash manifest) {
   std::vector<Hash> hashes{manifest};
   for (const ManifestEntry& entry : *holding.manifest) hashes.push_back(entry.state);
   context_.host.store().lacking(
-      std::move(hashes),
-      holding.lifeline.guard([this, manifest](const std::vector<Hash>& lacking) {
+      std::move(hashes), holding.lifeline.guard([this, manifest](const std::vector<Hash>& lacking) {
         if (!lacking.empty()) return on_lacking(manifest, lacking);
         sync(manifest);
       }));
