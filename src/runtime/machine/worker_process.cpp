@@ -16,7 +16,13 @@ namespace bw {
 namespace {
 
 // How long blocks run before their letters go out and the sockets are read.
-constexpr Clock::duration slice = 400us;
+long knob(const char* name, long fallback) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? fallback : std::atol(text);
+}
+const Clock::duration slice = 1us * knob("BLOCKWORK_SLICE_US", 400);
+const Clock::duration spin = 1us * knob("BLOCKWORK_SPIN_US", 0);
+const bool use_unix_sockets = knob("BLOCKWORK_UNIX", 1) != 0;
 
 class WorkerProcess final : public WorkerHost {
  public:
@@ -40,7 +46,8 @@ class WorkerProcess final : public WorkerHost {
     while (!io_.stopped()) {
       const bool more = run_slice();
       const std::optional<Time> wake = worker_.flush();
-      if (!more) wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
+      if (!more && !spin_for_event())
+        wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
       io_.poll();
     }
   }
@@ -86,6 +93,13 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
+  bool spin_for_event() {
+    for (const Clock::time_point end = Clock::now() + spin; Clock::now() < end;) {
+      if (io_.poll() > 0) return true;
+    }
+    return false;
+  }
+
   // True if there may be more to do.
   bool run_slice() {
     const Clock::time_point end = Clock::now() + slice;
@@ -103,8 +117,9 @@ class WorkerProcess final : public WorkerHost {
     const Life life = machine.crew.life;
     const std::string name = worker_name(life, slot);
     const Endpoint endpoint =
-        life == life_ ? local_endpoint(name)
-                      : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
+        use_unix_sockets && life == life_
+            ? local_endpoint(name)
+            : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
     return Dialer::dial(io_, job_.secret, {endpoint, name, stream_},
                         [this, life, slot, peer = machine.node.name](std::string_view why) {
                           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
