@@ -179,3 +179,23 @@ def test_a_long_callback_and_strangers_harm_nothing(jobs):
     probe.clear("hold")
     outcome = job.outcome()
     assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)
+
+
+def test_status_answers_while_the_ledger_has_no_quorum(probe):
+    job = probe.start(LAYOUT, "--ledger etcd")
+    job.wait_for_round(2)
+    members = [pid for pid in job.processes() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
+    send_signal(members[:2], signal.SIGSTOP)
+    status = job.wait_for(lambda s: not s["ledger_answers"])
+    assert status["state"] == "paused" and len(status["machines"]) == 3
+    send_signal(members, signal.SIGCONT)
+    finish(probe, job)
+
+
+def test_a_finished_job_whose_stores_are_gone_can_be_run_from_the_start(jobs):
+    job = jobs.start("drill", LAYOUT, "--commit 5")
+    job.outcome()
+    for name in ["m0", "m1", "m2"]:
+        shutil.rmtree(job.dir / name)
+    assert "--from-start" in jobs.resume(job).outcome(exit_status=1)["reason"]
+    assert jobs.resume(job, "--from-start").outcome()["answer"] == drill_answer("")

@@ -67,13 +67,6 @@ void check_limits(const JobFile& file) {
         "processes and threads (ulimit -u)");
 }
 
-// Heartbeats must not wait behind callbacks for a core.
-int niceness_for(const JobFile& file) {
-  const auto cores = static_cast<std::uint64_t>(usable_cores());
-  if (workers_on_host(file) <= cores) return 0;
-  return workers_on_host(file) <= 8 * cores ? 5 : 19;
-}
-
 // A program may launch several jobs. A resume is for the one at the same place in that sequence,
 // and for any other whose --dir holds it.
 std::optional<fs::path> dir_to_resume(const Handover& handover, const RunOptions& options,
@@ -155,7 +148,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
                        file.ledger,
                        input,
                        static_cast<std::uint16_t>(file.processes),
-                       niceness_for(file)};
+                       static_cast<double>(workers_on_host(file)) / usable_cores()};
   const bool dir_is_new = !resumed && !file.node && options.dir.empty();
   return {std::move(dir),
           file,

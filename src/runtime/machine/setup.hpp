@@ -23,9 +23,9 @@ struct JobSetup {
   Settings settings;
   Secret secret;
   LedgerPlace ledger;
-  Hash input;                 // stamp_of_input() when the job began
-  std::uint16_t workers = 1;  // on each machine
-  int worker_niceness = 0;
+  Hash input;                         // stamp_of_input() when the job began
+  std::uint16_t workers = 1;          // on each machine
+  double workers_per_core = 1;        // on this host
   std::vector<Tripwire> tripwires{};  // by rising round
 };
 

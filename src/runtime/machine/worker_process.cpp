@@ -16,13 +16,11 @@ namespace bw {
 namespace {
 
 // How long blocks run before their letters go out and the sockets are read.
-long knob(const char* name, long fallback) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? fallback : std::atol(text);
-}
-const Clock::duration slice = 1us * knob("BLOCKWORK_SLICE_US", 400);
-const Clock::duration spin = 1us * knob("BLOCKWORK_SPIN_US", 0);
-const bool use_unix_sockets = knob("BLOCKWORK_UNIX", 1) != 0;
+constexpr Clock::duration slice = 400us;
+
+// How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
+// more than a whole round of small blocks.
+constexpr Clock::duration spin = 100us;
 
 class WorkerProcess final : public WorkerHost {
  public:
@@ -46,8 +44,7 @@ class WorkerProcess final : public WorkerHost {
     while (!io_.stopped()) {
       const bool more = run_slice();
       const std::optional<Time> wake = worker_.flush();
-      if (!more && !spin_for_event())
-        wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
+      if (!more) await_event(wake);
       io_.poll();
     }
   }
@@ -93,13 +90,6 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
-  bool spin_for_event() {
-    for (const Clock::time_point end = Clock::now() + spin; Clock::now() < end;) {
-      if (io_.poll() > 0) return true;
-    }
-    return false;
-  }
-
   // True if there may be more to do.
   bool run_slice() {
     const Clock::time_point end = Clock::now() + slice;
@@ -107,6 +97,14 @@ class WorkerProcess final : public WorkerHost {
       if (Clock::now() >= end) return true;
     }
     return false;
+  }
+
+  void await_event(std::optional<Time> wake) {
+    const Clock::time_point end = Clock::now() + spin;
+    while (job_.workers_per_core <= 1 && Clock::now() < end) {
+      if (io_.poll_one() > 0) return;
+    }
+    wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
   }
 
   FrameParser::OnBody from_peer() {
@@ -117,9 +115,8 @@ class WorkerProcess final : public WorkerHost {
     const Life life = machine.crew.life;
     const std::string name = worker_name(life, slot);
     const Endpoint endpoint =
-        use_unix_sockets && life == life_
-            ? local_endpoint(name)
-            : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
+        life == life_ ? local_endpoint(name)
+                      : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
     return Dialer::dial(io_, job_.secret, {endpoint, name, stream_},
                         [this, life, slot, peer = machine.node.name](std::string_view why) {
                           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
@@ -152,6 +149,12 @@ void start_beating(Vitals& vitals) {
   }).detach();
 }
 
+// Heartbeats must not wait behind callbacks for a core. Affects the calling thread only.
+void yield_to_nodes(double workers_per_core) {
+  if (workers_per_core <= 1) return;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + (workers_per_core <= 8 ? 5 : 19));
+}
+
 }  // namespace
 
 std::string worker_name(Life life, std::uint16_t slot) {
@@ -161,11 +164,12 @@ std::string worker_name(Life life, std::uint16_t slot) {
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
                 WorkerSockets sockets, Vitals& vitals) {
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
+  vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
   start_beating(vitals);
-  if (job.worker_niceness > 0) {  // for this thread only
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + job.worker_niceness);
-  }
+  yield_to_nodes(job.workers_per_core);
   if (job.plan.on_worker_start) job.plan.on_worker_start();
+  vitals.in_callback = false;
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals).run();
 }
 
