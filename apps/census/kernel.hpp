@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <limits>
 
@@ -18,6 +19,13 @@ inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
 
 // Floats in the widest vector. Rows are padded to a multiple, so that loops have no remainder.
 inline constexpr std::int64_t lanes = 16;
+
+// Asks for memory that will be wanted soon. Always inlined, as GCC drops calls that have no effect.
+[[gnu::always_inline]] inline void prefetch(const std::byte* from, std::int64_t bytes) {
+  constexpr std::int64_t line_bytes = 64;
+  for (std::int64_t byte = 0; byte < bytes; byte += line_bytes)
+    __builtin_prefetch(from + byte, 0, 2);
+}
 
 constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
 constexpr std::int64_t round_up(std::int64_t a, std::int64_t b) { return divide_up(a, b) * b; }

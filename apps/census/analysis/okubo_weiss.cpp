@@ -86,13 +86,15 @@ class Feed {
     }
   }
 
-  // In a file, a narrow block's rows lie too far apart for the processor to foresee.
-  void prefetch(std::int64_t row, int component, std::int64_t from_byte, std::int64_t bytes) const {
+  // Asks for one of `parts` parts of a row. In a file, a block's rows lie too far apart for the
+  // processor to foresee, and asking for a whole one at once would stall it.
+  [[gnu::always_inline]] void expect(std::int64_t row, int component, std::int64_t part,
+                                     std::int64_t part_cells) const {
     if (!band_.has_row(row)) return;
-    const std::byte* cells = planes_[component].row(row - band_.first_row);
-    const std::int64_t end = std::min(from_byte + bytes, own_.columns * cell_bytes_[component]);
-    for (std::int64_t byte = from_byte; byte < end; byte += 64)
-      __builtin_prefetch(cells + byte, 0, 2);
+    const std::int64_t cells = std::min(part_cells, own_.columns - part * part_cells);
+    prefetch(
+        planes_[component].row(row - band_.first_row) + part * part_cells * cell_bytes_[component],
+        cells * cell_bytes_[component]);
   }
 
  private:
@@ -132,14 +134,15 @@ class Sweep {
     Candidate* end = kept_.get();
     feed_.start_level(level);
     const std::int64_t ghost = criteria_.ghost_width();
-    const std::int64_t share =
-        round_up(divide_up(columns_ * 4, std::max<std::int64_t>(smooth_, 1)), 64);
+    const std::int64_t part_cells =
+        round_up(divide_up(columns_ + 1, std::max<std::int64_t>(smooth_, 1)), lanes);
     for (std::int64_t row = -ghost; row < rows_ + ghost; ++row) {
       unpack(first_row_ + row);
       for (std::int64_t pass = 0; pass < std::min(smooth_, (row + ghost) / 2); ++pass) {
         for (const int c : {0, 1}) {
-          feed_.prefetch(first_row_ + row + 2, c, pass * share, share);
-          smooth_row(windows_[c].rows(pass, 0), width_);
+          feed_.expect(first_row_ + row + 3, c, pass, part_cells);
+          const auto [south, center, north] = windows_[c].rows(pass, 0);
+          smooth_row(south, center, north, width_);
         }
       }
       if (row >= ghost) end = finish(row - ghost, slice, end);

@@ -14,7 +14,7 @@ struct Rows {
 };
 
 // Writes the smoothed center row over the south row, which no later row needs.
-void smooth_row(Rows rows, std::int64_t count);
+void smooth_row(float* south, const float* center, const float* north, std::int64_t count);
 
 struct RowMetric {
   const float* ax;

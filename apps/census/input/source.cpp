@@ -1,5 +1,7 @@
 #include "census/input/source.hpp"
 
+#include "census/kernel.hpp"
+
 namespace census {
 
 std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxes) {
@@ -10,6 +12,7 @@ std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxe
 
 std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
                                    const bw::Box& box, std::span<const Area> areas) {
+  constexpr std::int64_t rows_ahead = 16;  // short rows far apart cost a wait for memory each
   const std::int64_t levels = box.shape()[depth_axis];
   const Components<std::int64_t> cell_bytes{encodings[0].cell_bytes(), encodings[1].cell_bytes()};
   std::vector<Velocities> copies;
@@ -24,6 +27,7 @@ std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& e
         const std::int64_t row_bytes = areas[i].columns * cell_bytes[c];
         std::byte* out = copies[i][c].data() + k * areas[i].rows * row_bytes;
         for (std::int64_t j = 0; j < areas[i].rows; ++j) {
+          if (j + rows_ahead < areas[i].rows) prefetch(planes[c].row(j + rows_ahead), 1);
           std::memcpy(out + j * row_bytes, planes[c].row(j), row_bytes);
         }
       }
