@@ -18,6 +18,8 @@ class Coordinator {
   void tick();
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
   // A candidate for the next epoch, before its blocks are placed.
   struct Change {
     View view;
@@ -47,7 +49,12 @@ class Coordinator {
   std::size_t copies_needed(std::size_t keepers) const;
   bool is_asked_to_save() const;
   bool commit_is_due(const Copies& copies, const Progress& total) const;
+  Seconds commit_cost() const;
   std::uint64_t largest_state_bytes() const;
+
+  // coordinator/moves.cpp
+  bool move_pays(const Progress& total) const;
+  void move_blocks(Record& next);
 
   // coordinator/epochs.cpp
   std::optional<Record> change_epoch();
@@ -81,6 +88,7 @@ class Coordinator {
   std::optional<Time> copying_since_;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};
+  int moves_tried_ = 0;
 
   BlockRanges missing_;  // not empty while the job is paused
   Pulse pulse_;

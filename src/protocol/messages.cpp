@@ -24,6 +24,16 @@ void combine(Progress& total, const Progress& more) {
   total.doubt = total.doubt || more.doubt;
   total.state_bytes += more.state_bytes;
   total.read_seconds = std::max(total.read_seconds, more.read_seconds);
+  if (total.load && more.load) {
+    Load& load = *total.load;
+    load.total_seconds += more.load->total_seconds;
+    load.busiest_seconds = std::max(load.busiest_seconds, more.load->busiest_seconds);
+    load.heaviest_block_seconds =
+        std::max(load.heaviest_block_seconds, more.load->heaviest_block_seconds);
+    load.laps_left = std::max(load.laps_left, more.load->laps_left);
+  } else {
+    total.load.reset();
+  }
   total.unreachable.insert(more.unreachable.begin(), more.unreachable.end());
   for (const auto& [merge, sample] : more.samples) {
     MergeSample& kept = total.samples.try_emplace(merge, sample).first->second;

@@ -63,6 +63,19 @@ struct Failure {
   std::string reason;
 };
 
+// What one lap of a loop costs some workers.
+struct Load {
+  double total_seconds = 0;
+  double busiest_seconds = 0;
+  double heaviest_block_seconds = 0;
+  double laps_left = 0;  // a guess
+};
+
+struct BlockCost {
+  BlockId block;
+  float seconds = 0;  // for each lap
+};
+
 // What a worker has to tell, or all the workers of a machine taken together.
 struct Progress {
   Generation generation;          // the rest is about this one
@@ -74,6 +87,7 @@ struct Progress {
   bool doubt = false;             // replay cannot be trusted: roll back
   std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
   double read_seconds = 0;
+  std::optional<Load> load;                      // once it has been steady for some laps
   std::set<Life> unreachable;                    // letters to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
   std::optional<Failure> failure;
@@ -120,6 +134,7 @@ struct Saved {
 // Every block has been saved for this generation's cut, and every replay up to it has matched.
 struct AllSaved {
   Generation generation;
+  std::vector<BlockCost> costs;  // if the blocks wait at the cut, to be moved
 };
 struct RestoreWanted {
   Generation commit;
@@ -140,6 +155,7 @@ struct Report {
   Progress progress;
   std::optional<std::vector<Part>>
       parts;  // its blocks in this generation's cut, once all are saved
+  std::vector<BlockCost> costs;
   std::optional<Part> result;
   std::set<Hash> holds;        // manifests that it has synced, along with all that they name
   std::set<Hash> needs;        // manifests that its workers are waiting to be restored from

@@ -85,6 +85,8 @@ class Worker {
   std::optional<Time> report();
   void sample_merge();
   void sample_state_size();
+  std::optional<Load> measure_load();
+  std::vector<BlockCost> block_costs();
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
   BlockId bookmark_id() const { return BlockId(order_.size()); }
@@ -117,6 +119,7 @@ class Worker {
   bool told_all_saved_ = false;
   std::uint64_t unwritten_bytes_ = 0;
 
+  WorkerHeat heat_;
   Progress progress_;
   Progress reported_;
   Time reported_at_{};

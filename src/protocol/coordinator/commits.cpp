@@ -9,11 +9,10 @@ namespace bw {
 namespace {
 
 using namespace std::chrono_literals;
-using Seconds = std::chrono::duration<double>;
 
 constexpr double share_of_run_for_commits = 0.02;
-constexpr Seconds least_commit_cost = 20ms;
-constexpr Seconds commit_cost_for_each_machine = 1ms;
+constexpr Duration least_commit_cost = 20ms;
+constexpr Duration commit_cost_for_each_machine = 1ms;
 constexpr std::uint64_t least_bytes_to_time = 4 << 20;
 constexpr Duration between_holder_updates = 500ms;
 
@@ -51,7 +50,8 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
   if (cut_.stage == Stage::none || cut_.stage == Stage::never) {
     if (!roll_.absences(view()).silent.empty()) return std::nullopt;
     cut_.stage = needed == 0 ? Stage::never : Stage::none;
-    if (needed > 0 && commit_is_due(copies, *total)) cut_.stage = Stage::asking;
+    cut_.hold = needed > 0 && move_pays(*total);
+    if (cut_.hold || (needed > 0 && commit_is_due(copies, *total))) cut_.stage = Stage::asking;
     cut_.urgent = cut_.stage == Stage::asking && is_asked_to_save();
     return std::nullopt;
   }
@@ -100,6 +100,7 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
   next.commit = std::make_shared<Commit>(std::move(commit));
   next.replayed = false;
   ++next.tally.commits;
+  if (cut_.hold) move_blocks(next);
   return next;
 }
 
@@ -124,10 +125,13 @@ bool Coordinator::commit_is_due(const Copies& copies, const Progress& total) con
       })) {
     return true;  // some blocks live only in memory
   }
-  const Seconds cost = least_commit_cost + commit_cost_for_each_machine * view().count_alive() +
-                       Seconds(save_seconds_per_byte_ * static_cast<double>(largest_state_bytes()));
   return context_.now - saved_at_ >=
-         std::min<Seconds>(cost / share_of_run_for_commits, pace::longest_without_commit);
+         std::min<Seconds>(commit_cost() / share_of_run_for_commits, pace::longest_without_commit);
+}
+
+Coordinator::Seconds Coordinator::commit_cost() const {
+  return least_commit_cost + commit_cost_for_each_machine * view().count_alive() +
+         Seconds(save_seconds_per_byte_ * static_cast<double>(largest_state_bytes()));
 }
 
 std::uint64_t Coordinator::largest_state_bytes() const {

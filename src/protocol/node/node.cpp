@@ -213,6 +213,7 @@ Report Node::make_report() const {
   for (const Progress& progress : std::span(progress_).subspan(1))
     combine(report.progress, progress);
   report.parts = saver_.parts();
+  report.costs = saver_.costs();
   report.result = saver_.result();
   report.holds = keeper_.holds();
   report.needs = restorer_.needs();

@@ -21,6 +21,7 @@ void Saver::begin(const Record& record, const Crew& crew) {
   part_count_ = std::clamp<std::size_t>(machines / machines_for_each_part, 1, most_parts);
   workers_left_ = crew.ports.size();
   entries_.clear();
+  costs_.clear();
   parts_.reset();
   result_.reset();
 }
@@ -38,7 +39,9 @@ void Saver::on_saved(std::uint16_t slot, Saved saved) {
 }
 
 void Saver::on_all_saved(const AllSaved& all) {
-  if (all.generation != generation_ || --workers_left_ > 0) return;
+  if (all.generation != generation_) return;
+  costs_.insert(costs_.end(), all.costs.begin(), all.costs.end());
+  if (--workers_left_ > 0) return;
   std::ranges::sort(entries_, {}, &ManifestEntry::block);
   const std::size_t count = std::min(part_count_, entries_.size());
   parts_.emplace();

@@ -14,6 +14,7 @@ class Saver {
   void on_all_saved(const AllSaved& all);
 
   const std::optional<std::vector<Part>>& parts() const { return parts_; }
+  const std::vector<BlockCost>& costs() const { return costs_; }
   const std::optional<Part>& result() const { return result_; }
 
  private:
@@ -27,6 +28,7 @@ class Saver {
   std::size_t part_count_ = 1;
   std::size_t workers_left_ = 0;
   Manifest entries_;
+  std::vector<BlockCost> costs_;
   std::optional<std::vector<Part>> parts_;
   std::optional<Part> result_;
   std::vector<std::uint64_t> unacknowledged_bytes_;  // by slot

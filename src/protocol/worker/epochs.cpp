@@ -59,6 +59,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   unloaded_ = std::ranges::count(residents_.all(), false, &Resident::loaded);
   finished_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);
 
+  heat_ = {};
   if (!survives) journey_.reset();
   if (residents_.size() == 0) return;
   if (survives) {

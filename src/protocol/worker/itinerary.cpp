@@ -66,6 +66,21 @@ float Itinerary::fraction(Round round) const {
   return effort.total > 0 ? static_cast<float>(effort.done / effort.total) : 0;
 }
 
+double Itinerary::laps_left(Round round) const {
+  const Cursor& cursor = at(round).cursor;
+  double laps = 0;
+  std::size_t depth = 0;
+  for (std::uint32_t step = 0; step < cursor.step; ++step) {
+    const auto* loop = std::get_if<detail::Loop>(&plan_.steps[step]);
+    if (loop == nullptr || loop->end < cursor.step) continue;
+    // A loop of unknown length is taken to be half done.
+    const std::int64_t begun = cursor.iterations[depth++] + 1;
+    const auto count = static_cast<double>(loop->count.value_or(2 * begun));
+    laps = laps * count + count - static_cast<double>(begun);
+  }
+  return laps;
+}
+
 void Itinerary::add_leg(Bookmark start) {
   Leg leg;
   leg.cursor = start.cursor;
@@ -73,6 +88,7 @@ void Itinerary::add_leg(Bookmark start) {
   int fresh_loops = 0;
   while (leg.cursor.step < plan_.steps.size() && walk(leg, fresh_loops)) {
   }
+  leg.begins_lap = fresh_loops > 0;
   classify(leg);
   legs_.push_back(std::move(leg));
 }

@@ -38,7 +38,8 @@ struct Leg {
 
   Bookmark start;
   std::vector<Chore> chores;
-  Cursor cursor;  // after the chores
+  Cursor cursor;            // after the chores
+  bool begins_lap = false;  // an iteration of some loop
   Kind kind = Kind::end;
   const detail::Merge* merge = nullptr;
   const Pattern* pattern = nullptr;  // null for letters while `merge` has no schedule
@@ -69,6 +70,8 @@ class Itinerary {
 
   // A guess at how much of the plan comes before `round`.
   float fraction(Round round) const;
+  // And at how many iterations are still to come of the loops that it is in.
+  double laps_left(Round round) const;
 
  private:
   void add_leg(Bookmark start);

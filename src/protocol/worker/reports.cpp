@@ -19,7 +19,7 @@ std::optional<Time> Worker::report() {
   const bool settled = !journey_ || (!halted() && unloaded_ == 0 && verified());
   if (settled && cut_.stage == Cut::Stage::saving && in_cut_ == residents_.size() &&
       !std::exchange(told_all_saved_, true)) {
-    host_.tell_node(AllSaved{generation_});
+    host_.tell_node(AllSaved{generation_, cut_.hold ? block_costs() : std::vector<BlockCost>()});
   }
   const bool running = !halted() && journey_->itinerary;
   std::erase_if(progress_.samples, [&](auto& entry) { return schedules_.contains(entry.first); });
@@ -41,11 +41,33 @@ std::optional<Time> Worker::report() {
   progress_.fraction = running ? journey_->itinerary->fraction(residents_.slowest()) : 1;
   if (!journey_) progress_.state_bytes = 0;
   if (running && now >= next_size_sample_) sample_state_size();
+  progress_.load = measure_load();
   reported_ = progress_;
   reported_at_ = now;
   host_.tell_node(progress_);
   // Measuring runs callbacks, and one that failed is news.
   return running && halted() ? std::optional(now) : std::nullopt;
+}
+
+std::optional<Load> Worker::measure_load() {
+  if (residents_.size() == 0) return Load();
+  if (halted() || !heat_.cost().known()) return std::nullopt;
+  const double seconds = heat_.cost().seconds();
+  return Load{seconds, seconds, std::ranges::max(block_costs(), {}, &BlockCost::seconds).seconds,
+              journey_->itinerary->laps_left(residents_.slowest())};
+}
+
+// Shares out the worker's cost in proportion to its blocks' own.
+std::vector<BlockCost> Worker::block_costs() {
+  constexpr float least_seconds = 1e-9F;
+  std::vector<BlockCost> costs;
+  float sum = 0;
+  for (const Resident& block : residents_.all()) {
+    costs.push_back({block.id, block.heat.cost.seconds() + least_seconds});
+    sum += costs.back().seconds;
+  }
+  for (BlockCost& cost : costs) cost.seconds *= heat_.cost().seconds() / sum;
+  return costs;
 }
 
 // Describes the values of a merge that waits for its schedule.

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/worker/heat.hpp"
 #include "protocol/worker/pattern.hpp"
 
 namespace bw {
@@ -42,6 +43,7 @@ struct Resident {
   std::size_t expected = 0;  // letters, once it has sent
   BlockData data;
   Mailbox mailbox;
+  BlockHeat heat;
   Bytes saved;
 
   bool loaded() const { return phase > Phase::unloaded; }

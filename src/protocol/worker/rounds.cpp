@@ -20,7 +20,9 @@ bool Worker::step() {
   if (halted() || !journey_->itinerary) return false;
   Resident* block = residents_.next();
   if (block == nullptr) return false;
+  const Time start = host_.now();
   guard(block->id, block->round, [this, block] { run(*block); });
+  WorkerHeat::charge(block->heat, host_.now() - start);
   return true;
 }
 
@@ -90,6 +92,7 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
     return false;
   }
   journey_->furthest = std::max(journey_->furthest, block.round);
+  if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size());
   host_.enter_callback(block.id, block.round);
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {

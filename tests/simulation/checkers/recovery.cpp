@@ -22,7 +22,8 @@ class Recoveries : public Checker {
       expect(may_roll_back(old), "a rollback where a replay would do");
       return;
     }
-    if (view.epoch == old.epoch) return;
+    // Blocks on living workers move only at a commit, where that costs no replay.
+    if (view.epoch == old.epoch || after.tally.commits > before->tally.commits) return;
     for (const Placement::Run& run : old.placement.runs) {
       if (!view.find_alive(old.member(run.worker.machine).crew.life)) continue;
       for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {

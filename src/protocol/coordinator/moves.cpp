@@ -1,0 +1,59 @@
+// Blocks that stay hot, or sit on a slow machine, or could go to an idle one, are moved by the same
+// operation as a recovery: they wait at a cut, and the epoch that comes with its commit restores
+// them elsewhere. That takes a whole commit, so it is done only when it will be repaid.
+
+#include <fmt/format.h>
+
+#include "layout/balance.hpp"
+#include "protocol/coordinator.hpp"
+
+namespace bw {
+namespace {
+
+// Measured loads differ by about this much for no lasting reason.
+constexpr double noise = 1.2;
+constexpr double noise_with_an_idle_machine = 1.04;
+
+// The job stands still for the commit, and then for the restoring. Asking for twice that leaves
+// room for the letters that a move sends across more machines.
+constexpr double commits_to_repay = 3;
+constexpr int most_doublings = 10;
+
+}  // namespace
+
+bool Coordinator::move_pays(const Progress& total) const {
+  if (!total.load || total.recovering) return false;
+  double workers = 0;
+  bool has_idle_machine = false;
+  for (const Capacity capacity : capacities(view())) {
+    workers += capacity.workers;
+    has_idle_machine |= !current_report(view().member(capacity.machine))->progress.slowest;
+  }
+  const Load& load = *total.load;
+  const double within_reach = std::max(load.total_seconds / workers, load.heaviest_block_seconds) *
+                              (has_idle_machine ? noise_with_an_idle_machine : noise);
+  const Seconds gain((load.busiest_seconds - within_reach) * load.laps_left);
+  // Each try raises the bar, so that a cause which moving cannot cure costs little.
+  return gain > commit_cost() * commits_to_repay * (1 << std::min(moves_tried_, most_doublings));
+}
+
+// Adds an epoch to the record of a commit at which every block is waiting.
+void Coordinator::move_blocks(Record& next) {
+  ++moves_tried_;
+  std::vector<float> costs(context_.block_count());
+  for (const Member& member : view().members) {
+    const Report* report = current_report(member);
+    if (report == nullptr) continue;
+    for (const auto [block, seconds] : report->costs) costs.at(block.value) = seconds;
+  }
+  View moved = view();
+  moved.epoch = moved.epoch + 1;
+  moved.placement = balance(view().placement, costs, capacities(moved), moved.epoch);
+  const std::uint32_t count = count_moved(view().placement, moved.placement);
+  if (count == 0) return context_.host.note("move-useless", "no move would even out the load");
+  context_.host.note("move", fmt::format("{} blocks, to even out the load", count));
+  next.tally.blocks_moved += count;
+  next.view = std::make_shared<View>(std::move(moved));
+}
+
+}  // namespace bw

@@ -1,0 +1,62 @@
+#pragma once
+
+// What work costs for each lap, that is, each iteration of a loop. Only a cost that has held for
+// several laps counts, so that neither a hiccup nor a hot spot that keeps moving is chased.
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+// The least of the last few figures, or 0 until there are enough.
+class SteadyCost {
+ public:
+  void add(float seconds) { recent_[count_++ % recent_.size()] = seconds; }
+  bool known() const { return count_ >= recent_.size(); }
+  float seconds() const { return std::ranges::min(recent_); }
+
+ private:
+  std::array<float, 6> recent_{};
+  std::uint32_t count_ = 0;
+};
+
+struct BlockHeat {
+  std::optional<float> lap_seconds;  // so far, once the block has begun a lap here
+  SteadyCost cost;
+};
+
+// A worker's cost is not the sum of its blocks': whatever slows the whole worker strikes a
+// different block in each lap.
+class WorkerHeat {
+ public:
+  static void charge(BlockHeat& block, Duration spent) {
+    if (!block.lap_seconds) return;
+    *block.lap_seconds += std::chrono::duration<float>(spent).count();
+  }
+
+  void begin_lap(BlockHeat& block, std::size_t blocks) {
+    const std::optional<float> lap = std::exchange(block.lap_seconds, 0.0F);
+    if (!lap) return;
+    block.cost.add(*lap);
+    seconds_ += *lap;
+    if (++laps_ < blocks || seconds_ < shortest_window_seconds) return;
+    cost_.add(
+        static_cast<float>(seconds_ * static_cast<double>(blocks) / static_cast<double>(laps_)));
+    seconds_ = 0;
+    laps_ = 0;
+  }
+
+  const SteadyCost& cost() const { return cost_; }
+
+ private:
+  // Several of the scheduler's time slices.
+  static constexpr double shortest_window_seconds = 0.03;
+
+  double seconds_ = 0;
+  std::size_t laps_ = 0;
+  SteadyCost cost_;
+};
+
+}  // namespace bw
