@@ -2,11 +2,15 @@
 #include <blockwork/bytes.hpp>
 #include <new>
 
+#include "core/buffer_cache.hpp"
+
 namespace bw {
 
 Bytes::Bytes(std::size_t size) : size_(size) {
   if (size == 0) return;
-  buffer_ = new (::operator new(sizeof(Buffer) + size)) Buffer{1, size};
+  std::size_t bytes = sizeof(Buffer) + size;
+  void* memory = BufferCache::allocate(bytes);
+  buffer_ = new (memory) Buffer{1, bytes - sizeof(Buffer)};
   data_ = reinterpret_cast<std::byte*>(buffer_ + 1);
 }
 
@@ -32,7 +36,7 @@ void Bytes::release(Buffer* buffer) {
   // A sole user has nobody to race with, and so skips the locked instruction.
   if (buffer->users.load(std::memory_order_acquire) == 1 ||
       buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-    ::operator delete(buffer);
+    BufferCache::free(buffer, sizeof(Buffer) + buffer->capacity);
   }
 }
 

@@ -71,6 +71,12 @@ void Residents::wake(Resident& block) {
     (block.loaded() ? runnable_ : loadable_).push_back(&block);
 }
 
+void Residents::wake_first(Resident& block) {
+  static const bool newest_first = std::getenv("BW_TRY_NEWEST_FIRST") != nullptr;
+  if (!newest_first) return wake(block);
+  if (!std::exchange(block.queued, true)) runnable_.push_front(&block);
+}
+
 Resident* Residents::next() {
   if (idle()) return nullptr;
   auto& queue = runnable_.empty() ? loadable_ : runnable_;

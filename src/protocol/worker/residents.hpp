@@ -63,6 +63,7 @@ class Residents {
   // The queue of blocks that may be able to run. Loaded blocks go first: they are in the cache,
   // and others may be waiting for them.
   void wake(Resident& block);
+  void wake_first(Resident& block);
   Resident* next();
   bool idle() const { return runnable_.empty() && loadable_.empty(); }
 

@@ -185,7 +185,7 @@ void Worker::deliver(Resident& block, Letter&& letter) {
   block.mailbox.put(std::move(letter), block.round);
   if (is_current && block.phase == Phase::sent &&
       block.mailbox.current().size() >= block.expected) {
-    residents_.wake(block);
+    residents_.wake_first(block);
   }
 }
 

@@ -1,11 +1,13 @@
 #include "runtime/machine/worker_process.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <thread>
 
+#include "core/buffer_cache.hpp"
 #include "protocol/worker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
@@ -170,6 +172,12 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   yield_to_nodes(job.workers_per_core);
   if (job.plan.on_worker_start) job.plan.on_worker_start();
   vitals.in_callback = false;
+  std::optional<BufferCache> buffers;
+  if (std::getenv("BW_TRY_CACHE") != nullptr) buffers.emplace();
+  if (std::getenv("BW_TRY_NO_TRIM") != nullptr) {
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  }
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals).run();
 }
 
