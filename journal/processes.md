@@ -1,0 +1,28 @@
+# Launchers, nodes and workers as processes
+
+**One launcher for both ways to run.** With `--machines M` it forks M nodes; under `blockwork node` it forks one. Checks,
+progress, signals and delivery are then the same code, and a node's heartbeats never wait for a terminal or for `finish`.
+
+**One process group.** A group for each machine would make it easy to kill, but Ctrl-Z, and a scheduler that stops a
+group, would then miss the workers. Instead everything dies with its parent (`PR_SET_PDEATHSIG`), nodes write their
+workers' pids into shared memory, and the launcher adopts the orphans and waits for them, after it has written the output.
+
+**A stopped worker.** A thread in each worker bumps a shared counter four times a second. The node measures stillness in
+its own ticks, so a pause of the whole machine adds nothing. After 1.5 s it asks `/proc`: a stopped thread is a lost
+worker, a runnable one is only starved. Where workers outnumber cores they also lower their own priority.
+
+**Hitting one round in a test.** Polling status cannot hit a round that lasts a millisecond. `--kill m1@5` is carried out
+by whichever worker first reaches round 5, before it runs the round, so `tests/cluster/test_drill.py` destroys a machine
+in each round in turn.
+
+**What failed.** SIGTERM with `--commit 100000` saved nothing: the cut after round 100,000 had been announced at the start,
+and a generation has only one. The coordinator now drops such a cut with a new generation, and asks for an urgent one.
+
+## Measured, on a busy shared host of 32 cores
+- Launch to exit of `drill --rounds 1`, 11 runs at a load average of 40: 1 machine of 32 workers, median 0.12 s (worst
+  0.22); 4 machines of 4, 0.07 s (0.13). At a load average of 60, beside a build: 0.31 s (0.45) and 0.23 s (0.44).
+- 256 machines of 16 workers, `drill --blocks 64,32,32 --rounds 40 --hot moving --schedule 16,16,16,16 --commit 10
+  --kill m7@25`: the reference's answer in 70 s, one run. Nobody was evicted for being slow, but the coordinator's role
+  changed hands once without cause, the directory ledger often missed its deadline, and 1,621 transfers timed out. Replay
+  logs outgrew their 4 MB each, so recovery fell back to rollback. The kernel took 11 of the 18 minutes of processor time.
+- Two messages of 4.4 GB between two machines gave the reference's answer.

@@ -1,0 +1,51 @@
+# The transport, and the worker's loop
+
+**The problem.** A worker runs callbacks and sockets on one thread, so that a letter never waits for a hand-over between
+threads. The price: a healthy peer may read nothing for minutes. It must not be taken for a cut, yet a cut between two
+workers must be found, since no heartbeat passes that way.
+
+## Telling a cut from a busy peer
+Timeouts of our own cannot tell them apart, and `TCP_USER_TIMEOUT` also ends a connection whose window is merely full.
+The peer's kernel can: it acknowledges for a busy or stopped process. So a sender with bytes on their way reads `TCP_INFO`
+four times a second, and gives up after 3 s of looks in which something was asked and nothing answered. It counts looks
+and not time, so its own long callback proves nothing.
+
+- With nftables dropping one worker's port under a running job, the break was reported after 3.0 s (dropped on input) and
+  3.5 s (on output; one run each). Both jobs evicted one side and finished.
+- **A wrong guess:** that a live kernel answers every window probe. The unit test with a full window and a patience of
+  0.5 s broke the connection. Our reading is that Linux limits such answers to two a second (`tcp_invalid_ratelimit`), so
+  the second probe is ignored. Now one unanswered probe does not count, and the same test passes.
+- **A known limit:** probes back off, up to two minutes apart. A cut that begins after a window has been full for long is
+  found only after two of them. If it also parts the nodes, heartbeats find it at once.
+
+## The greeting
+A listener must drop silent strangers, but a dialer held up by a callback is silent too. Had the dialer sent frames right
+behind its proof, a dropped greeting would lose them and evict a healthy machine. So the listener speaks first and last
+(challenge, hello, proof) and frames wait for its proof. A greeting that is dropped has lost nothing, and is tried again
+without a word to the protocol. A wrong hello gets a blank proof, so that a stale address fails at once.
+
+## Spinning, the slice, and Unix sockets
+Switches for these are in "Add switches to time spinning, the length of a slice and Unix sockets" (a02a076). The drill on
+2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. Seconds, median (best) of 5 alternating
+runs, **on a busy shared host** (32 cores, load average above 40). Ours is the outcome's `seconds`; MPI's leaves out its start.
+
+| | latency | bandwidth | many blocks |
+| --- | --- | --- | --- |
+| sleep at once, slice of 400 us, Unix sockets inside a machine | 0.88 (0.69) | 1.07 (0.97) | 0.45 (0.37) |
+| **spin for 100 us first** (chosen) | 0.40 (0.28) | 1.06 (0.97) | 0.46 (0.42) |
+| TCP inside a machine too | 0.80 (0.77) | 1.02 (0.48) | 0.61 (0.43) |
+| slice of 100 us | 0.79 (0.60) | 1.02 (0.62) | 0.60 (0.37) |
+| slice of 2 ms | 0.88 (0.79) | 1.08 (0.90) | 0.65 (0.38) |
+| malloc keeps 32 MB and maps only above 16 MB | 0.87 (0.85) | 1.01 (0.91) | 0.61 (0.44) |
+| MPI | 0.34 (0.29) | 1.32 (1.29) | 0.17 (0.12) |
+
+    latency      --blocks 2,2,2 --rounds 10000 --state-bytes 8 --ghost-bytes 256 --merge-every 1000
+    bandwidth    --blocks 8,8,8 --rounds 30 --ghost-bytes 65536 --state-bytes 8
+    many blocks  --blocks 16,16,16 --rounds 100 --ghost-bytes 256 --state-bytes 1024
+
+Only the spin stands out from the noise. It is used only where each worker has a core. We expected Unix sockets to be
+faster and could not show it; they stay because no firewall rule or lack of ports can part the workers of one machine.
+
+With many small blocks we are well behind MPI, and none of these switches closes the gap. A profile of 65,536 blocks on
+16 workers gave 14% to the kernel, 2% to checksums and 20% to the C library (mostly malloc and free); the rest was the
+drill's own code and the handling of each letter.
