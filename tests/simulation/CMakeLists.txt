@@ -10,16 +10,22 @@ target_link_libraries(simulator_main PUBLIC simulator PRIVATE CLI11::CLI11)
 
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulator_main simulator)
-add_test(NAME Simulation.Seeds
-         COMMAND simulate --seeds 10000 --processes 8 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
-set_tests_properties(Simulation.Seeds PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_executable(simulation_stories ${stories})
 target_link_libraries(simulation_stories PRIVATE simulator GTest::gtest_main)
-gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation TIMEOUT 1800)
 
-# A sanitizer finds nothing new in them, and they would double its build.
-if(NOT BLOCKWORK_SANITIZE)
+# A sanitizer makes all of this several times slower, and would find nothing new in the planted bugs
+# or at scale.
+if(BLOCKWORK_SANITIZE)
+  set(campaign --seeds 1000)
+  set(filter -Scale.*)
+else()
+  set(campaign --seeds 20000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
+  set(filter *)
   add_subdirectory(planted)
 endif()
+add_test(NAME Simulation.Seeds COMMAND simulate --processes 8 ${campaign})
+set_tests_properties(Simulation.Seeds PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${filter}
+                     PROPERTIES LABELS simulation TIMEOUT 1800)

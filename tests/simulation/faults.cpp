@@ -85,7 +85,7 @@ void Faults::strike(Machine* actor) {
   Machine& victim = choose_victim(fault, actor);
   struck_.push_back(fault.kind);
   victims_.insert(victim.index);
-  last_change_ = world_.now();
+  last_struck_ = last_change_ = world_.now();
   world_.event("fault:" + fault.kind, &victim);
 
   Action undo = harm->inflict(world_, victim);

@@ -43,6 +43,7 @@ class Faults : public Observer {
   // When the last fault that heals by itself had healed. Nothing while there is more to come.
   std::optional<Time> calm_since() const;
   const std::vector<std::string>& struck() const { return struck_; }  // kinds
+  std::optional<Time> last_struck() const { return last_struck_; }
   bool has_struck(std::string_view kind) const { return std::ranges::count(struck_, kind) > 0; }
   const std::set<std::size_t>& victims() const { return victims_; }
 
@@ -68,6 +69,7 @@ class Faults : public Observer {
   int healing_ = 0;
   bool hindered_ = false;
   Time last_change_{};
+  std::optional<Time> last_struck_;
   std::vector<Action> repairs_;
   std::vector<std::string> struck_;
   std::set<std::size_t> victims_;

@@ -8,6 +8,8 @@ namespace {
 Hardware draw_hardware(Random& random) {
   Hardware hardware;
   hardware.crews.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), random.between(1, 3));
+  // Only many machines bring several parts each, deep trees, and decisions made once a tick.
+  if (random.one_in(100)) hardware.crews.assign(random.between(10, 40), 1);
   if (random.one_in(3)) {
     for (std::uint16_t& crew : hardware.crews) crew = random.between(1, 4);
   }
@@ -19,9 +21,9 @@ Hardware draw_hardware(Random& random) {
   return hardware;
 }
 
-JobShape draw_job(Random& random) {
+JobShape draw_job(Random& random, std::uint32_t machines) {
   JobShape job{.seed = random.next()};
-  const std::int64_t rows = random.between(1, 4);
+  const std::int64_t rows = random.between(1, std::max(4U, machines / 2));
   const std::int64_t columns = random.between(1, 5);
   job.grid = {.cells = {rows, columns * 2},
               .blocks = {rows, columns},
@@ -66,7 +68,8 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
 
 Scenario draw_scenario(std::uint64_t seed) {
   Random random(mix(seed, 0));
-  Scenario scenario{.seed = seed, .hardware = draw_hardware(random), .job = draw_job(random)};
+  Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
+  scenario.job = draw_job(random, scenario.hardware.crews.size());
   scenario.settings = draw_settings(random, scenario);
   scenario.job_time = random.pick<Duration>({10ms, 500ms, 2s, 2s, 6s});
   if (random.one_in(8)) {

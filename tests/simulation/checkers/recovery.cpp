@@ -12,6 +12,7 @@ class Recoveries : public Checker {
 
  private:
   void on_record(const Record* before, const Record& after) override {
+    if (!started_at_ && after.view->started()) started_at_ = world_.now();
     if (before == nullptr || !before->view->started()) return;
     const View& old = *before->view;
     const View& view = *after.view;
@@ -38,6 +39,21 @@ class Recoveries : public Checker {
     if (event != "letter-differs" && event != "letter-unexpected" && event != "value-differs")
       return;
     expect(!truth_.deterministic(), "{}, though every callback is deterministic", event);
+  }
+
+  // One death is dealt with in seconds, whoever died.
+  void on_second() override {
+    const Record* record = world_.ledger.record();
+    const std::optional<Time> since = truth_.faults.last_struck();
+    if (truth_.faults.struck().size() != 1 || !only_deaths() || !started_at_ ||
+        *since < *started_at_ + 1s)
+      return;
+    if (record->ending || world_.now() < *since + 4s) return;
+    const Machine& victim = world_.machines[*truth_.faults.victims().begin()];
+    const std::optional<MachineId> id = record->view->find(victim.name);
+    expect(
+        victim.up() || !id || !record->view->member(*id).alive || record->view->count_alive() == 1,
+        "{} is still a member 4 s after its death", victim.name);
   }
 
   void evicted(const Member& member) {
@@ -87,6 +103,7 @@ class Recoveries : public Checker {
     });
   }
 
+  std::optional<Time> started_at_;
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;
 };

@@ -23,9 +23,14 @@ void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
   world_.blobs_written.emplace(hash, blob);
   enqueue([=, this] {
     const bool ok = full == 0 || blobs_.contains(hash);
-    if (ok) blobs_.try_emplace(hash, Blob{blob}).first->second.discarded = false;
+    if (ok) use(blobs_.try_emplace(hash, Blob{blob}).first->second);
     answer([=] { done(ok); });
   });
+}
+
+void Disk::use(Blob& blob) const {
+  blob.discarded = false;
+  blob.used_at = world_.now();
 }
 
 Disk::Blob* Disk::find_good(Hash hash) {
@@ -49,7 +54,7 @@ void Disk::lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash
     std::vector<Hash> absent;
     for (const Hash hash : hashes) {
       if (Blob* blob = find_good(hash)) {
-        blob->discarded = false;
+        use(*blob);
       } else {
         absent.push_back(hash);
       }

@@ -15,6 +15,7 @@ class Disk : public Store {
  public:
   struct Blob {
     Bytes bytes;
+    Time used_at{};  // by a put or a check
     bool synced = false;
     bool damaged = false;    // and nobody has noticed yet
     bool discarded = false;  // left out of keep_only, and not deleted yet
@@ -48,6 +49,7 @@ class Disk : public Store {
  private:
   void enqueue(Action operation);
   void answer(Action completion);
+  void use(Blob& blob) const;
   Blob* find_good(Hash hash);
   void destroyed(Hash hash);
   void collect_garbage();

@@ -64,12 +64,23 @@ void Connection::stall() {
 void Connection::reset(Duration until_told) {
   if (state_ != State::open) return;
   state_ = State::broken;
+  if (!from_.is_worker && receiver_ != nullptr && world_.random.one_in(3)) linger();
   packets_.clear();
   gives_up_.reset();
   world_.timeline.after(until_told, from_, [this] {
     state_ = State::closed;
     if (!hung_up_) on_broken_();
   });
+}
+
+// A node may read what was left in an old socket after it has read from a new one.
+void Connection::linger() {
+  if (!world_.network.passes(from_, to_, receiver_)) return;
+  const Duration delay = world_.random.between(0s, 2s);
+  for (Packet& packet : packets_) {
+    world_.timeline.after(delay, *receiver_,
+                          [to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); });
+  }
 }
 
 void Connection::hang_up() {

@@ -5,7 +5,8 @@
 namespace bw::sim {
 
 // One direction of TCP, from a process to whatever listens at an address. It is dialled again after
-// each break. What arrives is always a prefix of what was sent since the last break.
+// each break. Between workers, what arrives is always a prefix of what was sent since the last
+// break.
 class Connection {
  public:
   using Dial = std::function<Process*()>;  // who listens there now, if anyone
@@ -36,6 +37,7 @@ class Connection {
   void pump_at(Time time);
   void pump();
   void stall();
+  void linger();
 
   World& world_;
   Process& from_;

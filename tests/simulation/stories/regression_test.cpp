@@ -1,0 +1,128 @@
+// Situations that random scenarios reach too seldom, most of which once showed a bug
+// (journal/simulator.md). Each runs under many seeds, with every checker on.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+Scenario plain_job(std::size_t machines, std::int64_t blocks) {
+  Scenario scenario{.job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
+  scenario.hardware.crews.assign(machines, 1);
+  scenario.settings.machines = machines;
+  return scenario;
+}
+
+// The input is committed at the start, and nothing after it.
+Scenario job_with_one_commit(std::size_t machines, std::int64_t blocks) {
+  Scenario scenario = plain_job(machines, blocks);
+  scenario.job.rereadable = false;
+  scenario.job_time = 4s;
+  scenario.settings.save_bytes_per_second = 1e-3;
+  return scenario;
+}
+
+// How many of the runs reached each event.
+EventCounts run_seeds(Scenario scenario, std::uint64_t seeds) {
+  EventCounts reached;
+  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
+    scenario.job.seed = scenario.seed;
+    const Outcome outcome = Run(scenario, false).finish();
+    for (const auto& [event, count] : outcome.events) ++reached[event];
+    if (!outcome.violation) continue;
+    ADD_FAILURE() << "seed " << scenario.seed << ": " << outcome.violation->text;
+    break;
+  }
+  return reached;
+}
+
+TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
+  Scenario scenario = plain_job(5, 5);
+  scenario.declare = random_job;
+  scenario.job.grid.ghost = 1;
+  scenario.job_time = 10ms;
+  scenario.hardware.latency = scenario.hardware.ledger_latency = 100us;
+  scenario.hardware.disk_latency = 50ms;
+  scenario.settings.commit_every = 1;
+  EXPECT_EQ(run_seeds(scenario, 300)["copy-damaged"], 0);
+}
+
+TEST(Story, TwoDamagedCopiesMendEachOther) {
+  Scenario scenario = job_with_one_commit(2, 8);
+  scenario.hardware.fixed_ports = false;
+  scenario.faults = {{.kind = "corrupt-disk", .wait = 1s, .machine = 0, .lasts = 1s},
+                     {.kind = "corrupt-disk", .machine = 1, .lasts = 1s}};
+  EventCounts reached = run_seeds(scenario, 300);
+  EXPECT_GT(reached["unpause"], reached["operator:start-over"]);
+}
+
+TEST(Story, DamageToAnOldCopyDoesNotEvictItsMachine) {
+  Scenario scenario = job_with_one_commit(3, 6);
+  scenario.settings.recovery = Recovery::rollback;
+  scenario.faults = {{.kind = "disk-rot", .wait = 1s, .machine = 1, .lasts = 0s},
+                     {.kind = "worker-crash", .machine = 0, .lasts = 0s}};
+  EventCounts reached = run_seeds(scenario, 100);
+  EXPECT_GT(reached["copy-damaged"], 0);
+  EXPECT_EQ(reached["rejoin"], 0);
+}
+
+TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
+  Scenario scenario = plain_job(3, 6);
+  scenario.faults = {{.kind = "ledger-cut", .wait = 100ms, .aim = Aim::coordinator}};
+  EventCounts reached = run_seeds(scenario, 20);
+  EXPECT_GE(reached["takeover"] + reached["takeover-with-support"], 20);
+}
+
+// The root's roll decides, through a merge, which of two exchanges follows.
+DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  const std::uint32_t count = job.decomposition().block_count();
+  job.load([](const Block&) { return Tile{}; }, Rereadable{});
+  job.each([&](Tile& tile, const Block& block) {
+    if (block.id() == BlockId(0)) tile.rolls.push_back(mischief.roll(block.id(), 0));
+  });
+  const auto rolls = job.merge(
+      [](Tile& tile, const Block& block) {
+        return Rolls{{block.id(), tile.rolls}};
+      },
+      [](Rolls& earlier, Rolls later) { earlier.merge(later); });
+  const auto read = [rolls](const Moment& now) { return now.get(rolls).at(BlockId(0)).at(0); };
+  for (const std::uint32_t way : {0, 1}) {
+    const Links ring(count, [=](BlockId block) {
+      return std::vector{BlockId((block.value + 1 + way) % count)};
+    });
+    job.when([=](const Moment& now) { return read(now) == way; },
+             [&] {
+               job.repeat(6, [&] {
+                 job.exchange<int>(
+                     ring, [](Tile&, Outbox<int>&) {}, [](Tile&, Inbox<int>&) {});
+               });
+             });
+  }
+  return {job.plan(), {{rolls.index, read}}, rolls};
+}
+
+TEST(Story, AReplayTakesAnotherWayThroughThePlan) {
+  Scenario scenario = plain_job(3, 6);
+  scenario.declare = forked_job;
+  scenario.job.flaw = Flaw::rolls_dice;
+  scenario.job_time = 200ms;
+  scenario.faults = {
+      {.kind = "worker-crash", .wait = 1h, .round = Round(7), .machine = 0, .lasts = 0s}};
+  EXPECT_GT(run_seeds(scenario, 200)["rollback"], 0);
+}
+
+// More than a worker may have unwritten, and more than a transfer may have under way.
+TEST(Story, LargeStatesWaitForTheDisk) {
+  Scenario scenario = plain_job(2, 24);
+  scenario.job.ballast_bytes = 1 << 20;
+  scenario.settings.commit_every = 2;
+  scenario.faults = {
+      {.kind = "silent-death", .wait = 1h, .trigger = "commit", .lag = 20ms, .lasts = 3s}};
+  EXPECT_EQ(run_seeds(scenario, 3)["call:restore"], 3);
+}
+
+}  // namespace
+}  // namespace bw::sim

@@ -1,0 +1,111 @@
+// The consortium's shape: nothing that a process does may grow with the size of the job, except
+// that the coordinator's load grows with the number of machines.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+// The most that any one process of a role has sent and received.
+struct Load {
+  std::uint64_t messages = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t peers = 0;
+  std::uint64_t ledger_calls = 0;
+
+  void include(const Traffic& traffic) {
+    messages = std::max(messages, traffic.messages);
+    bytes = std::max(bytes, traffic.bytes);
+    peers = std::max<std::uint64_t>(peers, traffic.peers.size());
+    ledger_calls = std::max(ledger_calls, traffic.ledger_calls);
+  }
+};
+
+struct Loads {
+  Load worker;
+  Load node;
+  Load coordinator;
+  std::size_t record_bytes = 0;
+  double seconds = 0;
+};
+
+// Sixteen blocks for each worker. A machine dies silently as it is sent a value to fold at the
+// merge's third level, which follows two exchanges.
+Scenario death_in_a_merge(std::uint32_t machines, const Coords& blocks, const Schedule& schedule) {
+  Scenario scenario{.seed = 1, .job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
+  const std::uint32_t workers = blocks.product() / 16;
+  for (std::uint32_t machine = 0; machine < machines; ++machine) {
+    scenario.hardware.crews.push_back(workers / machines + (machine < workers % machines ? 1 : 0));
+  }
+  scenario.hardware.latency = 2ms;
+  scenario.hardware.weigh = true;
+  scenario.settings = {.machines = machines, .schedule = schedule, .commit_every = 2};
+  scenario.job_time = 200ms;
+  scenario.faults = {{.kind = "silent-death", .wait = 1h, .round = Round(5), .aim = Aim::actor}};
+  return scenario;
+}
+
+void print(std::string_view role, const Load& load) {
+  fmt::print("  {:12} {:8} messages {:11} bytes {:5} peers {:5} ledger calls\n", role,
+             load.messages, load.bytes, load.peers, load.ledger_calls);
+}
+
+Loads measure(const Scenario& scenario) {
+  Run run(scenario, false);
+  const Outcome outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_TRUE(outcome.events.contains("fault:silent-death"));
+
+  World& world = run.world();
+  const Record& record = *world.ledger.record();
+  EXPECT_EQ(record.tally.recoveries, 1);
+  EXPECT_GE(record.tally.commits, 1);
+
+  Loads loads{.record_bytes = world.ledger.largest_record_bytes(),
+              .seconds = std::chrono::duration<double>(outcome.took).count()};
+  for (Machine& machine : world.machines) {
+    const bool led = machine.index == 0 || machine.name == record.view->coordinator.name;
+    (led ? loads.coordinator : loads.node).include(machine.node()->traffic);
+    for (const WorkerProcess& worker : machine.node()->workers())
+      loads.worker.include(worker.traffic);
+  }
+  fmt::print("{} blocks on {} machines: {:.2f} simulated seconds, a record of {} bytes\n",
+             scenario.job.grid.blocks.product(), world.machines.size(), loads.seconds,
+             loads.record_bytes);
+  print("worker", loads.worker);
+  print("node", loads.node);
+  print("coordinator", loads.coordinator);
+  return loads;
+}
+
+void expect_to_scale(std::uint32_t machines) {
+  const Loads small = measure(death_in_a_merge(machines / 16, {16, 16, 16}, {16, 16, 16}));
+  const Loads full = measure(death_in_a_merge(machines, {64, 32, 32}, {16, 16, 16, 16}));
+  // The job is 16 times as large. A worker has as many blocks, and takes part in one more level.
+  EXPECT_LE(full.worker.messages, 2 * small.worker.messages);
+  EXPECT_LE(full.worker.bytes, 2 * small.worker.bytes);
+  EXPECT_LE(full.worker.peers, 2 * small.worker.peers);
+
+  // A node passes a few records on to a few others.
+  EXPECT_LE(full.node.messages, 2 * small.node.messages);
+  EXPECT_LE(full.node.bytes, small.node.bytes + 4 * Settings().relay_width * full.record_bytes);
+  EXPECT_LE(full.node.peers, 128);
+  EXPECT_LE(full.node.ledger_calls, 2 * small.node.ledger_calls);
+
+  // Each of the coordinator's counts, for each machine, is no more than twice what it was.
+  EXPECT_LE(full.coordinator.messages, 2 * 16 * small.coordinator.messages);
+  EXPECT_LE(full.coordinator.bytes, 2 * 16 * small.coordinator.bytes);
+  EXPECT_LE(full.coordinator.peers, machines);
+  EXPECT_LE(full.coordinator.ledger_calls, 2 * small.coordinator.ledger_calls);
+
+  constexpr std::size_t etcd_request_bytes = 1536 << 10;
+  EXPECT_LE(full.record_bytes, etcd_request_bytes / 4);
+}
+
+TEST(Scale, On256Machines) { expect_to_scale(256); }
+TEST(Scale, On1000Machines) { expect_to_scale(1000); }
+
+}  // namespace
+}  // namespace bw::sim
