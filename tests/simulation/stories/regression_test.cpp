@@ -38,15 +38,20 @@ EventCounts run_seeds(Scenario scenario, std::uint64_t seeds) {
   return reached;
 }
 
+DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  job.repeat(20, [&] { job.each([](Tile&) {}); });
+  return {job.plan()};
+}
+
 TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   Scenario scenario = plain_job(5, 5);
-  scenario.declare = random_job;
-  scenario.job.grid.ghost = 1;
-  scenario.job_time = 10ms;
-  scenario.hardware.latency = scenario.hardware.ledger_latency = 100us;
-  scenario.hardware.disk_latency = 50ms;
+  scenario.declare = unchanging_job;
+  scenario.job_time = 20s;
+  scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 2, .lasts = 20s}};
   scenario.settings.commit_every = 1;
-  EXPECT_EQ(run_seeds(scenario, 300)["copy-damaged"], 0);
+  EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
 }
 
 TEST(Story, TwoDamagedCopiesMendEachOther) {
