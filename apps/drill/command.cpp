@@ -84,9 +84,9 @@ std::string help() {
 int main(bw::RunOptions options) {
   const Options own = Options::parse(options.arguments);
   bw::Job<State> job(std::move(options), bw::Grid{.blocks = own.blocks});
-  const bw::Merged<Value> merged = declare(job, own);
+  const bw::Merged<std::uint64_t> merged = declare(job, own);
   job.try_run([&](bw::Result& result) {
-    const std::string answer = fmt::format("{:016x}", result.get(merged).digest());
+    const std::string answer = fmt::format("{:016x}", result.get(merged));
     result.notes["answer"] = answer;
     if (!job.options().json) fmt::print("{}\n", answer);
   });

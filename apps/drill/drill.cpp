@@ -67,40 +67,37 @@ bw::Links links_of(const Options& options, const bw::Decomposition& blocks) {
   return {blocks.block_count(), [](bw::BlockId) { return std::vector<bw::BlockId>(); }};
 }
 
+// What is merged: maps x -> x*p + q, whose composition does not commute.
+struct Pair {
+  Word p;
+  Word q;
+};
+
+void fill(const State& state, std::span<Pair> pairs) {
+  const Word c = mix(state.h + weigh(state.s));
+  for (Word j = 0; j < pairs.size(); ++j) pairs[j] = {mix(c + j) | 1, mix(c - j - 1)};
+}
+
+constexpr auto then = [](Pair earlier, Pair later) {
+  return Pair{earlier.p * later.p, earlier.q * later.p + later.q};
+};
+
+Word digest(std::span<const Pair> pairs) {
+  Word sum = 0;
+  for (Word j = 0; j < pairs.size(); ++j) sum += (2 * j + 1) * mix(pairs[j].p ^ mix(pairs[j].q));
+  return sum;
+}
+
 }  // namespace
 
-Value::Value(const State& state, std::size_t pairs) : pairs_(pairs) {
-  const Word c = mix(state.h + weigh(state.s));
-  for (Word j = 0; j < pairs; ++j) pairs_[j] = {mix(c + j) | 1, mix(c - j - 1)};
-}
-
-void Value::then(const Value& later) {
-  for (std::size_t j = 0; j < pairs_.size(); ++j) {
-    const auto [p, q] = later.pairs_[j];
-    pairs_[j] = {pairs_[j].p * p, pairs_[j].q * p + q};
-  }
-  digest_.reset();
-}
-
-Word Value::digest() const {
-  if (!digest_) {
-    Word sum = 0;
-    for (Word j = 0; j < pairs_.size(); ++j) {
-      sum += (2 * j + 1) * mix(pairs_[j].p ^ mix(pairs_[j].q));
-    }
-    digest_ = sum;
-  }
-  return *digest_;
-}
-
-bw::Merged<Value> declare(bw::Job<State>& job, const Options& options) {
+bw::Merged<Word> declare(bw::Job<State>& job, const Options& options) {
   const auto merge_is_due = [options](const bw::Moment& now) {
     const std::int64_t round = now.iteration() + 1;
     return round % options.merge_every == 0 || round == options.rounds;
   };
-  const std::size_t pairs = options.merge_bytes / (2 * sizeof(Word));
+  const std::size_t pairs = options.merge_bytes / sizeof(Pair);
 
-  bw::Merged<Value> merged;
+  bw::Merged<Word> merged;
   job.load([options](const bw::Block& block) { return start(options, block.id()); },
            bw::Rereadable{});
   job.repeat(options.rounds, [&] {
@@ -108,10 +105,9 @@ bw::Merged<Value> declare(bw::Job<State>& job, const Options& options) {
                         &receive);
     job.each([passes = options.passes](State& state) { sweep(state, passes); });
     job.when(merge_is_due, [&] {
-      merged = job.merge([pairs](const State& state) { return Value(state, pairs); },
-                         [](Value& earlier, const Value& later) { earlier.then(later); });
+      merged = job.merge_arrays<Pair>(pairs, &fill, then, &digest);
       job.each([merged](State& state, const bw::Block& block) {
-        state.h = mix(state.h ^ block.get(merged).digest());
+        state.h = mix(state.h ^ block.get(merged));
       });
     });
   });

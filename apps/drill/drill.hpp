@@ -5,7 +5,6 @@
 
 #include <blockwork/blockwork.hpp>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,29 +31,9 @@ struct State {
   std::vector<std::uint64_t> s;
 };
 
-// What is merged: maps x -> x*p + q, whose composition does not commute.
-class Value {
- public:
-  Value() = default;
-  Value(const State& state, std::size_t pairs);
-
-  void then(const Value& later);
-  std::uint64_t digest() const;  // D
-  void serialize(auto& archive) { archive(pairs_); }
-
- private:
-  struct Pair {
-    std::uint64_t p;
-    std::uint64_t q;
-  };
-
-  std::vector<Pair> pairs_;
-  mutable std::optional<std::uint64_t> digest_;  // all of a worker's blocks ask one merged value
-};
-
-// Declares the whole plan on a job over `bw::Grid{.blocks = options.blocks}`. The digest of the
-// merge that it returns is the answer.
-bw::Merged<Value> declare(bw::Job<State>& job, const Options& options);
+// Declares the whole plan on a job over `bw::Grid{.blocks = options.blocks}`. The merge that it
+// returns gives D, the answer.
+bw::Merged<std::uint64_t> declare(bw::Job<State>& job, const Options& options);
 
 // `blockwork drill`. Throws bw::BadInput or bw::JobFailed.
 int main(bw::RunOptions options);

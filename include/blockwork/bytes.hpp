@@ -16,6 +16,7 @@ class Bytes {
   Bytes() = default;
   explicit Bytes(std::size_t size);  // not zeroed; aligned to 16
   static Bytes copy_of(std::string_view text);
+  static Bytes joined(std::span<const Bytes> parts);  // a lone part is not copied
 
   Bytes(const Bytes& other) : buffer_(other.buffer_), data_(other.data_), size_(other.size_) {
     if (buffer_ != nullptr) buffer_->users.fetch_add(1, std::memory_order_relaxed);
@@ -33,6 +34,10 @@ class Bytes {
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   std::string_view text() const { return {reinterpret_cast<const char*>(data_), size_}; }
+
+  bool is_shared() const {
+    return buffer_ != nullptr && buffer_->users.load(std::memory_order_acquire) > 1;
+  }
 
   Bytes slice(std::size_t offset, std::size_t size) const {
     Bytes part = *this;

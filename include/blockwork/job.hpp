@@ -1,59 +1,9 @@
 #pragma once
 
-#include <bit>
-#include <blockwork/detail/plan.hpp>
+#include <blockwork/detail/callbacks.hpp>
 #include <blockwork/ghosts.hpp>
-#include <type_traits>
-#include <utility>
 
 namespace bw {
-namespace detail {
-
-// Calls `callback`, with the block as its last argument if it takes one.
-decltype(auto) call(const auto& callback, const Block& block, auto&... arguments) {
-  if constexpr (std::is_invocable_v<decltype(callback), decltype(arguments)..., const Block&>) {
-    return callback(arguments..., block);
-  } else {
-    return callback(arguments...);
-  }
-}
-
-template <class Callback, class State>
-using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declval<Block&>(),
-                                           std::declval<State&>()))>;
-
-// `earlier` then `later`, by a `combine` that either returns the result or updates `earlier`.
-template <class T>
-void combine_into(T& earlier, T later, const auto& combine) {
-  if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
-    earlier = combine(std::move(earlier), std::move(later));
-  } else if constexpr (std::is_invocable_v<decltype(combine), T&, T>) {
-    combine(earlier, std::move(later));
-  } else {
-    combine(earlier, later);
-  }
-}
-
-// Brackets as one fixed binary tree, so that all power-of-two schedules give the same bits.
-template <class T>
-T fold(std::span<const Bytes> values, const auto& combine) {
-  if (values.size() == 1) return from_bytes<T>(values[0]);
-  const std::size_t half = std::bit_floor(values.size() - 1);
-  T result = fold<T>(values.first(half), combine);
-  combine_into(result, fold<T>(values.subspan(half), combine), combine);
-  return result;
-}
-
-template <class T>
-T or_exit(const auto& make) {
-  try {
-    return make();
-  } catch (...) {
-    exit_on_error();
-  }
-}
-
-}  // namespace detail
 
 // A plan over blocks that each hold a `State`: declare the steps in order, then call run().
 //
@@ -129,13 +79,64 @@ class Job {
   // `T combine(T earlier, T later)` or `void combine(T& earlier, T later)`, which is associative.
   // Later steps can read the result. If there are none, it is not sent back to the blocks.
   template <class ValueOf>
-  auto merge(ValueOf value_of, auto combine) {
+  auto merge(ValueOf value_of, auto combine, MergeHints hints = {}) {
     using T = detail::ValueOf<ValueOf, State>;
-    return add_merge<T>(
-        [value_of](void* held, const Block& block) {
-          return to_bytes(detail::call(value_of, block, state(held)));
-        },
-        combine, false);
+    return add_merge<T>(plain_merge<T>(value_of, combine), std::move(hints));
+  }
+
+  // A merge that also calls `void receive(State&, T before)` with `initial` and the values of all
+  // earlier blocks combined: to number things across blocks, say. Its result leaves out `initial`.
+  template <class ValueOf, class T = detail::ValueOf<ValueOf, State>>
+  Merged<T> scan(ValueOf value_of, const std::type_identity_t<T>& initial, auto combine,
+                 auto receive, MergeHints hints = {}) {
+    detail::Merge step = plain_merge<T>(value_of, combine);
+    step.scan = {to_bytes(initial), [receive](void* held, const Bytes& bytes, const Block& block) {
+                   T before = from_bytes<T>(bytes);
+                   detail::call(receive, block, state(held), before);
+                 }};
+    return add_merge<T>(std::move(step), std::move(hints));
+  }
+
+  // A merge of arrays of `count` elements, such as images or histograms, which goes radix-k where
+  // that is faster. `void fill(State&, std::span<Element>)` sets every element of a block's array,
+  // and `combine` is for two elements. The result is the merged array, or whatever
+  // `T finish(std::span<const Element>)` makes of it, which saves handing back the whole.
+  template <class Element, class Finish = detail::ToVector>
+  auto merge_arrays(std::size_t count, auto fill, auto combine, Finish finish = {},
+                    MergeHints hints = {}) {
+    using T = std::decay_t<std::invoke_result_t<Finish, std::span<const Element>>>;
+    detail::Merge step = array_merge<Element>(count, fill, combine);
+    step.array->finish = [finish](const Bytes& whole) {
+      return to_bytes(finish(detail::elements_in<const Element>(whole)));
+    };
+    if (std::is_trivially_copyable_v<T>) step.array->result_bytes = sizeof(T);
+    return add_merge<T>(std::move(step), std::move(hints));
+  }
+
+  // The same, but the merged array is left spread over the blocks, evenly and in the declared
+  // order: `void keep(State&, std::size_t first, std::span<const Element> share)`.
+  template <class Element>
+  void spread_arrays(std::size_t count, auto fill, auto combine, auto keep, MergeHints hints = {}) {
+    detail::Merge step = array_merge<Element>(count, fill, combine);
+    step.array->keep = [keep](void* held, std::size_t first, const Bytes& bytes,
+                              const Block& block) {
+      const auto share = detail::elements_in<const Element>(bytes);
+      detail::call(keep, block, state(held), first, share);
+    };
+    step.array->result_bytes = 0;
+    add_merge<void>(std::move(step), std::move(hints));
+  }
+
+  // An exchange in which any block may send to any other: void send(State&, Postbox<Message>&).
+  // Messages are routed, so that in each round a block writes to fewer than `ways` others.
+  template <class Message>
+  void redistribute(auto send, auto receive, std::uint32_t ways = 8) {
+    const auto collect = [send](void* held, const Block& block) {
+      Postbox<Message> postbox;
+      detail::call(send, block, state(held), postbox);
+      return postbox.empty_out(block.id(), block.decomposition().block_count());
+    };
+    add(detail::Route{ways, collect, receiver<Message>(receive)});
   }
 
   // The steps that `void declare()` declares, `count` times.
@@ -171,7 +172,7 @@ class Job {
     repeat_while(
         [&] {
           repeat(rounds_between_counts, [&] { add(step); });
-          return add_merge<bool>(is_awake, std::logical_or(), true);
+          return add_merge<bool>({0, is_awake, detail::folder<bool>(std::logical_or()), true}, {});
         },
         std::identity());
   }
@@ -235,11 +236,30 @@ class Job {
   }
 
   template <class T>
-  Merged<T> add_merge(auto value_of, auto combine, bool internal) {
-    const auto fold = [combine](std::span<const Bytes> values) {
-      return to_bytes(detail::fold<T>(values, combine));
+  static detail::Merge plain_merge(auto value_of, auto combine) {
+    const auto encode = [value_of](void* held, const Block& block) {
+      return to_bytes(detail::call(value_of, block, state(held)));
     };
-    add(detail::Merge{plan_.merge_count, value_of, fold, internal});
+    return {.value_of = encode, .fold = detail::folder<T>(combine)};
+  }
+
+  template <class Element>
+  static detail::Merge array_merge(std::size_t count, auto fill, auto combine) {
+    const auto make = [count, fill](void* held, const Block& block) {
+      Bytes bytes(count * sizeof(Element));
+      const auto elements = detail::elements_in<Element>(bytes);
+      detail::call(fill, block, state(held), elements);
+      return bytes;
+    };
+    const auto fold = [combine](auto all) { return detail::fold_arrays<Element>(all, combine); };
+    return {.value_of = make, .fold = fold, .array = {{count, sizeof(Element)}}};
+  }
+
+  template <class T>
+  Merged<T> add_merge(detail::Merge step, MergeHints hints) {
+    step.index = plan_.merge_count;
+    step.hints = std::move(hints);
+    add(std::move(step));
     return {plan_.merge_count++};
   }
 

@@ -5,6 +5,7 @@
 
 #include <blockwork/ids.hpp>
 #include <blockwork/serialize.hpp>
+#include <map>
 #include <span>
 
 namespace bw {
@@ -14,6 +15,13 @@ namespace detail {
 // and padded. Its arrival closes the link for that round, so it is sent even when empty.
 struct Letter {
   Round round;
+  BlockId from;
+  BlockId to;
+  Bytes body;
+};
+
+// The same in a redistribution, where it may pass through other blocks on its way.
+struct Parcel {
   BlockId from;
   BlockId to;
   Bytes body;
@@ -35,6 +43,8 @@ class Drafts {
   std::span<const BlockId> targets_;
   std::span<Bytes> bodies_;
 };
+
+[[noreturn]] void throw_no_such_block(BlockId to);
 
 template <class T>
 inline constexpr bool is_view = false;
@@ -69,6 +79,29 @@ class Outbox {
 
  private:
   detail::Drafts& drafts_;
+};
+
+// An outbox for a redistribution, in which a block may send to any other.
+template <class Message>
+class Postbox {
+ public:
+  void send(BlockId to, const Message& message) {
+    detail::Drafts drafts({&to, 1}, {&bodies_[to], 1});
+    Outbox<Message>(drafts).send(to, message);
+  }
+
+  // For the library. Throws if a message is for a block that does not exist.
+  std::vector<detail::Parcel> empty_out(BlockId from, std::uint32_t block_count) {
+    std::vector<detail::Parcel> parcels;
+    for (auto& [to, body] : std::exchange(bodies_, {})) {
+      if (to.value >= block_count) detail::throw_no_such_block(to);
+      parcels.push_back({from, to, std::move(body)});
+    }
+    return parcels;
+  }
+
+ private:
+  std::map<BlockId, Bytes> bodies_;
 };
 
 // A round's messages for one block, by rising sender and then in the order of sending:

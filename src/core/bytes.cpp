@@ -20,6 +20,16 @@ Bytes Bytes::copy_of(std::string_view text) {
   return bytes;
 }
 
+Bytes Bytes::joined(std::span<const Bytes> parts) {
+  if (parts.size() == 1) return parts[0];
+  std::size_t size = 0;
+  for (const Bytes& part : parts) size += part.size_;
+  Bytes whole(size);
+  std::byte* next = whole.data_;
+  for (const Bytes& part : parts) next = std::copy_n(part.data_, part.size_, next);
+  return whole;
+}
+
 std::byte* Bytes::extend(std::size_t more) {
   const bool fits = buffer_ != nullptr && data_ == reinterpret_cast<std::byte*>(buffer_ + 1) &&
                     size_ + more <= buffer_->capacity;

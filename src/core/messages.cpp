@@ -17,4 +17,9 @@ std::byte* Drafts::append(BlockId to, std::uint64_t size) {
   return room + sizeof size;
 }
 
+void throw_no_such_block(BlockId to) {
+  throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
+                              ", which does not exist");
+}
+
 }  // namespace bw::detail

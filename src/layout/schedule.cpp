@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
+#include <blockwork/errors.hpp>
 
 namespace bw {
 namespace {
@@ -23,28 +23,21 @@ Schedule factor(std::uint32_t block_count) {
   return schedule;
 }
 
-// The largest group size, a power of two, at which nearly all values stay inside their worker.
-std::uint32_t local_group_size(const Placement& placement, std::span<const BlockId> order) {
-  std::vector<WorkerId> workers;
-  for (std::uint32_t rank = 0; rank < placement.block_count(); ++rank) {
-    workers.push_back(placement.find(order.empty() ? BlockId(rank) : order[rank]).worker);
-  }
-  std::uint32_t size = 1;
-  for (; size < workers.size(); size *= 2) {
-    std::size_t sent = 0;
-    for (std::size_t rank = 0; rank < workers.size(); ++rank) {
-      if (workers[rank] != workers[rank & ~std::size_t{2 * size - 1}]) ++sent;
-    }
-    if (sent * 4 > workers.size()) break;
-  }
-  return size;
-}
+// No block deals with more than this many others while a result is gathered or spread.
+constexpr std::uint64_t widest_closing_round = 64;
 
-// How many doublings one level should cover, once values leave their workers.
-int doublings_per_level(const MergeSample& sample) {
-  // All of a growing value reaches the last receiver anyway, so each further level only copies it.
-  if (sample.growth > 1.5F) return 32;
-  return sample.value_bytes < (1 << 20) ? 3 : 2;
+std::vector<Stage> closing_stages(Stage last, MergeKind kind, std::uint32_t block_count) {
+  std::vector<Stage> stages;
+  while (kind == MergeKind::gathered && !last.is_whole()) {
+    last.stride *= widest_closing_round;
+    if (last.stride >= block_count) last.stride = last.span;
+    stages.push_back(last);
+  }
+  while (kind == MergeKind::spread && last.stride > 1) {
+    last.stride = (last.stride - 1) / widest_closing_round + 1;
+    stages.push_back(last);
+  }
+  return stages;
 }
 
 }  // namespace
@@ -59,20 +52,31 @@ void check_schedule(const Schedule& schedule, std::uint32_t block_count) {
       fmt::join(schedule, ","), product, block_count, fmt::join(factor(block_count), ",")));
 }
 
-Schedule choose_schedule(const MergeSample& sample, const Placement& placement,
-                         std::span<const BlockId> order) {
-  Schedule schedule;
-  const std::uint32_t local = local_group_size(placement, order);
-  if (local > 1) schedule.push_back(local);
+std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count) {
+  std::uint64_t product = 1;
+  for (const std::uint32_t size : schedule) product *= size;
+  return product - block_count;
+}
 
-  int doublings = std::countr_zero(std::bit_ceil(placement.block_count()) / local);
-  const int most = doublings_per_level(sample);
-  for (int levels = (doublings + most - 1) / most; levels > 0; --levels) {
-    const int share = (doublings + levels - 1) / levels;
-    schedule.push_back(1U << share);
-    doublings -= share;
+std::string describe(const Schedule& schedule, std::uint32_t split_levels) {
+  const std::string sizes = schedule.empty() ? "1" : fmt::to_string(fmt::join(schedule, ","));
+  if (split_levels == 0) return sizes;
+  if (split_levels == schedule.size()) return sizes + " split";
+  return fmt::format("{} with the last {} split", sizes, split_levels);
+}
+
+Stage after_level(Stage stage, std::uint32_t size, bool split) {
+  return {stage.span * size, split ? stage.stride : stage.span * size};
+}
+
+std::vector<Stage> stages_of(const MergeChoice& choice, MergeKind kind, std::uint32_t block_count) {
+  std::vector<Stage> stages{Stage()};
+  for (std::size_t level = 0; level < choice.schedule.size(); ++level) {
+    const bool split = level + choice.split_levels >= choice.schedule.size();
+    stages.push_back(after_level(stages.back(), choice.schedule[level], split));
   }
-  return schedule;
+  for (const Stage stage : closing_stages(stages.back(), kind, block_count)) stages.push_back(stage);
+  return stages;
 }
 
 }  // namespace bw

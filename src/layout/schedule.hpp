@@ -1,10 +1,8 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
+#include <string>
 #include <vector>
-
-#include "layout/placement.hpp"
 
 namespace bw {
 
@@ -15,15 +13,45 @@ using Schedule = std::vector<std::uint32_t>;
 // Throws BadInput, suggesting another, unless a schedule that a user gave multiplies to the count.
 void check_schedule(const Schedule& schedule, std::uint32_t block_count);
 
-// What the first worker to reach a merge saw of its values.
-struct MergeSample {
-  std::uint64_t value_bytes = 0;  // of one block, on average
-  float growth = 1;  // the size of two values combined over that of one: 1 for a sum, 2 for a list
-  std::chrono::nanoseconds combine_time{};  // for two values
+std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count);
+
+enum class MergeKind : std::uint8_t {
+  plain,     // values that cannot be split
+  gathered,  // arrays, whose result ends up at the root
+  spread,    // arrays, whose result is shared out among the blocks
+  scan,      // plain values go up the tree, and prefixes come down
 };
 
-// A power-of-two schedule. `order` is the merge order, or empty for C order.
-Schedule choose_schedule(const MergeSample& sample, const Placement& placement,
-                         std::span<const BlockId> order);
+// All that workers must agree on before they run a merge.
+struct MergeChoice {
+  Schedule schedule;
+  std::uint32_t split_levels = 0;  // the last so many go radix-k
+  std::uint32_t fan_out = 8;       // machines below each, in the tree that hands the result back
+  // For the report.
+  std::uint64_t value_bytes = 0;
+  double predicted_seconds = 0;
+  bool automatic = false;
+
+  friend bool operator==(const MergeChoice&, const MergeChoice&) = default;
+};
+
+// Such as "16,8,4 with the last 2 split".
+std::string describe(const Schedule& schedule, std::uint32_t split_levels);
+
+// Where the partial values are between two rounds. The order is cut into runs of `span` blocks, and
+// each run's value is shared, in even pieces and in order, among every `stride`-th of its blocks.
+struct Stage {
+  std::uint64_t span = 1;
+  std::uint64_t stride = 1;
+
+  bool is_whole() const { return stride >= span; }
+};
+
+// The stage after a level with groups of `size`.
+Stage after_level(Stage stage, std::uint32_t size, bool split);
+
+// Every stage: each block with its own value, one for each level, and those that gather the result
+// or spread it.
+std::vector<Stage> stages_of(const MergeChoice& choice, MergeKind kind, std::uint32_t block_count);
 
 }  // namespace bw

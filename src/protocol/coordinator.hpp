@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/copies.hpp"
+#include "protocol/coordinator/network_probe.hpp"
 #include "protocol/node/ledger_view.hpp"
 
 namespace bw {
@@ -15,6 +16,7 @@ class Coordinator {
   void on_record(const Record& before);
   void on_report(Report report);
   void on_broken(const Address& node) { roll_.on_broken(node); }
+  void on_echo(const Echo& echo);
   void tick();
 
  private:
@@ -37,10 +39,12 @@ class Coordinator {
   std::optional<Progress> total_progress() const;
   const Report* current_report(const Member& member) const;
   std::optional<Record> end_in_failure() const;
-  std::optional<Record> choose_schedules() const;
   void direct(Contact& contact);
   void bring_up_to_date(Contact& contact, bool is_member);
   void beat();
+
+  // coordinator/schedules.cpp
+  std::optional<Record> choose_schedules();
 
   // coordinator/commits.cpp
   std::optional<Record> finish(Copies& copies, const Progress& total);
@@ -75,6 +79,7 @@ class Coordinator {
   NodeContext& context_;
   LedgerView& ledger_;
   Roll roll_;
+  NetworkProbe probe_{context_};
   bool has_news_ = false;
   Time decided_at_{};
 

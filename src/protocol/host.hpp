@@ -94,9 +94,6 @@ class WorkerHost : public Host {
   virtual void check_input() = 0;
 };
 
-// Each has its own connections, so that copies never delay heartbeats.
-enum class Lane : std::uint8_t { control, bulk };
-
 // Messages between nodes may be lost: the protocol repeats itself. Word of a broken connection
 // only makes it react sooner.
 class NodeHost : public Host {

@@ -34,6 +34,9 @@ void combine(Progress& total, const Progress& more) {
   } else {
     total.load.reset();
   }
+  for (const auto& [merge, seconds] : more.merge_times) {
+    total.merge_times[merge] = std::max(total.merge_times[merge], seconds);
+  }
   total.unreachable.insert(more.unreachable.begin(), more.unreachable.end());
   for (const auto& [merge, sample] : more.samples) {
     MergeSample& kept = total.samples.try_emplace(merge, sample).first->second;

@@ -25,10 +25,13 @@ struct Letters {
 // Merged values go down a tree of workers, each asking the one above it.
 struct ValueWanted {
   Round round;
+  std::uint32_t fan_out = 1;  // of the tree for this value
 };
 struct ValueGiven {
   Round round;
-  Bytes value;
+  Bytes value;  // one chunk of it
+  std::uint64_t offset = 0;
+  bool is_last = true;
 };
 
 struct PeerMessage {
@@ -88,6 +91,7 @@ struct Progress {
   std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
   double read_seconds = 0;
   std::optional<Load> load;                      // once it has been steady for some laps
+  MergeTimes merge_times;
   std::set<Life> unreachable;                    // letters to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
   std::optional<Failure> failure;
@@ -207,6 +211,24 @@ struct BlobGiven {
   std::optional<Bytes> blob;  // nothing if the sender has no good copy
 };
 
-using NodeMessage = std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven>;
+// Each has its own connections, so that copies never delay heartbeats.
+enum class Lane : std::uint8_t { control, bulk };
+
+// How the coordinator measures the network.
+struct EchoWanted {
+  static constexpr std::uint32_t most_bytes = 2 << 20;
+
+  Address reply_to;
+  std::uint64_t serial = 0;
+  std::uint32_t bytes = 0;
+  Lane lane = Lane::control;  // for the echo
+};
+struct Echo {
+  std::uint64_t serial = 0;
+  Bytes padding;
+};
+
+using NodeMessage =
+    std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven, EchoWanted, Echo>;
 
 }  // namespace bw

@@ -18,7 +18,10 @@ void check_order(std::span<const BlockId> order, std::uint32_t block_count) {
 
 // What distinguishes a step from others of its kind.
 Bytes describe(const detail::Work& /*work*/) { return {}; }
-Bytes describe(const detail::Merge& merge) { return to_bytes(merge.index); }
+Bytes describe(const detail::Merge& merge) {
+  return to_bytes(merge.index, kind_of(merge), merge.array ? merge.array->count : 0);
+}
+Bytes describe(const detail::Route& route) { return to_bytes(route.ways); }
 Bytes describe(const detail::Loop& loop) { return to_bytes(loop.end, loop.count); }
 Bytes describe(const detail::EndLoop& end) { return to_bytes(end.begin); }
 Bytes describe(const detail::When& when) { return to_bytes(when.end); }
@@ -30,6 +33,19 @@ Bytes describe(const detail::Exchange& exchange) {
     for (const BlockId target : targets) table.push_back(target.value);
   }
   return to_bytes(table);
+}
+
+MergeReport report_of(const detail::Merge& merge, const Record& record, std::uint32_t block_count) {
+  const MergeChoice& choice = record.schedules.at(merge.index);
+  const MergeTimes& times = record.ending->merge_times;
+  return {.schedule = choice.schedule,
+          .automatic = choice.automatic,
+          .split_levels = choice.split_levels,
+          .absent_blocks = count_absent(choice.schedule, block_count),
+          .fan_out = choice.fan_out,
+          .value_bytes = choice.value_bytes,
+          .predicted_seconds = choice.predicted_seconds,
+          .measured_seconds = times.contains(merge.index) ? times.at(merge.index) : 0};
 }
 
 }  // namespace
@@ -44,6 +60,12 @@ void check_plan(const detail::Plan& plan, const Settings& settings) {
     const auto* exchange = std::get_if<detail::Exchange>(&step);
     if (exchange != nullptr && exchange->links.block_count() != block_count) {
       throw BadInput("an exchange uses links that were made for another number of blocks");
+    }
+    if (const auto* merge = std::get_if<detail::Merge>(&step)) {
+      check_schedule(merge->hints.schedule, block_count);
+    }
+    if (const auto* route = std::get_if<detail::Route>(&step); route && route->ways < 2) {
+      throw BadInput("a redistribution needs at least 2 ways");
     }
   }
 }
@@ -68,8 +90,9 @@ Result result_of(const detail::Plan& plan, const Record& record, const Bytes& bo
   for (const detail::Step& step : plan.steps) {
     const auto* merge = std::get_if<detail::Merge>(&step);
     if (merge == nullptr || merge->internal) continue;
-    const auto schedule = record.schedules.find(merge->index);
-    if (schedule != record.schedules.end()) result.schedules.push_back(schedule->second);
+    if (!record.schedules.contains(merge->index)) continue;
+    result.merges.push_back(report_of(*merge, record, plan.decomposition.block_count()));
+    result.schedules.push_back(result.merges.back().schedule);
   }
   return result;
 }

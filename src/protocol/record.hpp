@@ -10,8 +10,7 @@
 #include <vector>
 
 #include "core/hash.hpp"
-#include "layout/placement.hpp"
-#include "layout/schedule.hpp"
+#include "layout/cost_model.hpp"
 
 namespace bw {
 
@@ -94,11 +93,14 @@ struct Commit {
 
 enum class Verdict : std::uint8_t { done, failed, bad_input };
 
+using MergeTimes = std::map<std::uint32_t, double>;  // seconds, by the merge's index
+
 struct Ending {
   Verdict verdict = Verdict::failed;
   std::string reason{};  // unless done
   Part result{};         // if done: the last bookmark
   double read_seconds = 0;
+  MergeTimes merge_times{};
 };
 
 // A worker process that died inside a callback.
@@ -115,8 +117,8 @@ struct Tally {
   std::uint64_t blocks_moved = 0;
 };
 
-// The schedule chosen for each merge, by its index. An entry never changes once made.
-using Schedules = std::map<std::uint32_t, Schedule>;
+// What was chosen for each merge, by its index. An entry never changes once made.
+using Schedules = std::map<std::uint32_t, MergeChoice>;
 
 struct Record {
   std::uint64_t version = 0;  // the ledger's: 1 for the first record

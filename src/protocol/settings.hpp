@@ -16,6 +16,7 @@ struct Settings {
 
   // What a worker may spend on keeping letters for replay. Beyond it, recovery is by rollback.
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
+  std::uint64_t chunk_bytes = hand_back_chunk_bytes;
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
   // How many nodes each passes a new record on to.

@@ -5,6 +5,7 @@
 #include "protocol/host.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/worker/itinerary.hpp"
+#include "protocol/worker/merge_watch.hpp"
 #include "protocol/worker/replay_log.hpp"
 #include "protocol/worker/residents.hpp"
 #include "protocol/worker/value_tree.hpp"
@@ -33,8 +34,8 @@ class Worker {
  private:
   // All that is thrown away when no block here survives an epoch.
   struct Journey {
-    Journey(Round start, ValueTree::Send send)
-        : log(start), values(start, std::move(send)), furthest(start) {}
+    Journey(Round start, std::uint64_t chunk_bytes, ValueTree::Send send)
+        : log(start), values(start, chunk_bytes, std::move(send)), furthest(start) {}
 
     std::optional<Itinerary> itinerary;  // waits for the bookmark
     ReplayLog log;
@@ -50,15 +51,25 @@ class Worker {
   void load(Resident& block);
   bool prepare(Resident& block, const Leg& leg);
   bool send(Resident& block, const Leg& leg);
+  void finish(Resident& block, const Leg& leg);
   bool receive(Resident& block, const Leg& leg);
   void post(Letter&& letter);
   void deliver(Resident& block, Letter&& letter);
   void on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters);
-  void on_value(Round round, const Bytes& value);
   void send_letters();
   void send_to(WorkerId worker, PeerMessage::Body body);
   void guard(BlockId block, Round round, const std::function<void()>& callbacks);
   Block context(const Resident& block, const Leg& leg, std::int64_t iteration) const;
+
+  // worker/merges.cpp: entering and leaving merges.
+  bool may_enter_merge(const Resident& block, const Leg& leg);
+  void enter_merge(Resident& block, const Leg& leg);
+  void take_letters(Resident& block, const Leg& leg);
+  Bytes conclude_merge(Resident& block, const Leg& leg);
+  void hand_back(Resident& block, const Leg& leg);
+  void on_value(bool is_as_before);
+  void stop_watch(const Resident& block, const Leg& leg);
+  void sample_merge();
 
   // worker/epochs.cpp: following orders, and recovery.
   void on_orders(Orders orders);
@@ -83,7 +94,6 @@ class Worker {
 
   // worker/reports.cpp
   std::optional<Time> report();
-  void sample_merge();
   void sample_state_size();
   std::optional<Load> measure_load();
   std::vector<BlockCost> block_costs();
@@ -112,6 +122,12 @@ class Worker {
   std::vector<Letter> drafted_;  // kept only for its capacity
   std::map<WorkerId, std::vector<Letter>> outgoing_;
   std::vector<PeerMessage> from_later_epochs_;
+
+  struct {
+    Round round;
+    std::uint64_t bytes = 0;
+  } early_;  // values that were made for a merge before it had a schedule
+  MergeWatch watch_;
 
   Cut cut_;
   std::optional<Round> limit_;  // the last round that a block may begin

@@ -21,7 +21,7 @@ inline Record sample_record() {
           .generation = Generation{2},
           .view = std::make_shared<View>(view),
           .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {part}}),
-          .schedules = {{0, Schedule{}}},
+          .schedules = {{0, MergeChoice{}}},
           .crashes = {Crash{.life = Life{1}}},
           .ending = Ending{.verdict = Verdict::done, .result = part}};
 }

@@ -39,11 +39,38 @@ struct Exchange {
   std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
 };
 
+// Says that a merge's values are bare arrays, which can be split anywhere.
+struct ArrayMerge {
+  std::uint64_t count = 0;
+  std::uint64_t element_bytes = 0;
+  // One of these two: the root makes the result from the whole, or each block keeps its share.
+  std::function<Bytes(const Bytes& whole)> finish;
+  std::function<void(void* state, std::uint64_t first, const Bytes& share, const Block&)> keep;
+  std::optional<std::uint64_t> result_bytes;  // if that is not about the size of the array
+};
+
+// Says that each block is also told the fold of `initial` and the values of all blocks before it.
+struct Scan {
+  Bytes initial;
+  std::function<void(void* state, const Bytes& before, const Block&)> receive;
+};
+
 struct Merge {
   std::uint32_t index;  // into MergedValues
   std::function<Bytes(void* state, const Block&)> value_of;
-  std::function<Bytes(std::span<const Bytes>)> fold;  // the values of consecutive runs of blocks
-  bool internal = false;                              // the library's own, and not reported
+  // Takes the values of consecutive runs of blocks, and may write over any that is not shared.
+  std::function<Bytes(std::span<const Bytes>)> fold;
+  bool internal = false;  // the library's own, and not reported
+  MergeHints hints{};
+  std::optional<ArrayMerge> array{};
+  std::optional<Scan> scan{};
+};
+
+// Takes messages from any block to any other, in rounds of `ways` - 1 partners.
+struct Route {
+  std::uint32_t ways;
+  std::function<std::vector<Parcel>(void* state, const Block&)> send;
+  std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
 };
 
 // Runs the steps up to the EndLoop at `end`, for as long as `again` holds.
@@ -62,7 +89,7 @@ struct When {
   std::uint32_t end;
 };
 
-using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When>;
+using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route>;
 
 struct Plan {
   explicit Plan(Grid grid) : decomposition(std::move(grid)) {}

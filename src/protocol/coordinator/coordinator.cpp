@@ -71,6 +71,10 @@ void Coordinator::on_report(Report report) {
   if (roll_.contacts().size() <= most_machines_for_instant_decisions) decide();
 }
 
+void Coordinator::on_echo(const Echo& echo) {
+  if (probe_.on_echo(echo)) decide();
+}
+
 void Coordinator::tick() {
   // It may have been deposed, or the operator may have spoken.
   ledger_.refresh(ledger_.can_propose() ? between_ledger_reads : pace::pulse);
@@ -84,6 +88,7 @@ void Coordinator::decide() {
     if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
   }
   for (auto& [name, contact] : roll_.contacts()) direct(contact);
+  if (!record().ending) probe_.advance(view());
   beat();
 }
 
@@ -141,24 +146,6 @@ std::optional<Record> Coordinator::end_in_failure() const {
   if (!failure) return std::nullopt;
   Record next = record();
   next.ending = Ending{failure->verdict, failure->reason};
-  return next;
-}
-
-std::optional<Record> Coordinator::choose_schedules() const {
-  Progress asked;
-  for (const Member& member : view().members) {
-    if (const Report* report = current_report(member)) combine(asked, report->progress);
-  }
-  std::erase_if(asked.samples,
-                [&](auto& entry) { return record().schedules.contains(entry.first); });
-  if (asked.samples.empty()) return std::nullopt;
-
-  Record next = record();
-  for (const auto& [merge, sample] : asked.samples) {
-    next.schedules[merge] = choose_schedule(sample, view().placement, context_.plan.order);
-    context_.host.note("schedule",
-                       fmt::format("merge {}: {}", merge, fmt::join(next.schedules[merge], ",")));
-  }
   return next;
 }
 

@@ -65,6 +65,10 @@ void Node::on_message(NodeMessage message) {
     succession_.on_support(*support);
   } else if (const auto* wanted = std::get_if<BlobsWanted>(&message)) {
     keeper_.serve(*wanted);
+  } else if (const auto* asked = std::get_if<EchoWanted>(&message)) {
+    context_.host.send(asked->reply_to, asked->lane, NetworkProbe::answer(*asked));
+  } else if (const auto* echo = std::get_if<Echo>(&message)) {
+    if (coordinator_) coordinator_->on_echo(*echo);
   } else {
     on_blob(std::get<BlobGiven>(std::move(message)));
   }

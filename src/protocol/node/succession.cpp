@@ -75,11 +75,6 @@ void Succession::found() {
   first.fingerprint = context_.settings.fingerprint;
   first.generation = Generation(1);
   first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});
-  if (!context_.settings.schedule.empty() || context_.block_count() == 1) {
-    for (std::uint32_t merge = 0; merge < context_.plan.merge_count; ++merge) {
-      first.schedules[merge] = context_.settings.schedule;
-    }
-  }
   ledger_.propose(std::move(first));
 }
 

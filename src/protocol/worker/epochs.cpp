@@ -60,12 +60,14 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   finished_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);
 
   heat_ = {};
+  early_ = {};
+  watch_ = MergeWatch();
   if (!survives) journey_.reset();
   if (residents_.size() == 0) return;
   if (survives) {
     prepare_replay(known);
   } else {
-    journey_.emplace(committed(), [this](WorkerId to, auto body) { send_to(to, std::move(body)); });
+    journey_.emplace(committed(), settings_.chunk_bytes, [this](WorkerId to, auto body) { send_to(to, std::move(body)); });
     if (!commit_) begin_itinerary(nullptr);
   }
   if (halted()) return;

@@ -43,7 +43,7 @@ void Itinerary::extend(const Bytes* value) {
   BW_REQUIRE(leg.kind != Leg::Kind::end && !leg.awaits_schedule());
   Bookmark next{leg.cursor, leg.start.values};
   if (leg.kind == Leg::Kind::hand_back) next.values.set(leg.merge->index, *value);
-  if (leg.kind == Leg::Kind::letters && leg.merge != nullptr) {
+  if (!leg.ends_step) {
     ++next.cursor.level;
   } else if (leg.kind != Leg::Kind::idle) {
     ++next.cursor.step;
@@ -140,7 +140,9 @@ void Itinerary::classify(Leg& leg) {
   if (rounds == nullptr || cursor.level < rounds->size()) {
     leg.kind = Leg::Kind::letters;
     leg.pattern = rounds == nullptr ? nullptr : (*rounds)[cursor.level].get();
+    leg.ends_step = leg.merge == nullptr && cursor.level + 1 == rounds->size();
   } else {
+    leg.ends_step = true;
     leg.kind = cursor.step + 1 == plan_.steps.size() ? Leg::Kind::end : Leg::Kind::hand_back;
   }
 }
@@ -149,6 +151,9 @@ const Patterns* Itinerary::rounds_at(std::uint32_t step) {
   if (const auto known = rounds_.find(step); known != rounds_.end()) return &known->second;
   if (const auto* exchange = std::get_if<detail::Exchange>(&plan_.steps[step])) {
     return &(rounds_[step] = rounds_of(*exchange));
+  }
+  if (const auto* route = std::get_if<detail::Route>(&plan_.steps[step])) {
+    return &(rounds_[step] = rounds_of(*route, order_.size()));
   }
   const auto& merge = std::get<detail::Merge>(plan_.steps[step]);
   const auto schedule = schedules_.find(merge.index);

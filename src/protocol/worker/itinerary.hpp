@@ -43,6 +43,7 @@ struct Leg {
   Kind kind = Kind::end;
   const detail::Merge* merge = nullptr;
   const Pattern* pattern = nullptr;  // null for letters while `merge` has no schedule
+  bool ends_step = true;
 
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
   bool awaits_schedule() const { return kind == Kind::letters && pattern == nullptr; }

@@ -12,7 +12,13 @@ namespace bw {
 // All that a commit saves of one block.
 struct BlockData {
   detail::State state;
-  std::vector<Bytes> carried;  // between the rounds of a merge: its partial value
+  std::vector<Bytes> carried;  // between the rounds of one step: partial values, or parcels
+
+  Bytes take_last() {
+    Bytes last = std::move(carried.back());
+    carried.pop_back();
+    return last;
+  }
 };
 
 class Pattern {
@@ -50,6 +56,8 @@ class BlockOrder {
   // Where every merge ends up.
   BlockId root() const { return at(0); }
 
+  void sort(std::span<Letter> letters) const;  // by their senders' positions
+
  private:
   std::uint32_t size_;
   std::span<const BlockId> blocks_;
@@ -57,8 +65,15 @@ class BlockOrder {
 };
 
 Patterns rounds_of(const detail::Exchange& exchange);
+Patterns rounds_of(const detail::Route& route, std::uint32_t block_count);
 
-// Starts with every block carrying its own value, and leaves the root carrying the result.
-Patterns rounds_of(const detail::Merge& merge, const Schedule& schedule, const BlockOrder& order);
+// Starts with every block carrying its own value.
+Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order);
+
+// Follows a merge's last round, for every block. For the root, returns the result.
+Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
+               const Block& block);
+
+MergeKind kind_of(const detail::Merge& merge);
 
 }  // namespace bw

@@ -70,48 +70,6 @@ std::vector<BlockCost> Worker::block_costs() {
   return costs;
 }
 
-// Describes the values of a merge that waits for its schedule.
-void Worker::sample_merge() {
-  const Round round = journey_->itinerary->last();
-  const Leg& leg = journey_->itinerary->at(round);
-  if (!leg.awaits_schedule() || progress_.samples.contains(leg.merge->index)) return;
-
-  const auto value_at = [&](const Resident* block) -> const Bytes* {
-    const bool has = block != nullptr && block->round == round && !block->data.carried.empty();
-    return has ? &block->data.carried.front() : nullptr;
-  };
-  std::uint64_t count = 0;
-  MergeSample sample;
-  std::vector<Bytes> pair;  // the largest that the merge itself will combine
-  BlockId first_of_pair;
-  for (const Resident& block : residents_.all()) {
-    const Bytes* value = value_at(&block);
-    if (value == nullptr) continue;
-    ++count;
-    sample.value_bytes += value->size();
-    const std::uint32_t next = order_.position_of(block.id) + 1;
-    if (next % 2 == 0 || next == order_.size()) continue;
-    const Bytes* other = value_at(residents_.find(order_.at(next)));
-    if (other != nullptr &&
-        (pair.empty() || value->size() + other->size() > pair[0].size() + pair[1].size())) {
-      pair = {*value, *other};
-      first_of_pair = block.id;
-    }
-  }
-  if (count == 0) return;
-  sample.value_bytes /= count;
-  if (!pair.empty()) {
-    guard(first_of_pair, round, [&] {
-      const Time start = host_.now();
-      const std::size_t combined = leg.merge->fold(pair).size();
-      sample.combine_time = host_.now() - start;
-      sample.growth = static_cast<float>(2 * combined + 2) /
-                      static_cast<float>(pair[0].size() + pair[1].size() + 2);
-    });
-  }
-  progress_.samples[leg.merge->index] = sample;
-}
-
 // Measures a few blocks, without copying them, so that a commit can be priced before it is made.
 void Worker::sample_state_size() {
   if (settings_.commit_every > 0 || unloaded_ > 0) return;

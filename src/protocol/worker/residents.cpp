@@ -66,9 +66,10 @@ Resident* Residents::find(BlockId block) {
   return &blocks_[stretch->index + (block.value - stretch->blocks.first.value)];
 }
 
-void Residents::wake(Resident& block) {
-  if (!std::exchange(block.queued, true))
-    (block.loaded() ? runnable_ : loadable_).push_back(&block);
+void Residents::wake(Resident& block, bool first) {
+  if (std::exchange(block.queued, true)) return;
+  auto& queue = block.loaded() ? runnable_ : loadable_;
+  first ? queue.push_front(&block) : queue.push_back(&block);
 }
 
 void Residents::wake_first(Resident& block) {

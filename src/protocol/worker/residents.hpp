@@ -64,6 +64,9 @@ class Residents {
   // and others may be waiting for them.
   void wake(Resident& block);
   void wake_first(Resident& block);
+  // and others may be waiting for them. A block that carries a partial value goes `first` of all,
+  // so that values are folded as they are made, and do not pile up.
+  void wake(Resident& block, bool first = false);
   Resident* next();
   bool idle() const { return runnable_.empty() && loadable_.empty(); }
 

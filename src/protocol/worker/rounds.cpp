@@ -59,7 +59,9 @@ void Worker::run(Resident& block) {
       worked = worked || !leg.chores.empty() || leg.merge == nullptr;
     }
     if (block.phase == Phase::prepared && !send(block, leg)) return;
-    if (worked && block.mailbox.current().size() == block.expected) return residents_.wake(block);
+    if (worked && block.mailbox.current().size() == block.expected) {
+      return residents_.wake(block, /*first=*/!block.data.carried.empty());
+    }
     if (!receive(block, leg)) return;
   }
 }
@@ -87,7 +89,7 @@ void Worker::load(Resident& block) {
 }
 
 bool Worker::prepare(Resident& block, const Leg& leg) {
-  if (!pass_cut(block, leg)) {
+  if (!pass_cut(block, leg) || !may_enter_merge(block, leg)) {
     residents_.park(block);
     return false;
   }
@@ -98,11 +100,7 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   for (const Leg::Chore& chore : leg.chores) {
     chore.work->run(state, context(block, leg, chore.iteration));
   }
-  if (leg.opens_merge()) {
-    BW_REQUIRE(block.data.carried.empty());
-    block.data.carried.push_back(
-        leg.merge->value_of(state, context(block, leg, leg.cursor.iteration())));
-  }
+  if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
   return true;
 }
@@ -112,7 +110,9 @@ bool Worker::send(Resident& block, const Leg& leg) {
     residents_.park(block);
     return false;
   }
-  const bool is_root = block.id == order_.root();
+  if (leg.opens_merge() && watch_.on_entered(block.round) == residents_.size()) {
+    watch_.start(host_.now());
+  }
   block.expected = 0;
   switch (leg.kind) {
     case Leg::Kind::letters:
@@ -122,26 +122,31 @@ bool Worker::send(Resident& block, const Leg& leg) {
       block.expected = leg.pattern->expects(block.id);
       break;
     case Leg::Kind::hand_back:
-      if (is_root) on_value(block.round, std::exchange(block.data.carried, {}).at(0));
-      journey_->values.need(block.round);
+      hand_back(block, leg);
       break;
     case Leg::Kind::idle:
       break;
     case Leg::Kind::end:
-      if (is_root) {
-        Bookmark last{leg.cursor, leg.start.values};
-        if (leg.merge != nullptr) {
-          last.values.set(leg.merge->index, std::exchange(block.data.carried, {}).at(0));
-        }
-        journey_->result = to_bytes(last);
-        save(bookmark_id(), journey_->result, true);
-      }
-      block.phase = Phase::finished;
-      ++finished_;
+      finish(block, leg);
       return false;
   }
   block.phase = Phase::sent;
   return true;
+}
+
+void Worker::finish(Resident& block, const Leg& leg) {
+  const Bytes result = leg.merge != nullptr ? conclude_merge(block, leg) : Bytes();
+  if (block.id == order_.root()) {
+    Bookmark last{leg.cursor, leg.start.values};
+    if (leg.merge != nullptr) {
+      stop_watch(block, leg);
+      last.values.set(leg.merge->index, result);
+    }
+    journey_->result = to_bytes(last);
+    save(bookmark_id(), journey_->result, true);
+  }
+  block.phase = Phase::finished;
+  ++finished_;
 }
 
 bool Worker::receive(Resident& block, const Leg& leg) {
@@ -151,14 +156,14 @@ bool Worker::receive(Resident& block, const Leg& leg) {
 
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
-    std::ranges::sort(letters, {}, &Letter::from);
-    leg.pattern->receive(block.data, context(block, leg, leg.cursor.iteration()), letters);
+    take_letters(block, leg);
   } else if (leg.kind == Leg::Kind::hand_back) {
     value = journey_->values.find(block.round);
     if (value == nullptr) {
       residents_.park(block);
       return false;
     }
+    stop_watch(block, leg);
   }
   if (block.round == journey_->itinerary->last()) journey_->itinerary->extend(value);
   residents_.advance(block);
@@ -186,6 +191,7 @@ void Worker::deliver(Resident& block, Letter&& letter) {
   if (is_current && block.phase == Phase::sent &&
       block.mailbox.current().size() >= block.expected) {
     residents_.wake_first(block);
+    residents_.wake(block, /*first=*/!block.data.carried.empty());
   }
 }
 
@@ -200,10 +206,9 @@ void Worker::on_peer_message(PeerMessage message) {
   } else if (message.epoch < view_->epoch) {
     // The tree has changed, and everyone asks again.
   } else if (const auto* wanted = std::get_if<ValueWanted>(&message.body)) {
-    if (!journey_->values.on_wanted(message.from, wanted->round)) raise_doubt("value-forgotten");
+    if (!journey_->values.on_wanted(message.from, *wanted)) raise_doubt("value-forgotten");
   } else {
-    const auto& given = std::get<ValueGiven>(message.body);
-    on_value(given.round, given.value);
+    on_value(journey_->values.on_given(std::get<ValueGiven>(message.body)));
   }
 }
 
@@ -220,11 +225,6 @@ void Worker::on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters)
     BW_REQUIRE(block != nullptr);
     deliver(*block, std::move(letter));
   }
-}
-
-void Worker::on_value(Round round, const Bytes& value) {
-  if (!journey_->values.on_given(round, value)) raise_doubt("value-differs");
-  residents_.wake_parked();
 }
 
 void Worker::send_letters() {

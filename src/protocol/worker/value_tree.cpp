@@ -5,38 +5,38 @@
 namespace bw {
 namespace {
 
-constexpr std::size_t machines_below_each = 8;
-
-std::optional<WorkerId> parent_of(WorkerId self, WorkerId top, const Placement& placement) {
-  std::map<MachineId, WorkerId> relay_on{{top.machine, top}};
-  for (const Placement::Run& run : placement.runs)
-    relay_on.try_emplace(run.worker.machine, run.worker);
-  if (self != relay_on.at(self.machine)) return relay_on.at(self.machine);
-  if (self == top) return std::nullopt;
-
-  std::vector<WorkerId> heap{top};
-  for (const auto& [machine, relay] : relay_on) {
-    if (relay != top) heap.push_back(relay);
-  }
-  const std::size_t index = std::ranges::find(heap, self) - heap.begin();
-  return heap[(index - 1) / machines_below_each];
-}
+constexpr std::uint32_t fan_out_to_confirm = 8;
 
 }  // namespace
 
 void ValueTree::on_epoch(const Placement& placement, WorkerId self, BlockId root,
                          bool root_is_restored) {
-  parent_ = parent_of(self, placement.find(root).worker, placement);
+  self_ = self;
+  relays_ = {placement.find(root).worker};
+  std::set<MachineId> relayed{relays_[0].machine};
+  for (const Placement::Run& run : placement.runs) {
+    if (relayed.insert(run.worker.machine).second) relays_.push_back(run.worker);
+  }
+  own_relay_ = std::ranges::find(relays_, self.machine, &WorkerId::machine) - relays_.begin();
+
   if (root_is_restored) {
     for (const auto& [round, value] : values_) unconfirmed_.insert(round);
   }
-  for (const auto& [round, children] : std::exchange(asked_, {})) need(round);
-  for (const Round round : unconfirmed_) need(round);
+  for (const auto& [round, request] : std::exchange(asked_, {})) need({round, request.fan_out});
+  for (const Round round : unconfirmed_) need({round, fan_out_to_confirm});
 }
 
-void ValueTree::need(Round round) {
-  if (has_confirmed(round)) return;
-  if (asked_.try_emplace(round).second && parent_) send_(*parent_, ValueWanted{round});
+// Always an earlier relay, so even workers that differ about the fan-out form a tree.
+std::optional<WorkerId> ValueTree::parent(std::uint32_t fan_out) const {
+  if (self_ != relays_.at(own_relay_)) return relays_[own_relay_];
+  if (own_relay_ == 0) return std::nullopt;
+  return relays_[(own_relay_ - 1) / std::max(fan_out, 1U)];
+}
+
+void ValueTree::need(const ValueWanted& wanted) {
+  if (has_confirmed(wanted.round) || asked_.contains(wanted.round)) return;
+  asked_[wanted.round].fan_out = wanted.fan_out;
+  if (const std::optional<WorkerId> above = parent(wanted.fan_out)) send_(*above, wanted);
 }
 
 const Bytes* ValueTree::find(Round round) const {
@@ -44,25 +44,55 @@ const Bytes* ValueTree::find(Round round) const {
   return found == values_.end() ? nullptr : &found->second;
 }
 
-bool ValueTree::on_wanted(WorkerId child, Round round) {
-  if (round <= forgotten_) return false;
-  if (has_confirmed(round)) {
-    send_(child, ValueGiven{round, values_.at(round)});
-  } else {
-    need(round);
-    asked_.at(round).push_back(child);
+bool ValueTree::on_wanted(WorkerId child, const ValueWanted& wanted) {
+  if (wanted.round <= forgotten_) return false;
+  if (has_confirmed(wanted.round)) {
+    give({&child, 1}, wanted.round, values_.at(wanted.round));
+    return true;
   }
+  need(wanted);
+  Request& request = asked_.at(wanted.round);
+  request.children.push_back(child);
+  for (const ValueGiven& chunk : request.chunks) send_(child, chunk);
   return true;
 }
 
-bool ValueTree::on_given(Round round, const Bytes& value) {
+bool ValueTree::on_given(const ValueGiven& given) {
+  const auto asked = asked_.find(given.round);
+  if (asked == asked_.end()) return true;
+  auto& [fan_out, children, chunks] = asked->second;
+  // After a gap the connection has broken, and the next epoch asks again.
+  if (given.offset != chunks.size() * chunk_bytes_) return true;
+  chunks.push_back(given);
+  if (given.is_last) {
+    std::vector<Bytes> parts;
+    for (const ValueGiven& chunk : chunks) parts.push_back(chunk.value);
+    if (!keep(given.round, Bytes::joined(parts))) return false;
+  }
+  for (const WorkerId child : children) send_(child, given);
+  if (given.is_last) asked_.erase(asked);
+  return true;
+}
+
+bool ValueTree::on_made(Round round, const Bytes& value) {
+  if (!keep(round, value)) return false;
+  if (const auto asked = asked_.extract(round)) give(asked.mapped().children, round, value);
+  return true;
+}
+
+void ValueTree::give(std::span<const WorkerId> children, Round round, const Bytes& value) const {
+  for (std::uint64_t offset = 0; offset == 0 || offset < value.size(); offset += chunk_bytes_) {
+    const std::uint64_t size = std::min(chunk_bytes_, value.size() - offset);
+    const ValueGiven chunk{round, value.slice(offset, size), offset, offset + size == value.size()};
+    for (const WorkerId child : children) send_(child, chunk);
+  }
+}
+
+bool ValueTree::keep(Round round, const Bytes& value) {
   const auto [known, is_new] = values_.try_emplace(round, value);
   if (is_new) bytes_ += value.size();
   if (!is_new && known->second != value) return false;
   unconfirmed_.erase(round);
-  if (const auto waiting = asked_.extract(round)) {
-    for (const WorkerId child : waiting.mapped()) send_(child, ValueGiven{round, value});
-  }
   return true;
 }
 

@@ -1,0 +1,100 @@
+#pragma once
+
+// Fits a job's typed callbacks to the engine, which knows only bytes.
+
+#include <bit>
+#include <blockwork/detail/plan.hpp>
+#include <type_traits>
+#include <utility>
+
+namespace bw::detail {
+
+// Calls `callback`, with the block as its last argument if it takes one.
+decltype(auto) call(const auto& callback, const Block& block, auto&... arguments) {
+  if constexpr (std::is_invocable_v<decltype(callback), decltype(arguments)..., const Block&>) {
+    return callback(arguments..., block);
+  } else {
+    return callback(arguments...);
+  }
+}
+
+template <class Callback, class State>
+using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declval<Block&>(),
+                                           std::declval<State&>()))>;
+
+// `earlier` then `later`, by a `combine` that either returns the result or updates `earlier`.
+template <class T>
+void combine_into(T& earlier, T later, const auto& combine) {
+  if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
+    earlier = combine(std::move(earlier), std::move(later));
+  } else if constexpr (std::is_invocable_v<decltype(combine), T&, T>) {
+    combine(earlier, std::move(later));
+  } else {
+    combine(earlier, later);
+  }
+}
+
+// How many of `count` values lie in the left branch of the one fixed binary tree. All merges
+// bracket along it, so that all power-of-two schedules give the same bits.
+constexpr std::size_t left_branch(std::size_t count) { return std::bit_floor(count - 1); }
+
+template <class T>
+T fold(std::span<const Bytes> values, const auto& combine) {
+  if (values.size() == 1) return from_bytes<T>(values[0]);
+  const std::size_t half = left_branch(values.size());
+  T result = fold<T>(values.first(half), combine);
+  combine_into(result, fold<T>(values.subspan(half), combine), combine);
+  return result;
+}
+
+template <class T>
+auto folder(auto combine) {
+  return [combine](std::span<const Bytes> values) { return to_bytes(fold<T>(values, combine)); };
+}
+
+struct ToVector {
+  auto operator()(auto elements) const { return std::vector(elements.begin(), elements.end()); }
+};
+
+template <class Element>
+std::span<Element> elements_in(const Bytes& bytes) {
+  static_assert(is_packed<std::remove_const_t<Element>>() && alignof(Element) <= alignment,
+                "an element is a number, or a plain struct of numbers with no padding");
+  return {reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element)};
+}
+
+// The same tree, element by element. Nothing is decoded, and a buffer that nothing else refers to
+// is written over.
+template <class Element>
+Bytes fold_arrays(std::span<const Bytes> values, const auto& combine) {
+  const auto branch = [&](std::span<const Bytes> part, Bytes& made) -> const Bytes& {
+    return part.size() == 1 ? part[0] : made = fold_arrays<Element>(part, combine);
+  };
+  if (values.size() == 1) return values[0];
+  const std::size_t half = left_branch(values.size());
+  std::array<Bytes, 2> made;
+  const Bytes& earlier = branch(values.first(half), made[0]);
+  const Bytes& later = branch(values.subspan(half), made[1]);
+  Bytes result = earlier.is_shared() ? Bytes(earlier.size()) : earlier;
+
+  const auto first = elements_in<const Element>(earlier);
+  const auto second = elements_in<const Element>(later);
+  const auto out = elements_in<Element>(result);
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    Element element = first[i];
+    combine_into(element, second[i], combine);
+    out[i] = element;
+  }
+  return result;
+}
+
+template <class T>
+T or_exit(const auto& make) {
+  try {
+    return make();
+  } catch (...) {
+    exit_on_error();
+  }
+}
+
+}  // namespace bw::detail

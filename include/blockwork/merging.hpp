@@ -1,0 +1,32 @@
+#pragma once
+
+// What a job may say about a merge, and what it is told afterwards.
+
+#include <cstdint>
+#include <vector>
+
+namespace bw {
+
+// Whether a merge of arrays goes radix-k, each member of a group taking one piece.
+enum class Split : std::uint8_t { when_it_pays, never, always };
+
+// Overrides the library's choices for one merge.
+struct MergeHints {
+  std::vector<std::uint32_t> schedule{};  // group sizes; by default, what --schedule says
+  Split split = Split::when_it_pays;
+};
+
+// How one merge of the plan was run.
+struct MergeReport {
+  std::vector<std::uint32_t> schedule;
+  bool automatic = false;           // the group sizes were the library's choice
+  std::uint32_t split_levels = 0;   // the last so many levels went radix-k
+  std::uint64_t absent_blocks = 0;  // that pad the block count to the schedule's product
+  std::uint32_t fan_out = 0;        // of the tree of machines that hands the result back
+  std::uint64_t value_bytes = 0;    // of one block, as sampled
+  double predicted_seconds = 0;
+  // The slowest worker's best time, which includes any wait for blocks that came later.
+  double measured_seconds = 0;
+};
+
+}  // namespace bw

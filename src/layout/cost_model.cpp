@@ -1,0 +1,214 @@
+#include "layout/cost_model.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace bw {
+namespace {
+
+constexpr NetworkSpeed inside_machine;
+constexpr double block_round_seconds = 40e-9;  // every block passes through every round
+constexpr double letter_seconds = 100e-9;
+constexpr double copy_seconds_per_byte = 0.1e-9;
+constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
+
+// Values that wait for their fold beyond this much have left the cache, and are on fresh pages.
+constexpr double cache_bytes = 1 << 20;
+constexpr double cold_seconds_per_byte = 0.1e-9;
+
+// Below this, splitting could save less than a noisy measurement can promise.
+constexpr std::uint64_t least_split_bytes = 16 << 10;
+constexpr std::uint32_t widest_fan_out = 64;
+
+// One round as its busiest worker, or machine, sees it.
+struct Traffic {
+  double peers = 0;
+  double bytes = 0;
+};
+
+double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
+  const double streams = std::max(traffic.peers, 1.0);
+  const double rate =
+      std::min(streams * network.stream_bytes_per_second, network.intake_bytes_per_second);
+  return std::min(traffic.peers, 1.0) * network.latency_seconds +
+         (streams - 1) * network.message_seconds + traffic.bytes / rate;
+}
+
+}  // namespace
+
+std::string describe(const NetworkSpeed& network) {
+  return fmt::format("{:.3f} ms one way, {:.3f} ms a message, {:.0f} MB/s from one, {:.0f} from several",
+                     network.latency_seconds * 1e3, network.message_seconds * 1e3,
+                     network.stream_bytes_per_second / 1e6, network.intake_bytes_per_second / 1e6);
+}
+
+double MergeSample::bytes_of(double blocks) const {
+  const double exponent = std::log2(std::clamp(growth, 1.0F, 2.0F));
+  return static_cast<double>(value_bytes) * std::pow(blocks, exponent);
+}
+
+CostModel::CostModel(const MergeFacts& facts, const NetworkSpeed& network, const Placement& placement,
+                     std::span<const BlockId> order)
+    : facts_(facts), network_(network), block_count_(placement.block_count()) {
+  std::map<WorkerId, std::uint32_t> numbers;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> homes;  // by block
+  for (const Placement::Run& run : placement.runs) {
+    const std::uint32_t worker = numbers.try_emplace(run.worker, numbers.size()).first->second;
+    homes.resize(run.blocks.end.value, {worker, run.worker.machine.value});
+  }
+  for (std::uint32_t position = 0; position < block_count_; ++position) {
+    const auto [worker, machine] = homes[order.empty() ? position : order[position].value];
+    worker_at_.push_back(worker);
+    machine_at_.push_back(machine);
+  }
+}
+
+const CostModel::Shape& CostModel::shape(std::uint64_t span) {
+  span = std::min<std::uint64_t>(span, block_count_);
+  if (const auto known = shapes_.find(span); known != shapes_.end()) return known->second;
+  const auto scatter = [span](const std::vector<std::uint32_t>& home_at) {
+    std::vector<std::uint32_t> begun(std::ranges::max(home_at) + 1);
+    std::vector<std::uint64_t> last_touched_by(begun.size(), UINT64_MAX);
+    double touched = 0;  // weighted by blocks, so that a short last run counts for little
+    for (std::uint64_t first = 0; first < home_at.size(); first += span) {
+      ++begun[home_at[first]];
+      const auto run = std::span(home_at).subspan(first, std::min(span, home_at.size() - first));
+      for (const std::uint32_t home : run) {
+        if (std::exchange(last_touched_by[home], first) != first) touched += run.size();
+      }
+    }
+    return Scatter{static_cast<double>(std::ranges::max(begun)), touched / home_at.size()};
+  };
+  return shapes_[span] = {scatter(worker_at_), scatter(machine_at_)};
+}
+
+double CostModel::fold_seconds(double values, double bytes_each) const {
+  if (values <= 1) return bytes_each * copy_seconds_per_byte;
+  const MergeSample& sample = facts_.sample;
+  const double per_byte = sample.combine_time.count() > 0
+                              ? std::chrono::duration<double>(sample.combine_time).count() /
+                                    (static_cast<double>(sample.value_bytes) + 1)
+                              : guessed_combine_seconds_per_byte;
+  // The sampled pair of plain values was also decoded and encoded, which a group does only once.
+  const bool is_array = facts_.kind == MergeKind::gathered || facts_.kind == MergeKind::spread;
+  const double pairs = is_array ? values - 1 : values / 2;
+  return pairs * (bytes_each + 1) * per_byte +
+         std::max(0.0, values * bytes_each - cache_bytes) * cold_seconds_per_byte;
+}
+
+double CostModel::round_seconds(Stage from, Stage to) {
+  const auto count = [&](std::uint64_t span, std::uint64_t step) {
+    return std::ceil(static_cast<double>(std::min<std::uint64_t>(span, block_count_)) / step);
+  };
+  const double runs = count(to.span, from.span);  // that become one
+  const double senders = count(from.span, from.stride);
+  const double receivers = count(to.span, to.stride);
+  const double bytes = facts_.sample.bytes_of(count(from.span, 1));
+  const double letters_in = runs * std::max(1.0, senders / receivers);
+  const double letters_out = std::max(1.0, receivers / senders);
+  // Letters stay within runs of this many blocks, and among this many of those.
+  const std::uint64_t reach = runs > 1 ? to.span : std::max(from.stride, to.stride);
+  const double parties = runs > 1 ? runs * senders : std::max(letters_in, letters_out);
+
+  const auto crossing = [&](Scatter Shape::*side) {
+    const double homes = std::min((shape(reach).*side).per_run, parties);
+    const double most_peers = (shape(reach).*side).most_runs * (homes - 1);
+    const auto flow = [&](std::uint64_t stride, double letters, double bytes_each) {
+      const double away = (shape(stride).*side).most_runs * (1 - 1 / homes);
+      return Traffic{std::min(away * letters, most_peers), away * bytes_each};
+    };
+    const Traffic in = flow(to.stride, letters_in, runs * bytes / receivers);
+    const Traffic out = flow(from.stride, letters_out, bytes / senders);
+    if (runs > 1 && receivers > 1) return Traffic{in.peers + out.peers, in.bytes + out.bytes};
+    return receivers > senders ? out : in;
+  };
+  const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
+                                 seconds_for(crossing(&Shape::workers), inside_machine));
+  const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers);
+  const double seconds = moving + shape(to.stride).workers.most_runs * receiving +
+                         shape(1).workers.most_runs * block_round_seconds;
+  return facts_.kind == MergeKind::scan ? 2 * seconds : seconds;
+}
+
+double CostModel::hand_back_seconds(std::uint32_t fan_out) {
+  if (!facts_.hands_back) return 0;
+  const Shape& all = shape(block_count_);
+  const double bytes = facts_.result_bytes ? static_cast<double>(*facts_.result_bytes)
+                                           : facts_.sample.bytes_of(block_count_);
+  const double chunk = std::min<double>(bytes, hand_back_chunk_bytes);
+  const double neighbors = all.workers.per_run / all.machines.per_run - 1;
+  double seconds = seconds_for({neighbors, neighbors * bytes}, inside_machine);
+
+  // The first chunk goes all the way down, and the rest follow at the pace of the top machine.
+  double left = all.machines.per_run - 1;
+  const double widest = std::min<double>(fan_out, left);
+  for (double senders = 1; left > 0; senders *= fan_out, left -= senders) {
+    const double below = std::min<double>(fan_out, left);
+    seconds += seconds_for({below, below * chunk}, network_);
+  }
+  return seconds + seconds_for({widest, widest * (bytes - chunk)}, network_) -
+         seconds_for({widest, 0}, network_);
+}
+
+MergeChoice CostModel::price(Schedule schedule, std::uint32_t split_levels) {
+  MergeChoice choice{std::move(schedule), split_levels, widest_fan_out, facts_.sample.value_bytes};
+  for (std::uint32_t fan_out = widest_fan_out / 2; fan_out > 0; fan_out /= 2) {
+    if (hand_back_seconds(fan_out) < hand_back_seconds(choice.fan_out)) choice.fan_out = fan_out;
+  }
+  choice.predicted_seconds = hand_back_seconds(choice.fan_out);
+  const std::vector<Stage> stages = stages_of(choice, facts_.kind, block_count_);
+  for (std::size_t i = 1; i < stages.size(); ++i) {
+    choice.predicted_seconds += round_seconds(stages[i - 1], stages[i]);
+  }
+  return choice;
+}
+
+// The cheapest levels from `start` to each doubling of its span, until that covers every block.
+std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& so_far,
+                                                       bool split) {
+  std::vector<Path> paths{so_far};
+  const auto stage = [&](std::size_t doublings) {
+    return after_level(start, 1U << doublings, split);
+  };
+  while (stage(paths.size() - 1).span < block_count_) {
+    const std::size_t to = paths.size();
+    Path best{{}, INFINITY};
+    for (std::size_t from = 0; from < to; ++from) {
+      const double seconds = paths[from].seconds + round_seconds(stage(from), stage(to));
+      if (seconds >= best.seconds) continue;
+      best = {paths[from].schedule, seconds};
+      best.schedule.push_back(1U << (to - from));
+    }
+    paths.push_back(std::move(best));
+  }
+  return paths;
+}
+
+MergeChoice CostModel::choose(const MergeHints& hints) {
+  const bool can_split = facts_.kind == MergeKind::gathered || facts_.kind == MergeKind::spread;
+  const bool must_split = can_split && hints.split == Split::always;
+  const bool may_split = must_split || (can_split && hints.split == Split::when_it_pays &&
+                                        facts_.sample.value_bytes >= least_split_bytes);
+  std::vector<MergeChoice> choices;  // the first is not split
+  if (!hints.schedule.empty()) {
+    for (std::uint32_t levels = 0; levels <= (may_split ? hints.schedule.size() : 0); ++levels) {
+      choices.push_back(price(hints.schedule, levels));
+    }
+  } else {
+    const std::vector<Path> whole = cheapest_paths({}, {}, false);
+    choices.push_back(price(whole.back().schedule, 0));
+    for (std::size_t doublings = 0; may_split && doublings + 1 < whole.size(); ++doublings) {
+      const Stage start = after_level({}, 1U << doublings, false);
+      const Schedule all = cheapest_paths(start, whole[doublings], true).back().schedule;
+      choices.push_back(price(all, all.size() - whole[doublings].schedule.size()));
+    }
+  }
+  if (must_split && choices.size() > 1) choices.erase(choices.begin());
+  MergeChoice best = std::ranges::min(choices, {}, &MergeChoice::predicted_seconds);
+  best.automatic = hints.schedule.empty();
+  return best;
+}
+
+}  // namespace bw

@@ -1,0 +1,85 @@
+#pragma once
+
+// Predicts how long a merge takes, and so chooses how to run it. See journal/merge-cost-model.md.
+
+#include <blockwork/merging.hpp>
+#include <map>
+
+#include "layout/placement.hpp"
+#include "layout/schedule.hpp"
+
+namespace bw {
+
+// What it costs to get bytes from one worker to another. The defaults hold inside a machine.
+struct NetworkSpeed {
+  double latency_seconds = 30e-6;        // one way
+  double message_seconds = 6e-6;         // for each further peer that a worker deals with at once
+  double stream_bytes_per_second = 2e9;  // from one peer
+  double intake_bytes_per_second = 2e9;  // from several at once
+};
+
+std::string describe(const NetworkSpeed& network);
+
+// What the first worker to reach a merge saw of its values.
+struct MergeSample {
+  std::uint64_t value_bytes = 0;  // of one block, on average
+  float growth = 1;  // the size of two values combined over that of one: 1 for a sum, 2 for a list
+  std::chrono::nanoseconds combine_time{};  // for two values; 0 if it had no two to try
+
+  // The size of the value of this many blocks.
+  double bytes_of(double blocks) const;
+};
+
+struct MergeFacts {
+  MergeKind kind = MergeKind::plain;
+  MergeSample sample;
+  // The size of what is handed back, where that is not the merged value.
+  std::optional<std::uint64_t> result_bytes;
+  bool hands_back = true;
+};
+
+// A large result is handed back in chunks of this size, each passed on as soon as it has arrived.
+inline constexpr std::uint64_t hand_back_chunk_bytes = 128 << 10;
+
+class CostModel {
+ public:
+  // `order` is the merge order, or empty for C order.
+  CostModel(const MergeFacts& facts, const NetworkSpeed& network, const Placement& placement,
+            std::span<const BlockId> order);
+
+  // The cheapest way that the hints allow. A schedule of its own choosing has only powers of two.
+  MergeChoice choose(const MergeHints& hints = {});
+
+  // The best fan-out for these levels, and the time that they take.
+  MergeChoice price(Schedule schedule, std::uint32_t split_levels);
+
+ private:
+  // How the runs of some number of consecutive blocks lie on the workers, or on the machines.
+  struct Scatter {
+    double most_runs = 0;  // that begin on any one
+    double per_run = 0;    // how many a run touches, on average
+  };
+  struct Shape {
+    Scatter workers;
+    Scatter machines;
+  };
+  struct Path {
+    Schedule schedule;
+    double seconds = 0;
+  };
+
+  const Shape& shape(std::uint64_t span);
+  double round_seconds(Stage from, Stage to);
+  double fold_seconds(double values, double bytes_each) const;
+  double hand_back_seconds(std::uint32_t fan_out);
+  std::vector<Path> cheapest_paths(Stage start, const Path& so_far, bool split);
+
+  MergeFacts facts_;
+  NetworkSpeed network_;
+  std::uint32_t block_count_;
+  std::vector<std::uint32_t> worker_at_;  // by position in the order
+  std::vector<std::uint32_t> machine_at_;
+  std::map<std::uint64_t, Shape> shapes_;
+};
+
+}  // namespace bw

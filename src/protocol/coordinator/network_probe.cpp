@@ -1,0 +1,115 @@
+#include "protocol/coordinator/network_probe.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int empty_repeats = 4;
+constexpr std::size_t nodes_for_message_cost = 16;
+constexpr std::size_t nodes_for_intake = 4;
+constexpr Duration give_up_after = 400ms;
+
+// Smaller values are not worth a probe. Volleys grow until one is slow enough to be trusted, but
+// cost no more than a few of the merge's own messages.
+constexpr double least_bytes_worth_probing = 16 << 10;
+constexpr std::uint32_t first_volley_bytes = 128 << 10;
+constexpr double values_in_largest_volley = 8;
+constexpr double trusted_seconds = 0.02;
+
+}  // namespace
+
+NetworkProbe::NetworkProbe(NodeContext& context)
+    : context_(context), serial_(context.self.boot.value) {
+  for (int repeat = 0; repeat < empty_repeats && context.plan.merge_count > 0; ++repeat) {
+    volleys_.push_back({1, 0, Lane::control});
+    volleys_.push_back({nodes_for_message_cost, 0, Lane::control});
+  }
+}
+
+std::vector<Address> NetworkProbe::others(const View& view) const {
+  std::vector<Address> nodes;
+  for (const Member& member : view.members) {
+    if (member.alive && member.node.boot != context_.self.boot) nodes.push_back(member.node.address);
+  }
+  return nodes;
+}
+
+void NetworkProbe::advance(const View& view) {
+  if (missing_ > 0 && context_.host.now() - sent_at_ > give_up_after) {
+    missing_ = 1;
+    on_echo({serial_, {}});
+  }
+  if (missing_ > 0 || volleys_.empty()) return;
+  const std::vector<Address> nodes = others(view);
+  if (nodes.empty()) return;
+
+  Volley& volley = volleys_.front();
+  missing_ = volley.nodes = std::min(volley.nodes, nodes.size());
+  ++serial_;
+  sent_at_ = context_.host.now();
+  // Large echoes come from the same few nodes, whose connections have grown their windows.
+  const std::size_t first = volley.lane == Lane::control ? volleys_done_ : 0;
+  for (std::size_t i = 0; i < volley.nodes; ++i) {
+    context_.host.send(nodes[(first + i) % nodes.size()], Lane::control,
+                       EchoWanted{context_.self.address, serial_, volley.bytes, volley.lane});
+  }
+}
+
+Echo NetworkProbe::answer(const EchoWanted& wanted) {
+  const Bytes padding(std::min(wanted.bytes, EchoWanted::most_bytes));
+  std::fill_n(padding.data(), padding.size(), std::byte{0});
+  return {wanted.serial, padding};
+}
+
+bool NetworkProbe::on_echo(const Echo& echo) {
+  if (echo.serial != serial_ || missing_ == 0 || --missing_ > 0) return false;
+  const Volley volley = volleys_.front();
+  volleys_.pop_front();
+  ++volleys_done_;
+  record(volley, std::chrono::duration<double>(context_.host.now() - sent_at_).count());
+  return true;
+}
+
+void NetworkProbe::record(const Volley& volley, double seconds) {
+  // Load on either machine only ever adds to a time, so the least is kept.
+  if (volley.lane == Lane::control) {
+    auto& least = volley.nodes == 1 ? one_echo_seconds_ : many_echoes_seconds_;
+    least = std::min(seconds, least.value_or(seconds));
+    network_.latency_seconds = one_echo_seconds_.value_or(seconds) / 2;
+    if (volley.nodes == 1) return;
+    // Each further node was one message out and one in.
+    const double extra = *many_echoes_seconds_ - 2 * network_.latency_seconds;
+    network_.message_seconds = std::max(extra / 2 / (volley.nodes - 1), NetworkSpeed().message_seconds);
+    return;
+  }
+  if (volley.bytes == 0) return;
+
+  const double bytes = static_cast<double>(volley.bytes) * volley.nodes;
+  const double moving = std::max(seconds - 2 * network_.latency_seconds, seconds / 8) + 1e-6;
+  if (volley.nodes == 1) network_.stream_bytes_per_second = bytes / moving;
+  network_.intake_bytes_per_second = std::max(bytes / moving, network_.stream_bytes_per_second);
+  if (moving < trusted_seconds && 4 * bytes <= most_bytes_) {
+    volleys_.push_front({volley.nodes, 4 * volley.bytes, Lane::bulk});
+  } else if (volley.nodes == 1 && volleys_.size() == 1) {
+    volleys_.front().bytes = volley.bytes / 2;
+  }
+}
+
+std::optional<NetworkSpeed> NetworkProbe::network_for(double value_bytes, const View& view) {
+  if (others(view).empty()) return network_;
+  if (value_bytes < least_bytes_worth_probing) {
+    return volleys_done_ >= 2 ? std::optional(network_) : std::nullopt;
+  }
+  if (most_bytes_ == 0) {
+    most_bytes_ = static_cast<std::uint32_t>(
+        std::min<double>(values_in_largest_volley * value_bytes, EchoWanted::most_bytes));
+    volleys_.push_back({nodes_for_intake, 0, Lane::bulk});  // opens the connections
+    volleys_.push_back({1, first_volley_bytes, Lane::bulk});
+    volleys_.push_back({nodes_for_intake, first_volley_bytes, Lane::bulk});
+  }
+  advance(view);
+  return volleys_.empty() ? std::optional(network_) : std::nullopt;
+}
+
+}  // namespace bw

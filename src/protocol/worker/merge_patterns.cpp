@@ -1,0 +1,161 @@
+// The rounds of merges and scans. Between rounds, a block carries its share of the partial values.
+
+#include <algorithm>
+#include <blockwork/detail/callbacks.hpp>
+
+#include "core/require.hpp"
+#include "protocol/worker/pattern.hpp"
+#include "protocol/worker/radix_round.hpp"
+
+namespace bw {
+namespace {
+
+// The block at every `stride`-th position speaks for the `stride` blocks from there on. Those
+// within one `span` are a group, and the first of them leads it.
+class GroupRound : public Pattern {
+ public:
+  GroupRound(const detail::Merge& merge, const BlockOrder& order, Stage from, Stage to)
+      : merge_(merge), order_(order), stride_(from.span), span_(to.span) {}
+
+ protected:
+  bool follows(std::uint64_t position) const {
+    return position % stride_ == 0 && position % span_ != 0;
+  }
+  std::size_t followers_of(std::uint64_t position) const {
+    if (position % span_ != 0) return 0;
+    return (std::min<std::uint64_t>(span_, order_.size() - position) - 1) / stride_;
+  }
+
+  const detail::Merge& merge_;
+  const BlockOrder& order_;
+  std::uint64_t stride_;
+  std::uint64_t span_;
+};
+
+// Each group folds its values at its leader. A scan keeps them, under their fold, for the way down.
+class FoldRound final : public GroupRound {
+ public:
+  using GroupRound::GroupRound;
+
+  std::size_t expects(BlockId block) const override {
+    return followers_of(order_.position_of(block));
+  }
+
+  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+    if (data.carried.empty()) return;
+    const std::uint64_t position = order_.position_of(block.id());
+    if (!follows(position)) return;
+    const BlockId leader = order_.at(position - position % span_);
+    out.push_back({block.round(), block.id(), leader, data.take_last()});
+  }
+
+  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
+    if (letters.empty()) return;
+    order_.sort(letters);
+
+    // Each value must begin where the one before it ends.
+    std::uint64_t covered = order_.position_of(block.id());
+    BW_REQUIRE(merge_.scan ? !data.carried.empty() : data.carried.size() == 1);
+    for (Letter& letter : letters) {
+      covered += stride_;
+      check_letters(order_.position_of(letter.from) == covered);
+      data.carried.push_back(std::move(letter.body));
+    }
+    Bytes folded = merge_.fold(std::span(data.carried).last(letters.size() + 1));
+    if (!merge_.scan) data.carried.clear();
+    data.carried.push_back(std::move(folded));
+  }
+};
+
+// A scan's way down: each leader knows what comes before its group, and tells each follower what
+// comes before that one. The root knows that from the start, and carries the total in its place.
+class PrefixRound final : public GroupRound {
+ public:
+  using GroupRound::GroupRound;
+
+  std::size_t expects(BlockId block) const override {
+    return follows(order_.position_of(block)) ? 1 : 0;
+  }
+
+  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+    const std::uint64_t position = order_.position_of(block.id());
+    const std::size_t members = followers_of(position) + 1;
+    if (members == 1) return;
+    BW_REQUIRE(data.carried.size() > members);
+    Bytes own = data.take_last();
+    std::vector<Bytes> prefixes;
+    descend(position == 0 ? merge_.scan->initial : own, std::span(data.carried).last(members),
+            prefixes);
+    for (std::size_t member = 1; member < members; ++member) {
+      out.push_back({block.round(), block.id(), order_.at(position + member * stride_),
+                     std::move(prefixes[member])});
+    }
+    data.carried.resize(data.carried.size() - members);
+    data.carried.push_back(std::move(own));
+  }
+
+  void receive(BlockData& data, const Block& /*block*/, std::span<Letter> letters) const override {
+    for (Letter& letter : letters) data.carried.push_back(std::move(letter.body));
+  }
+
+ private:
+  // Appends the prefix of each value, and returns their fold. A prefix takes in one left branch of
+  // the fixed tree after another, however the tree was cut into levels.
+  Bytes descend(const Bytes& prefix, std::span<const Bytes> values,
+                std::vector<Bytes>& prefixes) const {
+    if (values.size() == 1) {
+      prefixes.push_back(prefix);
+      return values[0];
+    }
+    const std::size_t half = detail::left_branch(values.size());
+    const Bytes left = descend(prefix, values.first(half), prefixes);
+    const Bytes right =
+        descend(merge_.fold(std::array{prefix, left}), values.subspan(half), prefixes);
+    return merge_.fold(std::array{left, right});
+  }
+};
+
+}  // namespace
+
+Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order) {
+  const std::vector<Stage> stages = stages_of(choice, kind_of(merge), order.size());
+  BW_REQUIRE(stages.back().span >= order.size());
+  Patterns rounds;
+  for (std::size_t i = 1; i < stages.size(); ++i) {
+    if (stages[i - 1].is_whole() && stages[i].is_whole()) {
+      rounds.push_back(std::make_unique<FoldRound>(merge, order, stages[i - 1], stages[i]));
+    } else {
+      rounds.push_back(std::make_unique<RadixRound>(merge, order, stages[i - 1], stages[i]));
+    }
+  }
+  for (std::size_t i = stages.size() - 1; merge.scan && i > 0; --i) {
+    rounds.push_back(std::make_unique<PrefixRound>(merge, order, stages[i - 1], stages[i]));
+  }
+  return rounds;
+}
+
+MergeKind kind_of(const detail::Merge& merge) {
+  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::gathered;
+  return merge.scan ? MergeKind::scan : MergeKind::plain;
+}
+
+Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
+               const Block& block) {
+  const bool is_root = block.id() == order.root();
+  const MergeKind kind = kind_of(merge);
+  BW_REQUIRE(data.carried.size() == (is_root || kind == MergeKind::scan ? 1 : 0) ||
+             (kind == MergeKind::spread && data.carried.size() == 1));
+  Bytes carried = data.carried.empty() ? Bytes() : data.take_last();
+  if (kind == MergeKind::spread) {
+    const Shares shares{merge.array->count, order.size()};
+    const std::uint64_t first = shares.begin(order.position_of(block.id()));
+    merge.array->keep(data.state.get(), first, carried, block);
+    return {};
+  }
+  if (kind == MergeKind::scan) {
+    merge.scan->receive(data.state.get(), is_root ? merge.scan->initial : carried, block);
+  }
+  return kind == MergeKind::gathered && is_root ? merge.array->finish(carried) : carried;
+}
+
+}  // namespace bw

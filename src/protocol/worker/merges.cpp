@@ -1,0 +1,108 @@
+// What a worker does around the rounds of a merge: making values, describing them for the choice of
+// a schedule, handing back the result, and timing it all.
+
+#include "core/require.hpp"
+#include "protocol/worker.hpp"
+
+namespace bw {
+namespace {
+
+// Until a merge has a schedule nothing can be folded, so only this much of its values is made.
+constexpr std::uint64_t most_early_bytes = 4 << 20;
+constexpr Duration quick_combine = std::chrono::milliseconds(5);
+
+Round opening_of(const Resident& block, const Leg& leg) { return block.round - leg.cursor.level; }
+
+}  // namespace
+
+bool Worker::may_enter_merge(const Resident& block, const Leg& leg) {
+  if (early_.round != block.round && leg.awaits_schedule()) early_ = {block.round};
+  return !leg.awaits_schedule() || early_.bytes <= most_early_bytes;
+}
+
+void Worker::enter_merge(Resident& block, const Leg& leg) {
+  BW_REQUIRE(block.data.carried.empty());
+  block.data.carried.push_back(
+      leg.merge->value_of(block.data.state.get(), context(block, leg, leg.cursor.iteration())));
+  if (leg.awaits_schedule()) early_.bytes += block.data.carried.back().size();
+}
+
+void Worker::take_letters(Resident& block, const Leg& leg) {
+  std::vector<Letter>& letters = block.mailbox.current();
+  std::ranges::sort(letters, {}, &Letter::from);
+  const bool is_timed =
+      leg.merge != nullptr && !letters.empty() && watch_.is_filling(opening_of(block, leg));
+  const Time start = is_timed ? host_.now() : Time();
+  leg.pattern->receive(block.data, context(block, leg, leg.cursor.iteration()), letters);
+  if (is_timed) watch_.on_folded(host_.now() - start);
+}
+
+Bytes Worker::conclude_merge(Resident& block, const Leg& leg) {
+  return conclude(*leg.merge, order_, block.data, context(block, leg, leg.cursor.iteration()));
+}
+
+void Worker::hand_back(Resident& block, const Leg& leg) {
+  const Bytes result = conclude_merge(block, leg);
+  if (block.id == order_.root()) on_value(journey_->values.on_made(block.round, result));
+  journey_->values.need({block.round, schedules_.at(leg.merge->index).fan_out});
+}
+
+void Worker::on_value(bool is_as_before) {
+  if (!is_as_before) raise_doubt("value-differs");
+  residents_.wake_parked();
+}
+
+void Worker::stop_watch(const Resident& block, const Leg& leg) {
+  if (!watch_.is_running(opening_of(block, leg))) return;
+  const double seconds = std::chrono::duration<double>(watch_.stop(host_.now())).count();
+  double& least = progress_.merge_times.try_emplace(leg.merge->index, seconds).first->second;
+  least = std::min(least, seconds);
+}
+
+// Describes the values of a merge that waits for its schedule.
+void Worker::sample_merge() {
+  const Round round = journey_->itinerary->last();
+  const Leg& leg = journey_->itinerary->at(round);
+  if (!leg.awaits_schedule() || progress_.samples.contains(leg.merge->index)) return;
+
+  const auto value_at = [&](const Resident* block) -> const Bytes* {
+    const bool has = block != nullptr && block->round == round && !block->data.carried.empty();
+    return has ? &block->data.carried.front() : nullptr;
+  };
+  std::uint64_t count = 0;
+  MergeSample sample;
+  std::vector<Bytes> pair;  // the largest that the merge itself will combine
+  BlockId first_of_pair;
+  for (const Resident& block : residents_.all()) {
+    const Bytes* value = value_at(&block);
+    if (value == nullptr) continue;
+    ++count;
+    sample.value_bytes += value->size();
+    const std::uint32_t next = order_.position_of(block.id) + 1;
+    if (next % 2 == 0 || next == order_.size()) continue;
+    const Bytes* other = value_at(residents_.find(order_.at(next)));
+    if (other != nullptr &&
+        (pair.empty() || value->size() + other->size() > pair[0].size() + pair[1].size())) {
+      pair = {*value, *other};
+      first_of_pair = block.id;
+    }
+  }
+  if (count == 0) return;
+  sample.value_bytes /= count;
+  if (!pair.empty()) {
+    guard(first_of_pair, round, [&] {
+      std::size_t combined = 0;
+      // The first try also pays for cold code and fresh pages.
+      for (int tries = 0; tries < 2 && sample.combine_time < quick_combine; ++tries) {
+        const Time start = host_.now();
+        combined = leg.merge->fold(pair).size();
+        sample.combine_time = host_.now() - start;
+      }
+      sample.growth = static_cast<float>(2 * combined + 2) /
+                      static_cast<float>(pair[0].size() + pair[1].size() + 2);
+    });
+  }
+  progress_.samples[leg.merge->index] = sample;
+}
+
+}  // namespace bw

@@ -1,0 +1,55 @@
+#pragma once
+
+// Radix-k. Every round of it takes arrays from one Stage to the next by the same rule: a holder
+// sends each part of its piece to whoever holds those elements next. That rule also gathers and
+// spreads the result, and needs no special case for an awkward count. See journal/radix-k.md.
+
+#include "protocol/worker/pattern.hpp"
+
+namespace bw {
+
+// Even pieces of `count` things, in order. The first piece is the last to be empty.
+struct Shares {
+  std::uint64_t count;
+  std::uint64_t pieces;
+
+  std::uint64_t begin(std::uint64_t piece) const {
+    return (static_cast<__uint128_t>(piece) * count + pieces - 1) / pieces;
+  }
+  std::uint64_t end(std::uint64_t piece) const { return begin(piece + 1); }
+  std::uint64_t piece_of(std::uint64_t thing) const {
+    return static_cast<__uint128_t>(thing) * pieces / count;
+  }
+};
+
+class RadixRound final : public Pattern {
+ public:
+  RadixRound(const detail::Merge& merge, const BlockOrder& order, Stage from, Stage to);
+
+  std::size_t expects(BlockId block) const override;
+  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override;
+  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override;
+
+ private:
+  // The elements that the block at `position` holds of its run's value.
+  struct Piece {
+    std::uint64_t position = 0;
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+
+  Shares shares_in(Stage stage, std::uint64_t first) const;
+  Piece piece_at(Stage stage, std::uint64_t position) const;
+  std::vector<Piece> parts_of(const Piece& piece, Stage stage, std::uint64_t first) const;
+  std::vector<std::vector<Piece>> sources_of(BlockId block) const;
+
+  const detail::Merge& merge_;
+  const BlockOrder& order_;
+  Stage from_;
+  Stage to_;
+  // An empty array travels as one element of no bytes, so that the root still hears from everyone.
+  std::uint64_t count_;
+  std::uint64_t element_bytes_;
+};
+
+}  // namespace bw
