@@ -26,6 +26,7 @@ endif()
 add_subdirectory(src)
 add_subdirectory(apps)
 add_subdirectory(examples)
+add_subdirectory(bench/merges EXCLUDE_FROM_ALL)
 add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
 include(cmake/install.cmake)
 

@@ -17,6 +17,7 @@ using Words = std::vector<std::string>;
 int status(const Words& words);
 int resume(const Words& words);
 int restart(const Words& words);
+int plan(const Words& words);
 int node(const Words& words);
 int secret(const Words& words);
 

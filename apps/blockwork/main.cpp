@@ -18,6 +18,7 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
   status    how a job is going
   resume    continue a job from its last commit, after everything has stopped
   restart   have a paused job load its input again
+  plan      how a merge would be scheduled, and its rivals, without running it
   node      run one machine's share of a job
   secret    make the secret that a job's nodes share
 )";
@@ -42,6 +43,7 @@ int dispatch(int argc, char** argv) {
       {"status", command::status},
       {"resume", command::resume},
       {"restart", command::restart},
+      {"plan", command::plan},
       {"node", command::node},
       {"secret", command::secret},
   };

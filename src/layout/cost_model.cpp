@@ -39,9 +39,10 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
 }  // namespace
 
 std::string describe(const NetworkSpeed& network) {
-  return fmt::format("{:.3f} ms one way, {:.3f} ms a message, {:.0f} MB/s from one, {:.0f} from several",
-                     network.latency_seconds * 1e3, network.message_seconds * 1e3,
-                     network.stream_bytes_per_second / 1e6, network.intake_bytes_per_second / 1e6);
+  return fmt::format(
+      "{:.3f} ms one way, {:.3f} ms a message, {:.0f} MB/s from one, {:.0f} from several",
+      network.latency_seconds * 1e3, network.message_seconds * 1e3,
+      network.stream_bytes_per_second / 1e6, network.intake_bytes_per_second / 1e6);
 }
 
 double MergeSample::bytes_of(double blocks) const {
@@ -49,8 +50,8 @@ double MergeSample::bytes_of(double blocks) const {
   return static_cast<double>(value_bytes) * std::pow(blocks, exponent);
 }
 
-CostModel::CostModel(const MergeFacts& facts, const NetworkSpeed& network, const Placement& placement,
-                     std::span<const BlockId> order)
+CostModel::CostModel(const MergeFacts& facts, const NetworkSpeed& network,
+                     const Placement& placement, std::span<const BlockId> order)
     : facts_(facts), network_(network), block_count_(placement.block_count()) {
   std::map<WorkerId, std::uint32_t> numbers;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> homes;  // by block
@@ -85,7 +86,7 @@ const CostModel::Shape& CostModel::shape(std::uint64_t span) {
 }
 
 double CostModel::fold_seconds(double values, double bytes_each) const {
-  if (values <= 1) return bytes_each * copy_seconds_per_byte;
+  if (values <= 1) return bytes_each * copy_seconds_per_byte;  // pieces are only joined
   const MergeSample& sample = facts_.sample;
   const double per_byte = sample.combine_time.count() > 0
                               ? std::chrono::duration<double>(sample.combine_time).count() /
@@ -94,8 +95,7 @@ double CostModel::fold_seconds(double values, double bytes_each) const {
   // The sampled pair of plain values was also decoded and encoded, which a group does only once.
   const bool is_array = facts_.kind == MergeKind::gathered || facts_.kind == MergeKind::spread;
   const double pairs = is_array ? values - 1 : values / 2;
-  return pairs * (bytes_each + 1) * per_byte +
-         std::max(0.0, values * bytes_each - cache_bytes) * cold_seconds_per_byte;
+  return pairs * (bytes_each + 1) * per_byte;
 }
 
 double CostModel::round_seconds(Stage from, Stage to) {
@@ -126,7 +126,12 @@ double CostModel::round_seconds(Stage from, Stage to) {
   };
   const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
                                  seconds_for(crossing(&Shape::workers), inside_machine));
-  const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers);
+  // A worker's share of one group's values is all there before any of it is folded.
+  const double together = std::max(1.0, receivers / shape(reach).workers.per_run);
+  const double waiting = together * runs * bytes / receivers - std::max(cache_bytes, 2 * bytes);
+  const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers) +
+                           std::max(0.0, waiting) / together * cold_seconds_per_byte +
+                           (receivers > 1 ? bytes / receivers * copy_seconds_per_byte : 0);
   const double seconds = moving + shape(to.stride).workers.most_runs * receiving +
                          shape(1).workers.most_runs * block_round_seconds;
   return facts_.kind == MergeKind::scan ? 2 * seconds : seconds;

@@ -75,7 +75,8 @@ std::vector<Stage> stages_of(const MergeChoice& choice, MergeKind kind, std::uin
     const bool split = level + choice.split_levels >= choice.schedule.size();
     stages.push_back(after_level(stages.back(), choice.schedule[level], split));
   }
-  for (const Stage stage : closing_stages(stages.back(), kind, block_count)) stages.push_back(stage);
+  for (const Stage stage : closing_stages(stages.back(), kind, block_count))
+    stages.push_back(stage);
   return stages;
 }
 

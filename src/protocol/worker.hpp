@@ -63,6 +63,7 @@ class Worker {
 
   // worker/merges.cpp: entering and leaving merges.
   bool may_enter_merge(const Resident& block, const Leg& leg);
+  const Bytes* value_of_partner(const Resident& block);
   void enter_merge(Resident& block, const Leg& leg);
   void take_letters(Resident& block, const Leg& leg);
   Bytes conclude_merge(Resident& block, const Leg& leg);

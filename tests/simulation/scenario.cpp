@@ -39,17 +39,6 @@ JobShape draw_job(Random& random, std::uint32_t machines) {
   return job;
 }
 
-Schedule draw_schedule(Random& random, std::uint32_t blocks) {
-  Schedule schedule;
-  while (blocks > 1) {
-    const std::uint32_t size = random.between(2, blocks);
-    if (blocks % size != 0) continue;
-    schedule.push_back(size);
-    blocks /= size;
-  }
-  return schedule;
-}
-
 Settings draw_settings(Random& random, const Scenario& scenario) {
   Settings settings{.fingerprint = {1, 1}};
   settings.machines = scenario.hardware.crews.size();
@@ -61,6 +50,7 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   // The states are tiny, so only an absurd price keeps `auto` from committing.
   settings.save_bytes_per_second = random.pick({40e6, 1e4, 1.0});
   settings.relay_width = random.pick({1, 2, 16, 16});
+  settings.chunk_bytes = scenario.seed % 3 == 0 ? 24 : hand_back_chunk_bytes;
   return settings;
 }
 

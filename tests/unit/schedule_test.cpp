@@ -2,14 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <bit>
+#include <blockwork/errors.hpp>
 
 namespace bw {
 namespace {
-
-Placement placed(std::uint32_t blocks, std::uint16_t workers) {
-  return place(blocks, {}, std::array{Capacity{MachineId(0), workers}}, Epoch(1));
-}
 
 auto is_refused_with(const char* words) {
   return testing::ThrowsMessage<BadInput>(testing::HasSubstr(words));
@@ -24,32 +20,17 @@ TEST(CheckSchedule, SuggestsOneThatMultipliesToTheCount) {
   EXPECT_THAT([] { check_schedule({641, 6700417}, 1); }, is_refused_with("try 1"));
 }
 
-TEST(ChooseSchedule, MultipliesToTheNextPowerOfTwo) {
-  for (const std::uint32_t blocks : {1, 2, 3, 7, 64, 100, 4093, 65'536}) {
-    for (const std::uint16_t workers : {1, 3, 16, 4096}) {
-      for (const MergeSample sample : {MergeSample{64}, {4 << 20}, {1000, 2}}) {
-        std::uint32_t product = 1;
-        for (const std::uint32_t size : choose_schedule(sample, placed(blocks, workers), {})) {
-          EXPECT_GT(size, 1U);
-          product *= size;
-        }
-        EXPECT_EQ(product, std::bit_ceil(blocks));
-      }
-    }
-  }
-}
-
-TEST(ChooseSchedule, FoldsInsideWorkersFirst) {
-  const Placement placement = placed(1024, 16);  // runs of 16
-  EXPECT_EQ(choose_schedule({64}, placement, {}), (Schedule{16, 8, 8}));
-  EXPECT_EQ(choose_schedule({4 << 20}, placement, {}), (Schedule{16, 4, 4, 4}));
-  EXPECT_EQ(choose_schedule({.value_bytes = 1000, .growth = 2}, placement, {}), (Schedule{16, 64}));
-}
-
-TEST(ChooseSchedule, JudgesLocalityInTheMergeOrder) {
-  std::vector<BlockId> order;
-  for (int rank = 0; rank < 1024; ++rank) order.emplace_back(rank % 64 * 16 + rank / 64);
-  EXPECT_EQ(choose_schedule({.growth = 2}, placed(1024, 16), order), Schedule{1024});
+TEST(Stages, GatherAndSpreadInNarrowRounds) {
+  const auto strides = [](const MergeChoice& choice, MergeKind kind) {
+    std::vector<std::uint64_t> all;
+    for (const Stage stage : stages_of(choice, kind, 60'000)) all.push_back(stage.stride);
+    return all;
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(strides({{16, 64, 64}, 2}, MergeKind::gathered),
+              ElementsAre(1, 16, 16, 16, 1024, 65'536));
+  EXPECT_THAT(strides({{256, 256}, 0}, MergeKind::spread),
+              ElementsAre(1, 256, 65'536, 1024, 16, 1));
 }
 
 }  // namespace

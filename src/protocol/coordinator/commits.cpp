@@ -30,7 +30,8 @@ std::optional<Record> Coordinator::finish(Copies& copies, const Progress& total)
         !copies.has_keeper_besides(MachineId(i)) && roll_.absences(view()).silent.empty();
     if (!copies.secure(result, is_alone ? 1 : 2, 0, 1)) return std::nullopt;
     Record next = record();
-    next.ending = Ending{Verdict::done, "", std::move(result), total.read_seconds, total.merge_times};
+    next.ending =
+        Ending{Verdict::done, "", std::move(result), total.read_seconds, total.merge_times};
     return next;
   }
   return std::nullopt;

@@ -30,7 +30,8 @@ NetworkProbe::NetworkProbe(NodeContext& context)
 std::vector<Address> NetworkProbe::others(const View& view) const {
   std::vector<Address> nodes;
   for (const Member& member : view.members) {
-    if (member.alive && member.node.boot != context_.self.boot) nodes.push_back(member.node.address);
+    if (member.alive && member.node.boot != context_.self.boot)
+      nodes.push_back(member.node.address);
   }
   return nodes;
 }
@@ -80,7 +81,8 @@ void NetworkProbe::record(const Volley& volley, double seconds) {
     if (volley.nodes == 1) return;
     // Each further node was one message out and one in.
     const double extra = *many_echoes_seconds_ - 2 * network_.latency_seconds;
-    network_.message_seconds = std::max(extra / 2 / (volley.nodes - 1), NetworkSpeed().message_seconds);
+    network_.message_seconds =
+        std::max(extra / 2 / (volley.nodes - 1), NetworkSpeed().message_seconds);
     return;
   }
   if (volley.bytes == 0) return;

@@ -1,4 +1,5 @@
-// Chooses how to run each merge, once, when the first worker has reached it and described its values.
+// Chooses how to run each merge, once, when the first worker has reached it and described its
+// values.
 
 #include <fmt/format.h>
 

@@ -67,7 +67,8 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   if (survives) {
     prepare_replay(known);
   } else {
-    journey_.emplace(committed(), settings_.chunk_bytes, [this](WorkerId to, auto body) { send_to(to, std::move(body)); });
+    journey_.emplace(committed(), settings_.chunk_bytes,
+                     [this](WorkerId to, auto body) { send_to(to, std::move(body)); });
     if (!commit_) begin_itinerary(nullptr);
   }
   if (halted()) return;

@@ -7,7 +7,8 @@
 namespace bw {
 namespace {
 
-// Until a merge has a schedule nothing can be folded, so only this much of its values is made.
+// Until a merge has a schedule nothing can be folded, so only about this much of its values is
+// made.
 constexpr std::uint64_t most_early_bytes = 4 << 20;
 constexpr Duration quick_combine = std::chrono::milliseconds(5);
 
@@ -16,8 +17,18 @@ Round opening_of(const Resident& block, const Leg& leg) { return block.round - l
 }  // namespace
 
 bool Worker::may_enter_merge(const Resident& block, const Leg& leg) {
-  if (early_.round != block.round && leg.awaits_schedule()) early_ = {block.round};
-  return !leg.awaits_schedule() || early_.bytes <= most_early_bytes;
+  if (!leg.awaits_schedule()) return true;
+  if (early_.round != block.round) early_ = {block.round};
+  // However large they are, the sample needs two that the merge will combine.
+  return early_.bytes <= most_early_bytes || value_of_partner(block) != nullptr;
+}
+
+// The value that this block's will first be combined with, if that is here and waiting.
+const Bytes* Worker::value_of_partner(const Resident& block) {
+  const std::uint32_t position = order_.position_of(block.id) ^ 1U;
+  const Resident* other = position < order_.size() ? residents_.find(order_.at(position)) : nullptr;
+  const bool has = other != nullptr && other->round == block.round && !other->data.carried.empty();
+  return has ? &other->data.carried.front() : nullptr;
 }
 
 void Worker::enter_merge(Resident& block, const Leg& leg) {
@@ -65,22 +76,16 @@ void Worker::sample_merge() {
   const Leg& leg = journey_->itinerary->at(round);
   if (!leg.awaits_schedule() || progress_.samples.contains(leg.merge->index)) return;
 
-  const auto value_at = [&](const Resident* block) -> const Bytes* {
-    const bool has = block != nullptr && block->round == round && !block->data.carried.empty();
-    return has ? &block->data.carried.front() : nullptr;
-  };
   std::uint64_t count = 0;
   MergeSample sample;
   std::vector<Bytes> pair;  // the largest that the merge itself will combine
   BlockId first_of_pair;
   for (const Resident& block : residents_.all()) {
-    const Bytes* value = value_at(&block);
-    if (value == nullptr) continue;
+    if (block.round != round || block.data.carried.empty()) continue;
+    const Bytes* value = &block.data.carried.front();
     ++count;
     sample.value_bytes += value->size();
-    const std::uint32_t next = order_.position_of(block.id) + 1;
-    if (next % 2 == 0 || next == order_.size()) continue;
-    const Bytes* other = value_at(residents_.find(order_.at(next)));
+    const Bytes* other = order_.position_of(block.id) % 2 == 0 ? value_of_partner(block) : nullptr;
     if (other != nullptr &&
         (pair.empty() || value->size() + other->size() > pair[0].size() + pair[1].size())) {
       pair = {*value, *other};

@@ -80,7 +80,7 @@ void RadixRound::receive(BlockData& data, const Block& block, std::span<Letter> 
     std::vector<Bytes> bodies;
     for (const Piece& part : parts) {
       check_letters(letter->from == order_.at(part.position) &&
-                 letter->body.size() == (part.end - part.begin) * element_bytes_);
+                    letter->body.size() == (part.end - part.begin) * element_bytes_);
       bodies.push_back(std::move(letter++->body));
     }
     values.push_back(Bytes::joined(bodies));

@@ -22,4 +22,7 @@ void print_outcome(const Result& result);
 void print_delivery_elsewhere(std::string_view machine);
 void print_failure(std::string_view reason);
 
+// A line on standard error for each such merge.
+void say_what_auto_chose(const Result& result);
+
 }  // namespace bw

@@ -43,6 +43,7 @@ class Launcher {
       fail(record.ending->verdict, record.ending->reason);
     std::optional<Result> result = collect(record, ledger, ended_before);
     if (!result) return std::nullopt;
+    say_what_auto_chose(*result);
     if (finish) finish(*result);
     if (options_.json) print_outcome(*result);
     log_.write("delivered", "");

@@ -18,8 +18,9 @@ class Lead : public Checker {
     if (call.kind == Call::Kind::send) begun_[block.value] = std::max(begun_[block.value], round);
     if (call.kind != Call::Kind::receive) return;
 
-    const Links& links = std::get<detail::Exchange>(truth_.job.plan.steps[call.step]).links;
-    for (const BlockId partner : links.partners(block)) {
+    const auto* exchange = std::get_if<detail::Exchange>(&truth_.job.plan.steps[call.step]);
+    if (exchange == nullptr) return;
+    for (const BlockId partner : exchange->links.partners(block)) {
       expect(begun_[partner.value] >= round, "block {} finished round {} before block {} began it",
              block.value, round.value, partner.value);
     }

@@ -71,11 +71,13 @@ class Author {
       bool nests;
     };
     static constexpr std::array kinds{
-        Kind{&Author::work, 2, false},        Kind{&Author::exchange, 6, false},
-        Kind{&Author::swap_ghosts, 1, false}, Kind{&Author::some_merge, 3, false},
-        Kind{&Author::read_merged, 2, false}, Kind{&Author::quiet_loop, 1, false},
-        Kind{&Author::repeat, 4, true},       Kind{&Author::repeat_while, 1, true},
-        Kind{&Author::when, 1, true},
+        Kind{&Author::work, 2, false},         Kind{&Author::exchange, 6, false},
+        Kind{&Author::swap_ghosts, 1, false},  Kind{&Author::some_merge, 3, false},
+        Kind{&Author::read_merged, 2, false},  Kind{&Author::quiet_loop, 1, false},
+        Kind{&Author::repeat, 4, true},        Kind{&Author::repeat_while, 1, true},
+        Kind{&Author::when, 1, true},          Kind{&Author::array_merge, 2, false},
+        Kind{&Author::spread, 1, false},       Kind{&Author::scan, 1, false},
+        Kind{&Author::redistribute, 1, false},
     };
     std::vector<const Kind*> urn;
     for (const Kind& kind : kinds) {
@@ -139,6 +141,51 @@ class Author {
     remember(job_.merge(value_of, [](Words& earlier, const Words& later) {
       earlier.insert(earlier.end(), later.begin(), later.end());
     }));
+  }
+
+  static void fill(Tile& tile, std::span<Affine> array) {
+    std::uint64_t word = mix(tile.loud, tile.silent);
+    for (Affine& element : array) {
+      word = mix(word, 1);
+      element = {word | 1, mix(word, 2)};
+    }
+  }
+  std::size_t array_length() { return random_.pick({0, 1, 3, 7, 16, 50}); }
+  Split split() { return random_.one_in(4) ? Split::never : Split::always; }
+
+  // Here the machines' speeds alone would nearly always choose a single level.
+  MergeHints hints(Split split = Split::never) {
+    const std::uint32_t count = job_.decomposition().block_count();
+    return {random_.one_in(2) ? draw_schedule(random_, count) : Schedule(), split};
+  }
+
+  void array_merge() {
+    const std::size_t length = array_length();
+    remember(job_.merge_arrays<Affine>(length, fill, compose, {}, hints(split())));
+  }
+
+  void spread() {
+    const auto keep = [](Tile& tile, std::size_t first, std::span<const Affine> share) {
+      tile.loud = mix(tile.loud + first, digest(share));
+    };
+    const std::size_t length = array_length();
+    job_.spread_arrays<Affine>(length, fill, compose, keep, hints(split()));
+  }
+
+  void scan() {
+    const auto value_of = [](Tile& tile) { return Affine{tile.loud | 1, tile.silent}; };
+    const auto receive = [](Tile& tile, Affine before) { tile.loud += digest(before); };
+    remember(job_.scan(value_of, {3, 5}, compose, receive, hints()));
+  }
+
+  void redistribute() {
+    const auto send = [](Tile& tile, Postbox<Words>& postbox, const Block& block) {
+      for (auto left = ++tile.loud % 5; left > 0; --left) {
+        const std::uint64_t word = mix(tile.loud, left);
+        postbox.send(BlockId(word % block.decomposition().block_count()), Words(left % 3, word));
+      }
+    };
+    job_.redistribute<Words>(send, absorb, random_.pick({2, 3, 4, 8}));
   }
 
   void read_merged() {
@@ -262,6 +309,17 @@ class Author {
 };
 
 }  // namespace
+
+Schedule draw_schedule(Random& random, std::uint32_t blocks) {
+  Schedule schedule;
+  while (blocks > 1) {
+    const std::uint32_t size = random.between(2, blocks);
+    if (blocks % size != 0) continue;
+    schedule.push_back(size);
+    blocks /= size;
+  }
+  return schedule;
+}
 
 DeclaredJob random_job(const JobShape& shape, Mischief& mischief) {
   return Author(shape, mischief).random_plan();

@@ -5,6 +5,7 @@
 #include <blockwork/job.hpp>
 #include <map>
 
+#include "layout/schedule.hpp"
 #include "world/random.hpp"
 
 namespace bw::sim {
@@ -51,6 +52,8 @@ struct DeclaredJob {
 };
 
 using Declare = std::function<DeclaredJob(const JobShape&, Mischief&)>;
+
+Schedule draw_schedule(Random& random, std::uint32_t blocks);
 
 // A random plan. To cover a new kind of step, add it to the table in job.cpp and to model.cpp.
 DeclaredJob random_job(const JobShape& shape, Mischief& mischief);

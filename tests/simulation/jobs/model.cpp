@@ -53,9 +53,24 @@ class Model {
         inboxes[targets[link].value].push_back({{}, block.id(), targets[link], bodies[link]});
       }
     });
+    return deliver(inboxes, exchange.receive);
+  }
+
+  std::uint32_t take(const detail::Route& route) {
+    std::vector<std::vector<detail::Letter>> inboxes(states_.size());
+    for_each_block(Kind::send, [&](void* state, const Block& block) {
+      for (const detail::Parcel& parcel : route.send(state, block)) {
+        inboxes[parcel.to.value].push_back({{}, block.id(), parcel.to, parcel.body});
+      }
+    });
+    return deliver(inboxes, route.receive);
+  }
+
+  std::uint32_t deliver(const std::vector<std::vector<detail::Letter>>& inboxes,
+                        const auto& receive) {
     for_each_block(Kind::receive, [&](void* state, const Block& block) {
       history_.back().letters.push_back(digest_letters(inboxes[block.id().value]));
-      exchange.receive(state, inboxes[block.id().value], block);
+      receive(state, inboxes[block.id().value], block);
     });
     return step_ + 1;
   }
@@ -66,17 +81,40 @@ class Model {
     for_each_block(Kind::value, [&](void* state, const Block& block) {
       values.push_back(merge.value_of(state, block));
     });
-    const auto at = [&](std::size_t place) {
-      return values[plan_.order.empty() ? place : plan_.order[place].value];
-    };
-    Bytes total = at(0);
+    Bytes total = values[at(0).value];
+    std::map<BlockId, Bytes> before;
     for (std::size_t place = 1; place < values.size(); ++place) {
-      total = merge.fold(std::array{total, at(place)});
+      before[at(place)] = total;
+      total = merge.fold(std::array{total, values[at(place).value]});
     }
+    if (merge.scan) {
+      for_each_block(Kind::conclude, [&](void* state, const Block& block) {
+        Bytes prefix = merge.scan->initial;
+        if (block.id() != at(0)) prefix = merge.fold(std::array{prefix, before.at(block.id())});
+        merge.scan->receive(state, prefix, block);
+      });
+    }
+    if (merge.array && merge.array->keep) share_out(*merge.array, total);
+    if (merge.array && merge.array->finish) total = merge.array->finish(total);
     values_.set(merge.index, total);
     if (job_.merges.contains(merge.index))
       merged_[merge.index] = job_.merges.at(merge.index)(now());
     return step_ + 1;
+  }
+
+  // Element i goes to place i * blocks / count.
+  void share_out(const detail::ArrayMerge& array, const Bytes& whole) {
+    std::map<BlockId, std::pair<std::size_t, std::size_t>> shares;
+    for (std::size_t place = 0, end = 0; place < states_.size(); ++place) {
+      const std::size_t first = end;
+      while (end < array.count && end * states_.size() / array.count == place) ++end;
+      shares[at(place)] = {first, end - first};
+    }
+    for_each_block(Kind::conclude, [&](void* state, const Block& block) {
+      const auto [first, count] = shares.at(block.id());
+      const Bytes share = whole.slice(first * array.element_bytes, count * array.element_bytes);
+      array.keep(state, first, share, block);
+    });
   }
 
   std::uint32_t take(const detail::Loop& /*loop*/) {
@@ -112,6 +150,9 @@ class Model {
     }
   }
 
+  BlockId at(std::size_t place) const {
+    return plan_.order.empty() ? BlockId(place) : plan_.order[place];
+  }
   Moment now() const { return {values_, iterations_.back()}; }
   Block block(BlockId id) const { return {plan_.decomposition, id, Round(), now()}; }
 
@@ -127,6 +168,24 @@ class Model {
   History history_;
 };
 
+// Those between a step's send and its receive.
+std::uint32_t extra_rounds(const detail::Plan& plan, const detail::Step& step) {
+  const auto* route = std::get_if<detail::Route>(&step);
+  if (route == nullptr) return 0;
+  std::uint32_t extra = 0;
+  for (auto far = route->ways; far < plan.decomposition.block_count(); far *= route->ways) ++extra;
+  return extra;
+}
+
+// With as few blocks as here, one round gathers or spreads an array.
+std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
+                      const MergeChoice& choice) {
+  const std::size_t levels = choice.schedule.size();
+  if (merge.scan) return 2 * levels;
+  if (!merge.array || plan.decomposition.block_count() == 1) return levels;
+  return levels + (merge.array->keep ? choice.split_levels < levels : choice.split_levels > 0);
+}
+
 }  // namespace
 
 History run_model(const Declare& declare, const JobShape& shape, const Rolls& rolls) {
@@ -140,13 +199,15 @@ std::vector<Round> number_rounds(const History& history, const detail::Plan& pla
   Round done;
   for (const Phase& phase : history) {
     done = done + phase.idle_rounds;
-    rounds.push_back(done + 1);
+    if (phase.kind == Kind::receive) done = done + extra_rounds(plan, plan.steps[phase.step]);
+    // A merge concludes in its last round, which is already counted.
+    rounds.push_back(phase.kind == Kind::conclude ? done : done + 1);
     if (phase.kind == Kind::receive) done = done + 1;
     if (phase.kind != Kind::value) continue;
 
-    const auto found = schedules.find(std::get<detail::Merge>(plan.steps[phase.step]).index);
-    if (found == schedules.end()) break;
-    done = done + found->second.size() + 1;  // each level, and handing the value back
+    const auto& merge = std::get<detail::Merge>(plan.steps[phase.step]);
+    if (!schedules.contains(merge.index)) break;
+    done = done + rounds_in(plan, merge, schedules.at(merge.index)) + 1;  // and the way back
   }
   return rounds;
 }

@@ -13,10 +13,10 @@ struct Watcher {
     WorkerProcess& worker = *world.running;
     if (!worker.alive()) return;  // it crashed earlier in this step
     worker.spend(world.random.between(cost / 4, cost));
-    world.trace(
-        "{} runs {} of step {} for block {} in round {}", worker.name,
-        std::array{"load", "work", "value", "send", "receive"}.at(static_cast<int>(call.kind)),
-        call.step, call.block.id().value, call.block.round().value);
+    world.trace("{} runs {} of step {} for block {} in round {}", worker.name,
+                std::array{"load", "work", "value", "send", "receive", "conclude"}.at(
+                    static_cast<int>(call.kind)),
+                call.step, call.block.id().value, call.block.round().value);
     world.tell(&Observer::on_call, worker, call);
   }
 };
@@ -28,17 +28,28 @@ void wrap(detail::Work& work, std::uint32_t step, Watcher show) {
   };
 }
 
+void watch_receive(auto& kind, std::uint32_t step, Watcher show) {
+  kind.receive = [=, receive = kind.receive](void* state, auto letters, const Block& block) {
+    show({Kind::receive, step, block, state, letters});
+    receive(state, letters, block);
+  };
+}
+
 void wrap(detail::Exchange& exchange, std::uint32_t step, Watcher show) {
   exchange.send = [=, send = exchange.send](void* state, detail::Drafts& drafts,
                                             const Block& block) {
     show({Kind::send, step, block, state});
     send(state, drafts, block);
   };
-  exchange.receive = [=, receive = exchange.receive](void* state, auto letters,
-                                                     const Block& block) {
-    show({Kind::receive, step, block, state, letters});
-    receive(state, letters, block);
+  watch_receive(exchange, step, show);
+}
+
+void wrap(detail::Route& route, std::uint32_t step, Watcher show) {
+  route.send = [=, send = route.send](void* state, const Block& block) {
+    show({Kind::send, step, block, state});
+    return send(state, block);
   };
+  watch_receive(route, step, show);
 }
 
 void wrap(detail::Merge& merge, std::uint32_t step, Watcher show) {
@@ -46,6 +57,20 @@ void wrap(detail::Merge& merge, std::uint32_t step, Watcher show) {
     show({Kind::value, step, block, state});
     return value_of(state, block);
   };
+  if (merge.scan) {
+    merge.scan->receive = [=, receive = merge.scan->receive](void* state, const Bytes& before,
+                                                             const Block& block) {
+      show({Kind::conclude, step, block, state});
+      receive(state, before, block);
+    };
+  }
+  if (merge.array && merge.array->keep) {
+    merge.array->keep = [=, keep = merge.array->keep](void* state, std::uint64_t first,
+                                                      const Bytes& share, const Block& block) {
+      show({Kind::conclude, step, block, state});
+      keep(state, first, share, block);
+    };
+  }
 }
 
 // Loops and conditions touch no block.

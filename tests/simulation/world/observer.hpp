@@ -11,7 +11,7 @@ class WorkerProcess;
 
 // One run of a job's callback for one block, as it is about to begin.
 struct Call {
-  enum class Kind : std::uint8_t { load, work, value, send, receive };
+  enum class Kind : std::uint8_t { load, work, value, send, receive, conclude };
 
   Kind kind;
   std::uint32_t step;  // in the plan

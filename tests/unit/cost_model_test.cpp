@@ -1,0 +1,90 @@
+#include "layout/cost_model.hpp"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+
+namespace bw {
+namespace {
+
+constexpr NetworkSpeed far{10e-3, 50e-6, 1e9, 1e9};
+constexpr NetworkSpeed narrow{1e-3, 50e-6, 12e6, 12e6};
+
+Placement placed(std::uint32_t blocks, int machines, std::uint16_t workers = 1) {
+  std::vector<Capacity> all;
+  for (int machine = 0; machine < machines; ++machine) all.push_back({MachineId(machine), workers});
+  return place(blocks, {}, all, Epoch(1));
+}
+
+MergeChoice choice(const MergeFacts& facts, const NetworkSpeed& network, const Placement& placement,
+                   const MergeHints& hints = {}) {
+  return CostModel(facts, network, placement, {}).choose(hints);
+}
+
+TEST(CostModel, PadsToTheNextPowerOfTwo) {
+  for (const std::uint32_t blocks : {1, 2, 3, 7, 64, 100, 4093, 65'536}) {
+    for (const int machines : {1, 3, 128}) {
+      for (const MergeFacts& facts :
+           {MergeFacts{.sample = {0}}, MergeFacts{.sample = {1000, 2}},
+            MergeFacts{MergeKind::gathered, {4 << 20}}, MergeFacts{MergeKind::scan, {8}}}) {
+        std::uint32_t product = 1;
+        for (const auto size : choice(facts, narrow, placed(blocks, machines, 4)).schedule) {
+          EXPECT_GT(size, 1U);
+          product *= size;
+        }
+        EXPECT_EQ(product, std::bit_ceil(blocks));
+      }
+    }
+  }
+}
+
+TEST(CostModel, FollowsTheNetwork) {
+  const MergeFacts facts{.sample = {64 << 10}};
+  const MergeChoice when_far = choice(facts, far, placed(32, 32));
+  const MergeChoice when_narrow = choice(facts, narrow, placed(32, 32));
+  EXPECT_EQ(when_far.schedule, Schedule{32});
+  EXPECT_EQ(when_narrow.schedule, Schedule(5, 2));
+  EXPECT_GE(when_far.fan_out, 31U);
+  EXPECT_LE(when_narrow.fan_out, 4U);
+}
+
+// All of it reaches the root anyway, so more levels only add to the time.
+TEST(CostModel, GivesAGrowingValueFewerLevels) {
+  EXPECT_LE(choice({.sample = {64 << 10, 2}}, narrow, placed(32, 32)).schedule.size(), 2U);
+  EXPECT_GT(choice({.sample = {64 << 10, 1}}, narrow, placed(32, 32)).schedule.size(), 2U);
+}
+
+TEST(CostModel, JudgesLocalityInTheMergeOrder) {
+  std::vector<BlockId> order;
+  for (int rank = 0; rank < 1024; ++rank) order.emplace_back(rank % 16 * 64 + rank / 16);
+  const MergeFacts facts{.sample = {4096}, .hands_back = false};
+  const Placement placement = placed(1024, 16);
+  const auto seconds = [&](std::span<const BlockId> blocks) {
+    return CostModel(facts, narrow, placement, blocks).price({64, 16}, 0).predicted_seconds;
+  };
+  EXPECT_GT(seconds(order), 10 * seconds({}));
+}
+
+TEST(CostModel, SplitsLargeArraysOnceTheyLeaveTheirWorkers) {
+  const MergeChoice large = choice({MergeKind::gathered, {4 << 20}}, narrow, placed(512, 32));
+  std::uint32_t whole = 1;
+  for (std::size_t level = 0; level + large.split_levels < large.schedule.size(); ++level) {
+    whole *= large.schedule[level];
+  }
+  EXPECT_EQ(whole, 16U);
+  EXPECT_EQ(choice({MergeKind::gathered, {4096}}, narrow, placed(512, 32)).split_levels, 0U);
+  EXPECT_EQ(choice({MergeKind::plain, {4 << 20}}, narrow, placed(512, 32)).split_levels, 0U);
+}
+
+TEST(CostModel, KeepsToTheHints) {
+  const MergeFacts facts{MergeKind::gathered, {4 << 20}};
+  const MergeChoice fixed = choice(facts, narrow, placed(30, 30), {{5, 6}, Split::never});
+  EXPECT_EQ(fixed.schedule, (Schedule{5, 6}));
+  EXPECT_EQ(fixed.split_levels, 0U);
+  EXPECT_FALSE(fixed.automatic);
+  const MergeHints always{.split = Split::always};
+  EXPECT_GT(choice({MergeKind::gathered, {8}}, far, placed(30, 30), always).split_levels, 0U);
+}
+
+}  // namespace
+}  // namespace bw
