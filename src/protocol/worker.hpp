@@ -65,7 +65,7 @@ class Worker {
   bool may_enter_merge(const Resident& block, const Leg& leg);
   const Bytes* value_of_partner(const Resident& block);
   void enter_merge(Resident& block, const Leg& leg);
-  void take_letters(Resident& block, const Leg& leg);
+  void take_letters(Resident& block, const Leg& leg, std::span<Letter> letters);
   Bytes conclude_merge(Resident& block, const Leg& leg);
   void hand_back(Resident& block, const Leg& leg);
   void on_value(bool is_as_before);

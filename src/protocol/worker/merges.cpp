@@ -38,8 +38,7 @@ void Worker::enter_merge(Resident& block, const Leg& leg) {
   if (leg.awaits_schedule()) early_.bytes += block.data.carried.back().size();
 }
 
-void Worker::take_letters(Resident& block, const Leg& leg) {
-  std::vector<Letter>& letters = block.mailbox.current();
+void Worker::take_letters(Resident& block, const Leg& leg, std::span<Letter> letters) {
   std::ranges::sort(letters, {}, &Letter::from);
   const bool is_timed =
       leg.merge != nullptr && !letters.empty() && watch_.is_filling(opening_of(block, leg));

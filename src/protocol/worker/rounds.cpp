@@ -156,7 +156,7 @@ bool Worker::receive(Resident& block, const Leg& leg) {
 
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
-    take_letters(block, leg);
+    take_letters(block, leg, letters);
   } else if (leg.kind == Leg::Kind::hand_back) {
     value = journey_->values.find(block.round);
     if (value == nullptr) {
