@@ -61,12 +61,10 @@ class Residents {
   Resident* find(BlockId block);
 
   // The queue of blocks that may be able to run. Loaded blocks go first: they are in the cache,
-  // and others may be waiting for them.
-  void wake(Resident& block);
-  void wake_first(Resident& block);
   // and others may be waiting for them. A block that carries a partial value goes `first` of all,
   // so that values are folded as they are made, and do not pile up.
   void wake(Resident& block, bool first = false);
+  void wake_first(Resident& block);
   Resident* next();
   bool idle() const { return runnable_.empty() && loadable_.empty(); }
 
