@@ -45,13 +45,14 @@ def wait_until(condition, what):
 def live_processes(session):
     """The pids in a session, without zombies."""
     pids = []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        stat = Path("/proc", pid, "stat")
         try:
             state, _, _, its_session = stat.read_text().rpartition(") ")[2].split()[:4]
         except (OSError, ValueError):
             continue
         if int(its_session) == session and state != "Z":
-            pids.append(int(stat.parent.name))
+            pids.append(int(pid))
     return pids
 
 
