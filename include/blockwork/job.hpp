@@ -197,6 +197,7 @@ class Job {
 
   // For bindings and the simulator.
   detail::Plan& plan() { return plan_; }
+  static State& state(void* held) { return static_cast<Held*>(held)->state; }
 
  private:
   // A quiet round is cheap and a count is a barrier, so a quiet loop counts only now and then.
@@ -207,7 +208,6 @@ class Job {
     bool awake = false;  // in a quiet loop
     void serialize(auto& archive) { archive(state, awake); }
   };
-  static State& state(void* held) { return static_cast<Held*>(held)->state; }
   static bool& awake(void* held) { return static_cast<Held*>(held)->awake; }
 
   template <class T>

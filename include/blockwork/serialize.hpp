@@ -85,6 +85,7 @@ class Writer {
 
   void operator()(const auto&... values) { (write(values), ...); }
   std::size_t size() const { return size_; }
+  bool only_measures() const { return out_ == nullptr; }
 
  private:
   static constexpr std::size_t least_splice_bytes = 2048;

@@ -107,7 +107,10 @@ struct Plan {
   std::vector<Step> steps;
   std::uint32_t merge_count = 0;
 
-  std::function<void()> on_worker_start;  // in each worker process, before any other callback
+  // For an interpreter, which must be made ready for a fork. The first runs in the launcher and
+  // calls `fork_nodes`; the second runs in each worker, before any other callback.
+  std::function<void(const std::function<void()>& fork_nodes)> around_forks;
+  std::function<void()> on_worker_start;
 };
 
 // Runs the plan, calls `finish`, and prints the outcome. Throws BadInput or JobFailed.

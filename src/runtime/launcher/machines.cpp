@@ -72,9 +72,12 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
 
   Fd theirs;
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
-  for (Machine& machine : machines_) {
-    machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
-  }
+  const auto fork_nodes = [&] {
+    for (Machine& machine : machines_) {
+      machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
+    }
+  };
+  job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
 }
 
 // Runs in a worker, which may be one of the victims and so goes last.
