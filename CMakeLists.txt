@@ -23,6 +23,14 @@ if(BLOCKWORK_SANITIZE)
   add_link_options(${sanitizers})
 endif()
 
+if(SKBUILD)  # pip install
+  include(python/check_packages.cmake)
+  add_subdirectory(src EXCLUDE_FROM_ALL)
+  add_subdirectory(apps EXCLUDE_FROM_ALL)
+  add_subdirectory(python)
+  return()
+endif()
+
 add_subdirectory(src)
 add_subdirectory(apps)
 add_subdirectory(examples)

@@ -1,6 +1,12 @@
 #!/bin/bash
-# Installs what is missing of the named groups of packages.txt.
+# Installs what is missing of the named groups of packages.txt; after --list-missing, only lists it.
 set -euo pipefail
+
+only_list=false
+if [ "${1-}" = --list-missing ]; then
+  only_list=true
+  shift
+fi
 
 list="$(dirname "$0")/../packages.txt"
 wanted=$(for group in "$@"; do sed -n "s/^$group  *//p" "$list"; done | xargs -n 1 | sort -u)
@@ -14,6 +20,10 @@ installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
   sed -n 's/^installed //p' | sort -u)
 missing=$(comm -23 <(echo "$wanted") <(echo "$installed"))
 [ -n "$missing" ] || exit 0
+if $only_list; then
+  echo $missing
+  exit 0
+fi
 
 as_root=()
 if [ "$(id -u)" != 0 ]; then

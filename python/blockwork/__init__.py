@@ -1,0 +1,14 @@
+"""Block-parallel analysis that survives dead machines. Start reading at `Job`."""
+
+from ._block import Block, Merged, Moment, Outbox
+from ._census import census
+from ._engine import Links
+from ._errors import BadInput, JobFailed
+from ._grid import Grid
+from ._job import Job, Result
+from ._options import arguments
+
+__all__ = [
+    "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
+    "Result", "arguments", "census",
+]

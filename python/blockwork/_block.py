@@ -1,0 +1,139 @@
+"""What a callback is given besides its state. All of it is valid only during that callback."""
+
+import inspect
+import operator
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+
+from . import _pickling
+from ._grid import Grid, Slices
+
+T = TypeVar("T")
+
+
+class Merged(Generic[T]):
+    """Names the result of a merge. Later callbacks read it with `get`, and so does the `Result`."""
+
+    def __init__(self, grid: Grid, index: int) -> None:
+        self._grid = grid
+        self._index = index
+
+    def _parts(self, grid: Grid, holder: Any) -> list[bytearray]:
+        if grid is not self._grid:
+            raise LookupError("that merged value is another job's; read it from that job's result")
+        return holder.parts(self._index)
+
+
+class Moment:
+    """What is the same for every block at one point of the plan."""
+
+    def __init__(self, grid: Grid, lent: Any) -> None:
+        self.grid = grid
+        self._lent = lent
+        self._values: dict[Merged, Any] = {}
+
+    @property
+    def iteration(self) -> int:
+        """Of the innermost loop, from 0."""
+        return self._lent.iteration()
+
+    def get(self, merged: Merged[T]) -> T:
+        """The latest result of a merge. Its arrays are shared between blocks, and read-only."""
+        if merged not in self._values:
+            parts = merged._parts(self.grid, self._lent)
+            self._values[merged] = _pickling.unpack([memoryview(p).toreadonly() for p in parts])
+        return self._values[merged]
+
+
+class Block(Moment):
+    """The block for which a callback runs."""
+
+    @property
+    def id(self) -> int:
+        return self._lent.id()
+
+    @property
+    def round(self) -> int:
+        """From 1; a block is loaded in round 0."""
+        return self._lent.round()
+
+    @property
+    def position(self) -> tuple[int, ...]:
+        """In the grid of blocks."""
+        return self.grid.position(self.id)
+
+    @property
+    def bounds(self) -> Slices:
+        """Picks this block's own cells out of an array of the whole grid."""
+        return self.grid.bounds(self.id)
+
+    @property
+    def lower(self) -> tuple[int, ...]:
+        """This block's first cell."""
+        return tuple(along.start for along in self.bounds)
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        """Of this block's own cells."""
+        return self.grid.shape(self.id)
+
+    @property
+    def ghost_shape(self) -> tuple[int, ...]:
+        """With the ghost layer on every side: the shape that `Job.swap_ghosts` needs."""
+        return self.grid.ghost_shape(self.id)
+
+    @property
+    def interior(self) -> Slices:
+        """Picks this block's own cells out of an array that has the ghost layer."""
+        return self.grid.interior
+
+    def read(self, source: Any, fill: Any = 0) -> np.ndarray:
+        """This block's own cells of `source`, inside a ghost layer of `fill`.
+
+        `source` spans the whole grid: an array of NumPy, xarray, netCDF4 or Zarr. Only this
+        block's part of it is read. Masked cells become NaN, as in xarray.
+        """
+        axes = len(self.grid.cells)
+        if tuple(source.shape[:axes]) != self.grid.cells:
+            raise ValueError(f"the input has shape {source.shape}, but the grid {self.grid.cells}")
+        own = source[self.bounds]
+        if isinstance(own, np.ma.MaskedArray):
+            own = own.astype(np.result_type(own.dtype, np.float32)).filled(np.nan)
+        own = np.asarray(own)
+        array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
+        array[self.interior] = own
+        return array
+
+
+class Outbox:
+    """Takes one block's messages for one round."""
+
+    def __init__(self, lent: Any) -> None:
+        self._lent = lent
+
+    @property
+    def links(self) -> list[int]:
+        """The blocks that this one may send to, by rising id."""
+        return self._lent.links()
+
+    def send(self, to: int, message: Any) -> None:
+        """Copies any picklable `message` now. A link takes any number in a round, or none."""
+        self._lent.send(operator.index(to), _pickling.pack(message))
+
+
+def _takes_block(callback: Callable, others: int) -> bool:
+    try:
+        parameters = list(inspect.signature(callback).parameters.values())[others:]
+    except ValueError:  # a built-in function
+        return False
+    return any(p.kind in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD)
+               and (p.default is p.empty or p.name == "block") for p in parameters[:1])
+
+
+def with_block(callback: Callable, grid: Grid, others: int) -> Callable:
+    """Takes the engine's block, then `others` arguments; `callback` gets a Block if it asks."""
+    if _takes_block(callback, others):
+        return lambda lent, *arguments: callback(*arguments, Block(grid, lent))
+    return lambda lent, *arguments: callback(*arguments)

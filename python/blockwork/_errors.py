@@ -1,0 +1,40 @@
+import os
+import sys
+import traceback
+from types import TracebackType
+
+_LONGEST_REPORT_CHARS = 16_000  # it is kept in the ledger, which is small
+
+
+class BadInput(ValueError):
+    """A bad option, plan or input file. Ends a script with status 2, also from a callback."""
+
+    __module__ = "blockwork"
+
+
+class JobFailed(RuntimeError):
+    """The job ended without an answer. Ends a script with status 1."""
+
+    __module__ = "blockwork"
+
+
+def describe(error: BaseException, frames: TracebackType | None) -> str:
+    """A callback's exception in one line, and then its traceback without our own frames."""
+    report = traceback.TracebackException(type(error), error, frames)
+    ours = os.path.dirname(__file__) + os.sep
+    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
+    summary = f"{type(error).__name__}: {error}".splitlines()[0][:500]
+    details = "".join(report.format()).rstrip()[-_LONGEST_REPORT_CHARS:]
+    text = f"{summary}\n{details}" if report.stack else details
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _exit_plainly(kind, error, frames, otherwise=sys.excepthook):
+    """An uncaught failure already holds all there is to say: the launcher's frames add nothing."""
+    if not isinstance(error, (BadInput, JobFailed)) or sys.flags.inspect or hasattr(sys, "ps1"):
+        return otherwise(kind, error, frames)
+    print(f"blockwork: {error}", file=sys.stderr)
+    sys.exit(2 if isinstance(error, BadInput) else 1)
+
+
+sys.excepthook = _exit_plainly

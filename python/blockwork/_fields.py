@@ -1,0 +1,49 @@
+"""Arrays within a block's state, as `swap_ghosts` and `write_zarr` name them."""
+
+import functools
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from ._grid import Grid
+
+Field = str | Callable[[Any], np.ndarray]
+"""The name of an attribute or key of the state, or a function that finds an array in the state."""
+
+
+def find(field: Field, state: Any) -> np.ndarray:
+    if callable(field):
+        return field(state)
+    return state[field] if isinstance(state, Mapping) else getattr(state, field)
+
+
+@functools.lru_cache(maxsize=256)
+def _hash_of(cell_types: tuple) -> int:
+    return zlib.crc32(repr(cell_types).encode())
+
+
+def _objection(array: Any, shape: tuple[int, ...]) -> str | None:
+    if type(array) is not np.ndarray or array.dtype.hasobject:
+        return f"a NumPy array of numbers, not {type(array).__name__}; name the array to swap"
+    if array.shape[:len(shape)] != shape:
+        return f"an array of shape {shape}, which is block.ghost_shape, not {array.shape}"
+    if not (array.flags.c_contiguous and array.flags.writeable):
+        return "a writable array in C order; keep array.copy() in the state"
+    return None
+
+
+def ghost_arrays(fields: Sequence[Field], grid: Grid) -> Callable[[Any, int], tuple[list, int]]:
+    """Finds and checks the arrays of a swap, and hashes the types of their cells."""
+    ghost_shape = functools.cache(grid.ghost_shape)
+
+    def arrays_of(state: Any, block: int) -> tuple[list, int]:
+        shape = ghost_shape(block)
+        arrays = [find(field, state) for field in fields] or [state]
+        for array in arrays:
+            if objection := _objection(array, shape):
+                raise ValueError(f"swap_ghosts needs {objection}")
+        return arrays, _hash_of(tuple([(a.dtype, a.shape[len(shape):]) for a in arrays]))
+
+    return arrays_of

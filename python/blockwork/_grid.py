@@ -1,0 +1,81 @@
+import math
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Literal
+
+from . import _engine
+from ._errors import BadInput
+
+Neighbors = Literal["all", "faces"]
+Slices = tuple[slice, ...]
+
+
+def _numbers(given: int | Sequence[int]) -> list[int]:
+    return [operator.index(n) for n in (given if isinstance(given, Iterable) else [given])]
+
+
+def neighbors_named(name: Neighbors) -> object:
+    if name not in ("all", "faces"):
+        raise BadInput(f"neighbors must be 'all' or 'faces', not {name!r}")
+    return _engine.Neighbors[name]
+
+
+class Grid:
+    """Cells along up to four axes, cut into blocks. Blocks are numbered from 0, in C order.
+
+    Args:
+        cells: how many along each axis; by default, one for each block.
+        blocks: how many along each axis. A job that has no grid gives only `blocks=count`.
+        ghost: the width of the ghost layer: one number for all axes, or one for each.
+        periodic: for each axis, whether it wraps around.
+        cuts: for each axis, the first cell of every block after the first; or nothing, for blocks
+            of near equal size.
+    """
+
+    def __init__(self, cells: int | Sequence[int] = (), blocks: int | Sequence[int] = (),
+                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
+                 cuts: Sequence[Sequence[int]] = ()) -> None:
+        self._decomposition = _engine.Decomposition(
+            _numbers(cells), _numbers(blocks), _numbers(ghost), [bool(p) for p in periodic],
+            [_numbers(along) for along in cuts])
+        self.cells: tuple[int, ...] = self._decomposition.cells()
+        self.blocks: tuple[int, ...] = self._decomposition.blocks()
+        self.ghost: tuple[int, ...] = self._decomposition.ghost()
+        self.block_count: int = math.prod(self.blocks)
+        self.interior: Slices = tuple(slice(width, -width or None) for width in self.ghost)
+        """Picks a block's own cells out of an array that has the ghost layer."""
+
+    def position(self, block: int) -> tuple[int, ...]:
+        """Where a block lies in the grid of blocks."""
+        return self._decomposition.position(block)
+
+    def block_at(self, position: Sequence[int]) -> int:
+        """The inverse of `position`. Wraps along periodic axes; IndexError past other edges."""
+        return self._decomposition.block_at(_numbers(position))
+
+    def owner(self, cell: Sequence[int]) -> int:
+        """The block that holds a cell. Wraps along periodic axes; IndexError past other edges."""
+        return self._decomposition.owner(_numbers(cell))
+
+    def bounds(self, block: int) -> Slices:
+        """Picks a block's own cells out of an array of the whole grid."""
+        return tuple(map(slice, *self._decomposition.bounds(block)))
+
+    def shape(self, block: int) -> tuple[int, ...]:
+        """Of a block's own cells."""
+        lower, upper = self._decomposition.bounds(block)
+        return tuple(map(operator.sub, upper, lower))
+
+    def ghost_shape(self, block: int) -> tuple[int, ...]:
+        """Of a block with the ghost layer on every side, also past the edges of the grid."""
+        return tuple(count + 2 * width for count, width in zip(self.shape(block), self.ghost))
+
+    def adjacent(self, neighbors: Neighbors = "all", axes: Sequence[int] = ()) -> _engine.Links:
+        """Links between adjacent blocks, along the given axes only (by default, all of them)."""
+        return _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors),
+                                      _numbers(axes))
+
+    def links(self, targets_of: Callable[[int], Iterable[int]]) -> _engine.Links:
+        """Any graph: `targets_of(block)` gives the blocks to which that one may send."""
+        targets = [_numbers(list(targets_of(block))) for block in range(self.block_count)]
+        return _engine.Links(self._decomposition, targets)

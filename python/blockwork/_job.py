@@ -1,0 +1,231 @@
+import contextlib
+import operator
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, Literal, TypeVar
+
+import numpy as np
+
+from . import _engine, _fields, _forking, _identity, _options, _pickling
+from ._block import Merged, Moment, Outbox, with_block
+from ._errors import BadInput
+from ._grid import Grid, Neighbors, neighbors_named
+
+T = TypeVar("T")
+Callback = TypeVar("Callback", bound=Callable[..., Any])
+
+
+class Result:
+    """A complete answer, and how the run went."""
+
+    def __init__(self, grid: Grid, result: Any) -> None:
+        self._grid = grid
+        self._result = result
+        self.read_seconds: float = result.read_seconds
+        self.schedules: list[list[int]] = result.schedules
+        self.commits: int = result.commits
+        self.recoveries: int = result.recoveries
+        self.blocks_moved: int = result.blocks_moved
+        self.notes: dict[str, str | int | float] = {}
+        """The script's own fields for the outcome that --json prints; set them in `finish`."""
+
+    def get(self, merged: Merged[T]) -> T:
+        """The last result of a merge."""
+        parts = merged._parts(self._grid, self._result)
+        return _pickling.unpack([bytearray(part) for part in parts])
+
+
+class Job:
+    """A plan over blocks that each hold a state: declare the steps in order, then call `run`.
+
+    The arguments are those of `Grid`. States, messages and merged values are anything picklable.
+
+    Callbacks run later, in worker processes forked by `run`, and may run again after a failure.
+    So they are deterministic, change only their own block's state, and take anything else from
+    variables that are set before `run`. Each may take a `Block` as one more, last, argument.
+    """
+
+    def __init__(self, cells: int | Sequence[int] = (), blocks: int | Sequence[int] = (),
+                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
+                 cuts: Sequence[Sequence[int]] = ()) -> None:
+        self.grid = Grid(cells, blocks, ghost, periodic, cuts)
+        self._plan = _engine.Job(self.grid._decomposition)
+        self._identity: list[str] = []
+        self._outputs: list[Any] = []
+        self._open_scopes = 0
+
+    def order(self, blocks: Sequence[int] | Literal["morton"]) -> None:
+        """The order in which merges see the blocks: a permutation of their ids. C by default."""
+        morton = isinstance(blocks, str) and blocks == "morton"
+        ids = self.grid._decomposition.morton_order() if morton else blocks
+        self._plan.order([operator.index(block) for block in ids])
+
+    def hint(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
+        """For placement: the relative cost of each block, and the length of runs to deal out."""
+        self._plan.hint([float(weight) for weight in weights], stripe)
+
+    def identify(self, text: str) -> None:
+        """Adds to the fingerprint, which covers the script, its arguments and the plan already.
+
+        Machines and resumes that differ in it are refused.
+        """
+        self._identity.append(text)
+
+    def load(self, source: Any, rereadable: Any = None) -> Any:
+        """Gives each block its first state.
+
+        Args:
+            source: `make(block)`, which returns the state. Or an array of the whole grid, such as
+                a lazily opened xarray variable: then the state is `block.read(source)`.
+            rereadable: declares that `make` gives the same state again, so that the input is never
+                copied to another machine. True; or the paths or xarray objects that it reads,
+                which are then checked to be unchanged. An array as `source` is re-readable.
+        """
+        if callable(source):
+            make = with_block(source, self.grid, 0)
+        else:
+            make = with_block(lambda block: block.read(source), self.grid, 0)
+            rereadable = source if rereadable is None else rereadable
+        files: list[str] | None = None
+        if rereadable is True:
+            files = []
+        elif rereadable is not None and rereadable is not False:
+            several = isinstance(rereadable, (list, tuple))
+            files = _identity.input_files(rereadable if several else [rereadable])
+        # A state that is a view of the script's own array would change the input of a replay.
+        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), files)
+        return source
+
+    def each(self, work: Callback) -> Callback:
+        """`work(state)` changes the state in place and returns None, or returns a new state."""
+        call = with_block(work, self.grid, 1)
+        self._plan.each(lambda state, lent: _new_or(state, call(lent, state)))
+        return work
+
+    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all") -> None:
+        """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
+
+        Each field is the name of an attribute or key of the state, or a function that finds the
+        array in it. With none, the state is the array. Its shape starts with `block.ghost_shape`.
+        Ghost cells outside the grid are left as they are, and with "faces" so are the corners.
+        """
+        self._plan.swap_ghosts(_fields.ghost_arrays(fields, self.grid), neighbors_named(neighbors))
+
+    def exchange(self, links: _engine.Links, send: Callable[..., None],
+                 receive: Callable[..., Any]) -> None:
+        """One round: `send(state, outbox)`, and then `receive(state, inbox)`.
+
+        The inbox is a list of (sender, message), by rising sender and then in the order of sending.
+        `receive` may return a new state, as in `each`.
+        """
+        self._exchange(links, send, receive, until_quiet=False)
+
+    def exchange_until_quiet(self, links: _engine.Links, send: Callable[..., None],
+                             receive: Callable[..., Any]) -> None:
+        """Exchanges until no block has anything to send.
+
+        Every block may send in the first round; after that, only the blocks that have just
+        received something are called.
+        """
+        self._exchange(links, send, receive, until_quiet=True)
+
+    def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T]) -> Merged[T]:
+        """Combines `value_of(state)` of every block, once each and in the declared order.
+
+        `combine(earlier, later)` is associative and returns the result. Its arguments are its own,
+        so it may build the result in one of them.
+        """
+        call = with_block(value_of, self.grid, 1)
+        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state), combine))
+
+    def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
+        """`with job.repeat(count):` runs the steps declared inside it `count` times."""
+        count = operator.index(count)
+        return self._scope(self._plan.close_loop, lambda lent: lent.iteration() < count, count)
+
+    def repeat_while(self,
+                     again: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
+        """Runs the steps declared inside it once, and then for as long as `again(now)` is true.
+
+        `with job.repeat_while(lambda now: now.get(change) > 0.01):` may name a merge, here
+        `change`, that is declared inside it.
+        """
+        def holds(lent: Any) -> bool:
+            return lent.iteration() == 0 or bool(again(Moment(self.grid, lent)))
+
+        return self._scope(self._plan.close_loop, holds, None)
+
+    def when(self, holds: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
+        """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`."""
+        return self._scope(self._plan.close_when, lambda lent: bool(holds(Moment(self.grid, lent))))
+
+    def write_zarr(self, path: str | os.PathLike, like: Any = None,
+                   **fields: _fields.Field) -> None:
+        """Writes fields block by block to a Zarr store, which appears when the job is complete.
+
+        Args:
+            path: on a file system that all machines share.
+            like: an xarray variable on the same grid, whose dimensions and coordinates to use.
+            fields: for each variable to write, its array as `swap_ghosts` names one, with or
+                without the ghost layer.
+        """
+        from ._zarr import ZarrOutput
+
+        if self._open_scopes > 0:
+            raise BadInput("write_zarr runs once: declare it outside loops and conditions")
+        self._outputs.append(ZarrOutput(self, path, like, fields))
+
+    def run(self, finish: Callable[[Result], None] | None = None, **options: Any) -> Result:
+        """Runs the job, and returns only a complete answer; otherwise BadInput or JobFailed.
+
+        Args:
+            finish: may write output files and add notes before --json prints the outcome.
+            options: run options, such as `machines=3` or `schedule=(4, 4)`. Those on a script's
+                command line take precedence.
+
+        Under `blockwork node`, it returns on one machine and the script ends here on the others.
+        """
+        if self._open_scopes > 0:
+            raise BadInput("call run() after the `with` statements, once all steps are declared")
+        run_options = _options.run_options(options)
+        identity = repr((_identity.hash_of_code(), self._identity))
+        for output in self._outputs:
+            output.prepare(repr((identity, run_options.arguments)))
+        results = []
+
+        def deliver(raw: Any) -> dict[str, Any]:
+            results.append(result := Result(self.grid, raw))
+            for output in self._outputs:
+                output.publish(result)
+            if finish is not None:
+                finish(result)
+            _forking.flush_streams()
+            return {name: np.asarray(note).item() for name, note in result.notes.items()}
+
+        _forking.flush_streams()
+        self._plan.run(run_options, identity, _forking.Hooks(), deliver)
+        return results[0]
+
+    def _exchange(self, links: _engine.Links, send: Callable, receive: Callable,
+                  until_quiet: bool) -> None:
+        call_send = with_block(send, self.grid, 2)
+        call_receive = with_block(receive, self.grid, 2)
+
+        def receiver(state: Any, messages: list, lent: Any) -> Any:
+            inbox = [(sender, _pickling.unpack(parts)) for sender, parts in messages]
+            return _new_or(state, call_receive(lent, state, inbox))
+
+        self._plan.exchange(links, lambda state, out, lent: call_send(lent, state, Outbox(out)),
+                            receiver, until_quiet)
+
+    @contextlib.contextmanager
+    def _scope(self, close: Callable, *details: Any) -> Iterator[None]:
+        begin = self._plan.open_scope()
+        self._open_scopes += 1
+        yield  # after an exception the scope stays open, and so the half-made plan cannot run
+        close(begin, *details)
+        self._open_scopes -= 1
+
+
+def _new_or(state: Any, returned: Any) -> Any:
+    return state if returned is None else returned

@@ -1,0 +1,57 @@
+"""Run options, from a script's command line and from keyword arguments."""
+
+import os
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+from . import _engine
+from ._errors import BadInput
+
+_REPEATED = ("kill", "freeze")
+
+
+def as_words(options: Mapping[str, Any]) -> list[str]:
+    """`min_cells=4, blocks=(2, 2), json=True` as a command line."""
+    words = []
+    for name, value in options.items():
+        option = "--" + name.replace("_", "-")
+        if value is True:
+            words.append(option)
+        elif isinstance(value, (list, tuple)):
+            items = [str(item) for item in value]
+            words += [f"{option}={v}" for v in (items if name in _REPEATED else [",".join(items)])]
+        elif value is not None and value is not False:
+            words.append(f"{option}={value}")
+    return words
+
+
+def _is_script() -> bool:
+    """A notebook's or a test runner's command line is not meant for the job."""
+    hosted = "ipykernel" in sys.modules or getattr(
+        sys.modules["__main__"], "__package__", None) == "pytest"
+    program = os.path.basename(sys.argv[0])
+    return not hosted and program not in ("", "-", "pytest", "ipython", "ipython3")
+
+
+def _parse(words: list[str]) -> Any:
+    return _engine.RunOptions.parse(["python", *words])
+
+
+def arguments() -> list[str]:
+    """The script's arguments without the run options: `parser.parse_args(bw.arguments())`."""
+    return _parse(sys.argv[1:] if _is_script() else []).arguments
+
+
+def run_options(keywords: Mapping[str, Any]) -> Any:
+    """The command line has the last word, so that a script's keywords act as its defaults."""
+    defaults = as_words(keywords)
+    if unknown := _parse(defaults).arguments:
+        raise BadInput(f"{unknown[0]} is no run option\n{_engine.RunOptions.help()}")
+    options = _parse(defaults + (sys.argv[1:] if _is_script() else []))
+    if options.arguments in (["--help"], ["-h"]):
+        print(_engine.RunOptions.help(), end="")
+        sys.exit(0)
+    # By its full path, the interpreter finds its virtual environment again in `blockwork resume`.
+    options.command = [sys.executable, *sys.orig_argv[1:]] if _is_script() else []
+    return options

@@ -1,0 +1,137 @@
+"""Cuts any picklable value into parts: a pickle, a table of its arrays, and their memory.
+
+Plain pickle falls short in two ways. Its bytes depend on which equal strings and dtypes happen to
+be one object, which changes when a state is restored, and replay compares bytes. And it turns an
+array and a view of it into two arrays, so a job would behave differently after a recovery.
+"""
+
+import ctypes
+import io
+import itertools
+import pickle
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+_MOST_ARRAYS_COMPARED = 16
+
+
+class _Pickler(pickle.Pickler):
+    """Stands in a number for an array, one object for equal strings, a sorted list for a set."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, protocol=5)
+        self.arrays: list[np.ndarray] = []
+        self._strings: dict[str, str] = {}
+        self._seen: dict[int, tuple[Any, Any]] = {}  # holds each value, so its id is not reused
+
+    def persistent_id(self, value: Any) -> Any:
+        kind = type(value)
+        if kind is str:
+            return self._strings.setdefault(value, value)
+        if kind is not np.ndarray and kind is not set:
+            return None
+        if id(value) not in self._seen:
+            self._seen[id(value)] = value, self._stand_in(value)
+        return self._seen[id(value)][1]
+
+    def _stand_in(self, value: np.ndarray | set) -> int | list | None:
+        if isinstance(value, set):
+            return sorted(value) if set(map(type, value)) in ({int}, {str}) else None
+        if value.dtype.hasobject or value.nbytes == 0:
+            return None
+        self.arrays.append(value)
+        return len(self.arrays) - 1
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, arrays: list[np.ndarray]) -> None:
+        super().__init__(file)
+        self._arrays = arrays
+        self._sets: dict[int, tuple[list, set]] = {}
+
+    def persistent_load(self, stand_in: Any) -> Any:
+        if type(stand_in) is str:
+            return stand_in
+        if type(stand_in) is int:
+            return self._arrays[stand_in]
+        return self._sets.setdefault(id(stand_in), (stand_in, set(stand_in)))[1]
+
+
+def _addresses(array: np.ndarray) -> tuple[int, int]:
+    """The first byte of an array's memory, and the one after its last."""
+    reaches = [(count - 1) * stride for count, stride in zip(array.shape, array.strides)]
+    start = array.ctypes.data
+    return (start + sum(reach for reach in reaches if reach < 0),
+            start + sum(reach for reach in reaches if reach > 0) + array.itemsize)
+
+
+def _overlapping(arrays: list[np.ndarray]) -> Iterator[tuple[list[int], int, int]]:
+    """Each set of arrays that share memory: their indices, and the addresses that they span."""
+    runs: list[list] = []
+    for (low, high), index in sorted(zip(map(_addresses, arrays), itertools.count())):
+        if not runs or low >= runs[-1][2]:
+            runs.append([[], low, high])
+        runs[-1][0].append(index)
+        runs[-1][2] = max(runs[-1][2], high)
+    for members, low, high in runs:
+        pairs = itertools.combinations((arrays[index] for index in members), 2)
+        if len(members) > _MOST_ARRAYS_COMPARED or any(np.shares_memory(*pair) for pair in pairs):
+            yield members, low, high
+
+
+def _code_of(dtype: np.dtype) -> str | bytes:
+    is_plain = dtype.kind != "V" and dtype.metadata is None
+    return dtype.str if is_plain else pickle.dumps(dtype)
+
+
+def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], list[Any]]:
+    """The pieces of memory to save, and for each array how to find it in one of them."""
+    spans = {}
+    if keep_views and len(arrays) > 1:
+        spans = {index: (low, high) for members, low, high in _overlapping(arrays)
+                 for index in members}
+    table, pieces = [], []
+    piece_of_span: dict[int, int] = {}
+    for index, array in enumerate(arrays):
+        if index in spans:
+            low, high = spans[index]
+            if low not in piece_of_span:
+                piece_of_span[low] = len(pieces)
+                span: Any = (ctypes.c_char * (high - low)).from_address(low)
+                span.kept_alive = array
+                pieces.append(span)
+            place = piece_of_span[low], array.ctypes.data - low, array.strides, None
+        else:
+            order = "F" if array.flags.fnc else "C"
+            place = len(pieces), 0, None, order == "F"
+            pieces.append(array.ravel(order))
+        table.append((_code_of(array.dtype), array.shape, *place))
+    return table, pieces
+
+
+def pack(value: Any, keep_views: bool = False) -> list[Any]:
+    """The parts of `value`. Some are its own memory, so they are to be copied before it changes."""
+    file = io.BytesIO()
+    pickler = _Pickler(file)
+    pickler.dump(value)
+    table, pieces = _lay_out(pickler.arrays, keep_views)
+    return [file.getvalue(), pickle.dumps(table, protocol=5), *pieces]
+
+
+def unpack(parts: list[Any]) -> Any:
+    """The value again. Its arrays lie in `parts`, and are read-only if those are."""
+    stream, table, *pieces = parts
+    arrays = [
+        np.ndarray(shape, pickle.loads(code) if isinstance(code, bytes) else code,
+                   pieces[piece], offset, strides, "F" if fortran else "C")
+        for code, shape, piece, offset, strides, fortran in pickle.loads(table)
+    ]
+    return _Unpickler(io.BytesIO(stream), arrays).load()
+
+
+def as_if_restored(state: Any) -> Any:
+    """A copy of `state` that shares nothing with the rest of the process."""
+    return unpack([bytearray(part.view(np.uint8) if isinstance(part, np.ndarray) else part)
+                   for part in pack(state, keep_views=True)])

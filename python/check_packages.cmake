@@ -1,0 +1,11 @@
+# pip cannot install Debian's packages, so name those that are missing before CMake trips over one.
+execute_process(COMMAND ${PROJECT_SOURCE_DIR}/tools/install_packages.sh --list-missing build
+  OUTPUT_VARIABLE missing OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
+string(REGEX MATCHALL "lib[^ \n]+|nlohmann[^ \n]+|pkg-config" missing "${missing}")
+list(JOIN missing " " missing)
+
+# A cluster may have the libraries from elsewhere, so this explains a failure and causes none.
+if(missing)
+  message(WARNING "If this build fails, it is for want of these libraries. Run `make` once in "
+    "${PROJECT_SOURCE_DIR}, or:\n  sudo apt-get install ${missing}\nThen run pip again.")
+endif()

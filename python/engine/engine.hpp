@@ -1,0 +1,34 @@
+#pragma once
+
+// The extension module blockwork._engine: bw::Job over Python objects. It is private, and plain on
+// purpose; what an analyst sees, and every convenience, is in python/blockwork/.
+
+#include <nanobind/nanobind.h>
+
+#include <blockwork/blockwork.hpp>
+
+#include "pickled.hpp"
+
+namespace engine {
+
+using State = Pickled<Views::kept>;
+using Value = Pickled<Views::copied>;
+using Job = bw::Job<State>;
+
+void bind_grid(nb::module_& module);
+nb::class_<Job> bind_plan(nb::module_& module);
+void bind_launch(nb::module_& module, nb::class_<Job>& job);
+void swap_ghosts(Job& job, const nb::callable& arrays_of, bw::Neighbors neighbors);
+
+// Rethrows a callback's exception as one that the engine reports, with the analyst's traceback.
+[[noreturn]] void rethrow_for_engine(const nb::python_error& error);
+
+nb::object call_back(nb::handle callback, auto&&... arguments) {
+  try {
+    return callback(std::forward<decltype(arguments)>(arguments)...);
+  } catch (const nb::python_error& error) {
+    rethrow_for_engine(error);
+  }
+}
+
+}  // namespace engine

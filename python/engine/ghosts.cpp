@@ -1,0 +1,68 @@
+// Ghost swaps straight between the memory of NumPy arrays.
+
+#include "engine.hpp"
+
+namespace engine {
+namespace {
+
+using bw::detail::Letter;
+
+// A block's arrays, as `arrays_of(state, block id)` finds and checks them.
+class Arrays {
+ public:
+  Arrays(nb::handle arrays_of, void* held, const bw::Block& block) {
+    const nb::object found = call_back(arrays_of, Job::state(held).object, block.id().value);
+    types_ = nb::cast<std::uint64_t>(found[1]);
+    const bw::Box box = block.ghost_bounds();
+    for (const nb::handle array : found[0]) {
+      const Part& part = parts_.emplace_back(array, PyBUF_C_CONTIGUOUS | PyBUF_WRITABLE);
+      cells_.push_back({box, part.size() / box.cells(), part.data()});
+    }
+  }
+
+  std::span<const bw::detail::Cells> cells() const { return cells_; }
+
+  // Unlike C++, Python lets blocks disagree about the type of a cell. So each letter ends in one
+  // more message, with a hash of the sender's types.
+  void sign(bw::detail::Drafts& drafts) const {
+    bw::Outbox<std::uint64_t> outbox(drafts);
+    for (const bw::BlockId to : outbox.links()) outbox.send(to, types_);
+  }
+
+  Letter without_signature(Letter letter) const {
+    const std::size_t size = letter.body.size();
+    if (bw::from_bytes<std::uint64_t>(letter.body.slice(size - sizeof types_, sizeof types_)) !=
+        types_) {
+      throw std::invalid_argument("it swapped ghosts with block " +
+                                  std::to_string(letter.from.value) +
+                                  ", whose arrays have another dtype or other trailing axes");
+    }
+    letter.body = letter.body.slice(0, size - sizeof(std::uint64_t) - sizeof types_);
+    return letter;
+  }
+
+ private:
+  Parts parts_;
+  std::vector<bw::detail::Cells> cells_;
+  std::uint64_t types_ = 0;
+};
+
+}  // namespace
+
+void swap_ghosts(Job& job, const nb::callable& arrays_of, bw::Neighbors neighbors) {
+  const auto swap = std::make_shared<const bw::detail::GhostSwap>(job.decomposition(), neighbors);
+  const auto send = [=](void* held, bw::detail::Drafts& drafts, const bw::Block& block) {
+    const Arrays arrays(arrays_of, held, block);
+    swap->send(block.id(), arrays.cells(), drafts);
+    arrays.sign(drafts);
+  };
+  const auto receive = [=](void* held, std::span<const Letter> letters, const bw::Block& block) {
+    const Arrays arrays(arrays_of, held, block);
+    std::vector<Letter> patches;
+    for (const Letter& letter : letters) patches.push_back(arrays.without_signature(letter));
+    swap->receive(block.id(), arrays.cells(), patches);
+  };
+  job.plan().steps.emplace_back(bw::detail::Exchange{swap->links(), send, receive});
+}
+
+}  // namespace engine

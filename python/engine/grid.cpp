@@ -1,0 +1,91 @@
+// Grids and links. Block ids are plain numbers in Python, and coordinates are tuples.
+
+#include <nanobind/stl/vector.h>
+
+#include "engine.hpp"
+
+namespace engine {
+namespace {
+
+using Numbers = std::vector<std::int64_t>;
+
+nb::tuple tuple_of(const bw::Coords& coords) {
+  return nb::tuple(nb::cast(Numbers(coords.begin(), coords.end())));
+}
+
+nb::tuple corners_of(const bw::Box& box) {
+  return nb::make_tuple(tuple_of(box.lower), tuple_of(box.upper));
+}
+
+bw::BlockId checked(const bw::Decomposition& decomposition, std::int64_t block) {
+  if (block < 0 || block >= decomposition.block_count()) {
+    throw std::out_of_range("there is no block " + std::to_string(block));
+  }
+  return bw::BlockId(block);
+}
+
+bw::Coords checked(const bw::Decomposition& decomposition, const Numbers& coords) {
+  if (std::ssize(coords) != decomposition.axes()) {
+    throw std::invalid_argument("give one number for each axis of the grid");
+  }
+  return bw::Coords(coords);
+}
+
+void bind_decomposition(nb::module_& module) {
+  using Self = bw::Decomposition;
+  nb::class_<Self>(module, "Decomposition")
+      .def("__init__",
+           [](Self* self, const Numbers& cells, const Numbers& blocks, const Numbers& ghost,
+              const std::vector<bool>& periodic, const std::vector<Numbers>& cuts) {
+             new (self)
+                 Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic, cuts});
+           })
+      .def("cells", [](const Self& self) { return tuple_of(self.grid().cells); })
+      .def("blocks", [](const Self& self) { return tuple_of(self.grid().blocks); })
+      .def("ghost", [](const Self& self) { return tuple_of(self.grid().ghost); })
+      .def("position",
+           [](const Self& self, std::int64_t block) {
+             return tuple_of(self.position(checked(self, block)));
+           })
+      .def("bounds",
+           [](const Self& self, std::int64_t block) {
+             return corners_of(self.bounds(checked(self, block)));
+           })
+      .def("block_at", [](const Self& self,
+                          const Numbers& at) { return self.block_at(checked(self, at)).value; })
+      .def("owner", [](const Self& self,
+                       const Numbers& cell) { return self.owner(checked(self, cell)).value; })
+      .def("morton_order", [](const Self& self) {
+        nb::list order;
+        for (const bw::BlockId block : bw::morton_order(self)) order.append(block.value);
+        return order;
+      });
+}
+
+void bind_links(nb::module_& module) {
+  nb::enum_<bw::Neighbors>(module, "Neighbors")
+      .value("faces", bw::Neighbors::faces)
+      .value("all", bw::Neighbors::all);
+  nb::class_<bw::Links>(module, "Links", "Who may send to whom. Made by a Grid.")
+      .def("__init__",
+           [](bw::Links* self, const bw::Decomposition& decomposition,
+              const std::vector<Numbers>& targets) {
+             new (self) bw::Links(decomposition.block_count(), [&](bw::BlockId block) {
+               std::vector<bw::BlockId> ids;
+               for (const auto to : targets.at(block.value)) {
+                 ids.push_back(checked(decomposition, to));
+               }
+               return ids;
+             });
+           })
+      .def_static("adjacent", &bw::Links::adjacent);
+}
+
+}  // namespace
+
+void bind_grid(nb::module_& module) {
+  bind_decomposition(module);
+  bind_links(module);
+}
+
+}  // namespace engine

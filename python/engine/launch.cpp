@@ -1,0 +1,77 @@
+// Running a job from an interpreter. The launcher waits without the GIL, so that a notebook's
+// threads go on. It takes the GIL to fork the nodes, which run no Python. So every worker that a
+// node ever forks starts as the child of that one moment, and holds the GIL for the rest of its life.
+
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/variant.h>
+#include <nanobind/stl/vector.h>
+
+#include "engine.hpp"
+
+namespace engine {
+namespace {
+
+using Words = std::vector<std::string>;
+
+bw::RunOptions parse(const Words& words) {
+  std::vector<const char*> argv;
+  for (const std::string& word : words) argv.push_back(word.c_str());
+  return bw::RunOptions::parse(static_cast<int>(argv.size()), argv.data());
+}
+
+// What os.fork does in the parent.
+struct ReadyToFork {
+  ReadyToFork() { PyOS_BeforeFork(); }
+  ReadyToFork(const ReadyToFork&) = delete;
+  ~ReadyToFork() { PyOS_AfterFork_Parent(); }
+};
+
+// `hooks` is a blockwork._forking.Hooks. `finish` keeps the result that it is given, so that
+// whatever Python decodes from it is freed under the GIL, and returns the notes for --json.
+void run(Job& job, const bw::RunOptions& options, const std::string& identity, nb::handle hooks,
+         nb::handle finish) {
+  bw::detail::Plan plan = job.plan();
+  plan.identity = identity;
+  plan.around_forks = [hooks](const std::function<void()>& fork_nodes) {
+    const nb::gil_scoped_acquire gil;
+    hooks.attr("before_forks")();
+    {
+      const ReadyToFork ready;
+      fork_nodes();
+    }
+    hooks.attr("after_forks")();
+  };
+  plan.on_worker_start = [hooks] {
+    PyOS_AfterFork_Child();
+    call_back(nb::object(hooks.attr("in_worker")));
+  };
+  const nb::gil_scoped_release waiting;
+  bw::detail::launch(plan, options, [finish](bw::Result& result) {
+    const nb::gil_scoped_acquire gil;
+    result.notes = nb::cast<decltype(result.notes)>(finish(bw::Result(result)));
+  });
+}
+
+}  // namespace
+
+void bind_launch(nb::module_& module, nb::class_<Job>& job) {
+  nb::class_<bw::RunOptions>(module, "RunOptions")
+      .def_static("parse", parse)
+      .def_static("help", &bw::RunOptions::help)
+      .def_rw("command", &bw::RunOptions::command)
+      .def_ro("arguments", &bw::RunOptions::arguments);
+  nb::class_<bw::Result>(module, "Result")
+      .def("parts",
+           [](const bw::Result& result, std::uint32_t merge) {
+             return owners_of(result.get(bw::Merged<Parts>{merge}));
+           })
+      .def_ro("read_seconds", &bw::Result::read_seconds)
+      .def_ro("schedules", &bw::Result::schedules)
+      .def_ro("commits", &bw::Result::commits)
+      .def_ro("recoveries", &bw::Result::recoveries)
+      .def_ro("blocks_moved", &bw::Result::blocks_moved);
+  job.def("run", run);
+}
+
+}  // namespace engine

@@ -1,0 +1,40 @@
+#include <nanobind/stl/string.h>
+
+#include "engine.hpp"
+
+namespace engine {
+
+void rethrow_for_engine(const nb::python_error& error) {
+  const nb::module_ errors = nb::module_::import_("blockwork._errors");
+  if (error.matches(errors.attr("BadInput"))) throw bw::BadInput(nb::str(error.value()).c_str());
+  throw std::runtime_error(
+      nb::cast<std::string>(errors.attr("describe")(error.value(), error.traceback())));
+}
+
+namespace {
+
+void raise_as(const char* name, const std::exception& error) {
+  PyErr_SetString(nb::module_::import_("blockwork._errors").attr(name).ptr(), error.what());
+}
+
+void translate(const std::exception_ptr& thrown, void* /*payload*/) {
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const bw::BadInput& error) {
+    raise_as("BadInput", error);
+  } catch (const bw::JobFailed& error) {
+    raise_as("JobFailed", error);
+  }
+}
+
+}  // namespace
+}  // namespace engine
+
+NB_MODULE(_engine, module) {
+  // A script's job and its callbacks refer to each other until the interpreter ends.
+  nanobind::set_leak_warnings(false);
+  nanobind::register_exception_translator(engine::translate);
+  engine::bind_grid(module);
+  auto job = engine::bind_plan(module);
+  engine::bind_launch(module, job);
+}
