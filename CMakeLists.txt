@@ -24,7 +24,7 @@ if(BLOCKWORK_SANITIZE)
 endif()
 
 if(SKBUILD)  # pip install
-  include(python/check_packages.cmake)
+  include(python/prepare.cmake)
   add_subdirectory(src EXCLUDE_FROM_ALL)
   add_subdirectory(apps EXCLUDE_FROM_ALL)
   add_subdirectory(python)

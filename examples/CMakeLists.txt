@@ -8,6 +8,12 @@ if(PROJECT_IS_TOP_LEVEL)
 endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+find_path(GUDHI_INCLUDE_DIR gudhi/Simplex_tree.h)
+if(NOT GUDHI_INCLUDE_DIR)
+  message(STATUS "Leaving out persistence, which checks itself against GUDHI (libgudhi-dev)")
+  list(FILTER sources EXCLUDE REGEX "/persistence.cpp$")
+endif()
+
 foreach(source ${sources})
   cmake_path(GET source STEM example)
   add_executable(${example} ${source})

@@ -1,6 +1,7 @@
 // Running a job from an interpreter. The launcher waits without the GIL, so that a notebook's
 // threads go on. It takes the GIL to fork the nodes, which run no Python. So every worker that a
-// node ever forks starts as the child of that one moment, and holds the GIL for the rest of its life.
+// node ever forks starts as the child of that one moment, and holds the GIL for the rest of its
+// life.
 
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/string.h>

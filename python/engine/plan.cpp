@@ -143,8 +143,10 @@ nb::class_<Job> bind_plan(nb::module_& module) {
            [](Job& job, const std::vector<std::uint32_t>& blocks) {
              job.order(std::vector<bw::BlockId>(blocks.begin(), blocks.end()));
            })
-      .def("hint", [](Job& job, const std::vector<float>& weights,
-                      std::uint32_t stripe) { job.hint({weights, stripe}); })
+      .def("hint",
+           [](Job& job, const std::vector<float>& weights, std::uint32_t stripe) {
+             job.hint({weights, stripe});
+           })
       .def("load", load, "make"_a, "files"_a.none())
       .def("each", each)
       .def("exchange", exchange)
