@@ -4,6 +4,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 BUNDLE ?= build/bundle
 PYTHON ?= /usr/bin/python3
+VENV = build/venv
 
 export BLOCKWORK := $(CURDIR)/build/bin/blockwork
 
@@ -11,7 +12,7 @@ need = @tools/install_packages.sh $(1)
 # $(call configure,DIR,OPTIONS)
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
 	$$(command -v ccache >/dev/null && echo -DCMAKE_CXX_COMPILER_LAUNCHER=ccache) $(2)
-sources = $(shell find include src apps examples tests bench -name '*.[ch]pp' 2>/dev/null)
+sources = $(shell find include src apps examples python tests bench -name '*.[ch]pp' 2>/dev/null)
 
 # A cluster test runs about a dozen processes that mostly wait.
 PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
@@ -19,7 +20,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
 .PHONY: blockwork everything library demo test test-release test-address test-thread test-fuzz \
-	lint format soak bench install bundle clean
+	test-python venv lint format soak bench install bundle clean
 
 blockwork:
 	$(call need,build)
@@ -38,11 +39,20 @@ demo: blockwork
 	$(call need,python)
 	$(PYTHON) tools/demo.py
 
-test: lint test-fuzz test-thread test-address test-release
+test: lint test-fuzz test-thread test-address test-release test-python
 
 test-release: everything
 	$(CTEST) --test-dir build
 	$(PYTEST) tests
+
+# The Python package as an analyst installs it, with what its tests and examples need from PyPI.
+venv:
+	$(call need,build)
+	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
+
+test-python: everything venv
+	$(subst $(PYTHON),$(VENV)/bin/python,$(PYTEST)) tests/python
 
 test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
 test-address:
@@ -78,7 +88,7 @@ format:
 soak: everything
 	for campaign in tests/soak/*.sh; do bash $$campaign || exit; done
 
-bench: everything
+bench: everything venv
 	$(call need,bench)
 	$(PYTHON) bench/run.py
 

@@ -48,14 +48,36 @@ def _topmost_entries(path: str) -> list[str]:
     return entries
 
 
+def _paths_under(lazy: Any) -> Iterator[str]:
+    """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
+    if hasattr(lazy, "dask"):
+        for name, layer in lazy.dask.layers.items():
+            for opened in layer.values() if name.startswith("original-") else ():
+                yield from _paths_under(opened)
+        return
+    while hasattr(lazy, "array"):
+        lazy = lazy.array
+    zarr_array = getattr(lazy, "_array", lazy)
+    if root := getattr(getattr(zarr_array, "store", None), "root", None):
+        yield os.path.join(root, zarr_array.path)
+    elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str):
+        yield file
+
+
+def _paths_of(source: Any) -> set[str]:
+    if isinstance(source, (str, os.PathLike)):
+        return {os.fspath(source)}
+    if hasattr(source, "data_vars"):
+        return set().union(*map(_paths_of, source.data_vars.values()))
+    if not hasattr(source, "shape"):
+        raise BadInput(f"rereadable takes paths and arrays, not {type(source).__name__}")
+    if not hasattr(source, "variable"):
+        return set(_paths_under(source))
+    paths = {source.encoding.get("source", ""), *_paths_under(source.variable._data)}
+    return set(filter(os.path.exists, paths))
+
+
 def input_files(sources: Iterable[Any]) -> list[str]:
     """The files behind paths and xarray objects. An array in memory has none."""
-    files = []
-    for source in sources:
-        if isinstance(source, (str, os.PathLike)):
-            files += _topmost_entries(os.path.abspath(source))
-        elif not hasattr(source, "shape") and not hasattr(source, "encoding"):
-            raise BadInput(f"rereadable takes paths and arrays, not {type(source).__name__}")
-        elif os.path.exists(path := getattr(source, "encoding", {}).get("source", "")):
-            files += _topmost_entries(os.path.abspath(path))
-    return files
+    paths = {os.path.abspath(path) for source in sources for path in _paths_of(source)}
+    return [entry for path in sorted(paths) for entry in _topmost_entries(path)]

@@ -1,0 +1,35 @@
+"""These tests use the installed package (`make venv`), and the cluster tests' harness."""
+
+import itertools
+import runpy
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+CLUSTER = Path(__file__).resolve().parents[1] / "cluster"
+sys.path.append(str(CLUSTER))
+jobs = runpy.run_path(str(CLUSTER / "conftest.py"))["jobs"]
+
+
+@pytest.fixture
+def run(tmp_path):
+    """Runs a job from this process, as a notebook does; by default on two machines."""
+    numbers = itertools.count()
+
+    def run(job, **options):
+        defaults = dict(machines=2, processes=2, dir=tmp_path / f"job{next(numbers)}")
+        return job.run(**(defaults | options))
+
+    return run
+
+
+@pytest.fixture
+def script(tmp_path):
+    """Writes a script, and returns its path."""
+    def write(text, name="job.py"):
+        (tmp_path / name).write_text(textwrap.dedent(text))
+        return tmp_path / name
+
+    return write

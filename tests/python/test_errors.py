@@ -1,0 +1,101 @@
+"""A mistake is reported where the analyst made it."""
+
+import operator
+import sys
+
+import numpy as np
+import pytest
+
+import blockwork as bw
+
+
+def test_an_exception_shows_the_traceback_with_block_and_round(jobs, script):
+    path = script("""
+        import numpy, blockwork as bw
+
+        def invert(number):
+            return 1 / number
+
+        def work(state, block):
+            invert(block.id - 5 or block.iteration - 2)
+
+        job = bw.Job(cells=8, blocks=8, ghost=1)
+        job.load(lambda block: numpy.zeros(3))
+        with job.repeat(4):
+            job.each(work)
+            job.swap_ghosts()
+        job.run()
+    """)
+    job = jobs.start(path, "--machines 2 --processes 2", program=sys.executable)
+    assert job.outcome(exit_status=1)["state"] == "failed"
+    report = job.stderr[job.stderr.index("block 5 failed in round 3: ZeroDivisionError"):]
+    frames = [line.strip() for line in report.splitlines() if line.startswith("  File")]
+    assert frames == [f'File "{path}", line 8, in work', f'File "{path}", line 5, in invert']
+    assert "return 1 / number" in report
+
+
+def test_bad_input_ends_a_script_with_status_2_and_one_line(jobs, script):
+    path = script("""
+        import blockwork as bw
+
+        def load(block):
+            raise bw.BadInput("the file has no salinity")
+
+        job = bw.Job(blocks=2)
+        job.load(load)
+        job.run()
+    """)
+    job = jobs.start(path, "--processes 1", program=sys.executable)
+    assert job.wait() == 2
+    assert job.stderr.endswith("blockwork: the file has no salinity\n")
+    assert "Traceback" not in job.stderr
+
+
+def keep_block(job):
+    kept = []
+    job.each(lambda state, block: kept.append(block))
+    job.each(lambda state: kept[0].id)
+
+
+def swap_after(change):
+    return lambda job: (job.each(change), job.swap_ghosts())
+
+
+@pytest.mark.parametrize("declare, complaint", [
+    (keep_block, "after its callback had returned"),
+    (swap_after(lambda tile: tile[1:-1]), r"shape \(6,\), which is block.ghost_shape, not \(4,\)"),
+    (swap_after(lambda tile: tile[::-1]), "C order"),
+    (swap_after(lambda tile: {"heat": tile}), "name the array"),
+    (swap_after(lambda tile, block: tile.astype(["i8", "f8"][block.id])), "another dtype"),
+    (lambda job: job.merge(lambda tile: lambda: 0, operator.add), "pickle|local object"),
+    (lambda job: job.merge(len, lambda earlier, later: earlier[0]), "not subscriptable"),
+    (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
+    (lambda job: job.exchange(job.grid.adjacent(), lambda tile, outbox: outbox.send(7, 0), print),
+     "block 7, which is not one of its links"),
+])
+def test_a_mistake_in_a_callback_fails_the_job(run, declare, complaint):
+    job = bw.Job(cells=8, blocks=2, ghost=1)
+    job.load(np.zeros(8))
+    declare(job)
+    with pytest.raises(bw.JobFailed, match=complaint):
+        run(job)
+
+
+def test_a_mistake_in_the_plan_or_the_options_is_bad_input(run):
+    with pytest.raises(bw.BadInput):
+        bw.Job(cells=3, blocks=4)
+    job = bw.Job(blocks=4)
+    with pytest.raises(bw.BadInput, match="call load"):
+        run(job)
+    job.load(lambda block: 0)
+    with pytest.raises(bw.BadInput, match="--machine=3 is no run option"):
+        run(job, machine=3)
+    with job.repeat(2), pytest.raises(bw.BadInput, match="after the `with`"):
+        run(job)
+
+
+def test_an_exception_in_finish_reaches_the_caller(run):
+    job = bw.Job(blocks=2)
+    job.load(lambda block: 0)
+    with pytest.raises(KeyError):
+        run(job, finish=lambda result: {}["absent"])

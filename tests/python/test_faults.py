@@ -1,0 +1,128 @@
+"""A script that checks its own answer, while machines die under it."""
+
+import json
+import os
+import signal
+import sys
+
+import pytest
+from harness import BLOCKWORK, blockwork
+
+# It stands still in round 30 until the file "go" appears, so that a test is never too late.
+DIFFUSION = """
+    import os, time
+    from types import SimpleNamespace
+    import numpy as np
+    import blockwork as bw
+    from physics import diffuse
+
+    whole = np.random.default_rng(0).random((96, 128))
+
+    def load(block):
+        heat = block.read(whole)
+        return SimpleNamespace(heat=heat, inner=heat[block.interior], notes=[])
+
+    def step(tile, block):
+        while block.round >= 30 and not os.path.exists("go"):
+            time.sleep(0.01)
+        tile.inner[...] = diffuse(tile.heat)
+
+    def send(tile, outbox, block):
+        for to in outbox.links:
+            outbox.send(to, [*tile.notes[-1:], {"corner": tile.inner[0, :2], "from": block.id}])
+
+    def receive(tile, inbox):
+        tile.notes += [message[-1] for sender, message in inbox]
+
+    job = bw.Job(whole.shape, (4, 4), ghost=1, periodic=(True, True))
+    job.load(load, rereadable=True)
+    with job.repeat(25):
+        job.swap_ghosts("heat")
+        job.each(step)
+        job.exchange(job.grid.adjacent("faces"), send, receive)
+    tiles = job.merge(lambda tile: [(tile.inner, len(tile.notes))], list.__add__)
+
+    def check(result):
+        expected = whole
+        for _ in range(25):
+            expected = diffuse(np.pad(expected, 1, "wrap"))
+        result.notes["right_blocks"] = sum(
+            np.array_equal(inner, expected[job.grid.bounds(block)]) and notes == 100
+            for block, (inner, notes) in enumerate(result.get(tiles)))
+
+    job.run(check, processes=2)
+"""
+PHYSICS = """
+    def diffuse(heat):
+        return (heat[:-2, 1:-1] + heat[2:, 1:-1] + heat[1:-1, :-2] + heat[1:-1, 2:]) / 4
+"""
+
+
+@pytest.fixture
+def diffusion(script):
+    script(PHYSICS, "physics.py")
+    return script(DIFFUSION)
+
+
+def go(diffusion):
+    diffusion.with_name("go").touch()
+
+
+@pytest.mark.parametrize("recovery", ["replay", "rollback"])
+@pytest.mark.parametrize("commit", ["auto", "8"])
+def test_a_machine_is_destroyed(jobs, diffusion, recovery, commit):
+    job = jobs.start(diffusion, "--machines 3 --recovery", recovery, "--commit", commit,
+                     program=sys.executable)
+    job.wait_for_commit(8) if commit == "8" else job.wait_for_round(10)
+    job.destroy_machine("m1")
+    go(diffusion)
+    outcome = job.outcome()
+    assert outcome["right_blocks"] == 16 and outcome["recoveries"] >= 1
+    assert not [event for event in job.events() if "differs" in json.dumps(event)]
+
+
+def test_a_killed_worker_is_forked_again(jobs, diffusion):
+    job = jobs.start(diffusion, "--machines 2 --commit 8", program=sys.executable)
+    job.wait_for_commit(8)
+    os.kill(job.machine("m1")["pids"][1], signal.SIGKILL)
+    go(diffusion)
+    outcome = job.outcome()
+    assert outcome["right_blocks"] == 16 and outcome["recoveries"] >= 1
+
+
+@pytest.mark.parametrize("changed", ["job.py", "physics.py"])
+def test_a_resume_continues_the_same_code_and_refuses_other(jobs, diffusion, changed):
+    job = jobs.start(diffusion, "--machines 2 --commit 8", program=sys.executable)
+    job.wait_for_commit(8)
+    job.kill()
+    go(diffusion)
+
+    file = diffusion.with_name(changed)
+    original = file.read_text()
+    file.write_text(original + "edited = True\n")
+    refused = jobs.resume(job)
+    assert refused.wait() == 2 and "another program" in refused.stderr
+    file.write_text(original)
+    assert jobs.resume(job).outcome()["right_blocks"] == 16
+
+
+def test_ctrl_c_names_the_command_that_resumes(jobs, diffusion):
+    job = jobs.start(diffusion, "--machines 2 --commit 8", program=sys.executable)
+    job.wait_for_commit(8)
+    os.killpg(job.process.pid, signal.SIGINT)
+    assert job.wait() == 1
+    assert f"blockwork resume {job.dir}" in job.stderr and "Traceback" not in job.stderr
+
+
+def test_separately_started_nodes_survive_the_loss_of_one(jobs, diffusion, tmp_path):
+    assert blockwork("secret", tmp_path / "secret").returncode == 0
+    nodes = [
+        jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", "3",
+                    "--store", tmp_path / name, "--secret", tmp_path / "secret",
+                    "--ledger", tmp_path / "ledger",
+                    "--", sys.executable, diffusion, "--commit", "8", "--json"], tmp_path / name)
+        for name in ("a", "b", "c")]
+    nodes[0].wait_for_commit(8)
+    nodes.pop().kill()
+    go(diffusion)
+    assert 16 in [node.outcome().get("right_blocks") for node in nodes]

@@ -1,0 +1,61 @@
+import numpy as np
+import pandas as pd
+import pytest
+
+from blockwork._pickling import as_if_restored, pack
+
+SQUARE = np.arange(36.).reshape(6, 6)
+ARRAYS = [
+    SQUARE, SQUARE.T, SQUARE[::-2, 1:4], np.array(3), np.zeros((0, 2)), np.array(["ab", "c"]),
+    np.array([1, None]), np.array(["2020-01-02"], "M8[s]"), np.arange(3, dtype=">i4"),
+    np.array([(1, 2.5)], [("n", "i1"), ("x", "f8")]), np.broadcast_to(1j, (2, 2)),
+    np.ma.masked_less(SQUARE, 5),
+]
+
+
+def bytes_of(value):
+    return [part.tobytes() if isinstance(part, np.ndarray) else part for part in pack(value)]
+
+
+@pytest.mark.parametrize("array", ARRAYS)
+def test_an_array_comes_back_equal_and_writable(array):
+    copy = as_if_restored(array)
+    assert (type(copy), copy.dtype, copy.shape) == (type(array), array.dtype, array.shape)
+    assert copy.tolist() == array.tolist()
+    assert copy.flags.fnc == array.flags.fnc
+    assert copy.flags.writeable and not np.shares_memory(copy, array)
+
+
+def test_a_table_comes_back():
+    table = pd.DataFrame({"x": [1.5, 2], "name": ["a", "b"], "kind": pd.Categorical(["c", "c"])})
+    pd.testing.assert_frame_equal(as_if_restored(table), table)
+
+
+def test_what_was_one_object_still_is():
+    cycle, names = [], {"a", "b"}
+    cycle += [cycle, names, names, SQUARE, SQUARE]
+    copy = as_if_restored(cycle)
+    assert copy[0] is copy and copy[1] is copy[2] and copy[3] is copy[4] and copy[1] == names
+
+
+def test_views_still_share_memory():
+    whole, inner, flipped = as_if_restored([SQUARE, SQUARE[1:-1, 1:-1], SQUARE[::-1].T])
+    inner += 100
+    assert whole.sum() == SQUARE.sum() + 1600
+    assert np.array_equal(flipped, whole[::-1].T)
+
+
+def test_separate_slices_of_a_large_array_do_not_bring_it_along():
+    large = np.zeros((1000, 1000))
+    parts = pack([large[:, 0], large[:, 1]], keep_views=True)
+    assert sum(memoryview(part).nbytes for part in parts) < 17_000
+
+
+def test_a_restored_state_gives_the_same_bytes_in_a_message():
+    def message(state):
+        return [state, {"cells": np.ones(2), "names": {0}}]
+
+    names = set(range(100))
+    names -= set(range(100)) - {1, 8}
+    state = {"cells": SQUARE[::2], "names": names}
+    assert bytes_of(message(as_if_restored(state))) == bytes_of(message(state))

@@ -1,0 +1,159 @@
+"""Each kind of step, against the same work done on the whole array."""
+
+import operator
+import os
+import threading
+from dataclasses import dataclass
+
+import numpy as np
+import pytest
+import threadpoolctl
+
+import blockwork as bw
+
+
+def gather(job, value_of=lambda state: state):
+    """Every block's value, in the order of merging."""
+    return job.merge(lambda state: [value_of(state)], operator.iadd)
+
+
+def numbered(blocks):
+    job = bw.Job(blocks=blocks)
+    job.load(lambda block: block.id, rereadable=True)
+    return job
+
+
+@dataclass
+class Tile:
+    heat: np.ndarray
+    current: np.ndarray
+
+
+@pytest.mark.parametrize("schedule", ["auto", (3, 4), (12,)])
+def test_a_merge_sees_each_block_once_in_the_declared_order(run, schedule):
+    job = numbered(12)
+    order = np.random.default_rng(0).permutation(12)
+    job.order(order)
+    job.hint(weights=np.arange(1, 13))
+    ids = gather(job)
+    assert run(job, schedule=schedule).get(ids) == order.tolist()
+
+
+def test_morton_order(run):
+    job = numbered((4, 4))
+    job.order("morton")
+    ids = gather(job)
+    assert run(job).get(ids)[:8] == [0, 1, 4, 5, 2, 3, 6, 7]
+
+
+def test_ghosts_of_several_arrays_are_filled_in_place(run):
+    heat = np.arange(11 * 14, dtype=np.float32).reshape(11, 14)
+    current = np.stack([heat, -heat], axis=-1).astype(np.int16)
+    job = bw.Job(cells=(11, 14), blocks=(3, 4), ghost=(1, 2), periodic=(False, True))
+    job.load(lambda block: Tile(block.read(heat, fill=-1), block.read(current, fill=-1)))
+    job.swap_ghosts("heat", lambda tile: tile.current)
+    tiles = gather(job)
+
+    for block, tile in enumerate(run(job).get(tiles)):
+        rows, columns = job.grid.bounds(block)
+        for whole, swapped in (heat, tile.heat), (current, tile.current):
+            wrapped = np.concatenate([whole[:, -2:], whole, whole[:, :2]], axis=1)
+            edge = np.full_like(wrapped[:1], -1)
+            padded = np.concatenate([edge, wrapped, edge])
+            assert np.array_equal(
+                swapped, padded[rows.start:rows.stop + 2, columns.start:columns.stop + 4])
+
+
+def test_messages_arrive_in_order_and_as_they_were_when_sent(run):
+    def send(state, outbox, block):
+        message = {"array": np.array([block.id])}
+        for to in outbox.links:
+            outbox.send(to, message)
+            message["array"] += 100
+            outbox.send(to, message)
+
+    job = numbered(5)
+    job.exchange(job.grid.links(lambda block: [0] if block else []), send,
+                 lambda state, inbox: [(sender, m["array"].item()) for sender, m in inbox])
+    heard = gather(job)
+    expected = [(sender, sender + extra) for sender in (1, 2, 3, 4) for extra in (0, 100)]
+    assert run(job).get(heard) == [expected, [], [], [], []]
+
+
+def test_a_quiet_loop_runs_until_the_news_has_reached_the_end(run):
+    def send(hops, outbox):
+        for to in outbox.links if hops >= 0 else []:
+            outbox.send(to, hops + 1)
+
+    job = bw.Job(blocks=11)
+    job.load(lambda block: 0 if block.id == 0 else -1)
+    job.exchange_until_quiet(job.grid.links(lambda block: [block + 1] if block < 10 else []), send,
+                             lambda hops, inbox: inbox[0][1])
+    hops = gather(job)
+    assert run(job).get(hops) == list(range(11))
+
+
+def test_loops_and_conditions_nest_and_read_merged_values(run):
+    job = numbered(4)
+    with job.repeat_while(lambda now: now.get(total) < 1000):
+        with job.repeat(3):
+            job.each(lambda state, block: state + block.iteration)
+            with job.when(lambda now: now.iteration == 1):
+                job.each(lambda state: 2 * state)
+        with job.repeat(0):
+            job.each(lambda state: -1)
+        total = job.merge(int, operator.add)
+    job.each(lambda state, block: (state, block.get(total)))
+    states = gather(job)
+
+    expected = np.arange(4)
+    while expected.sum() < 1000:
+        expected = 2 * (expected + 1) + 2
+    assert run(job).get(states) == [(state, expected.sum()) for state in expected]
+
+
+def test_a_block_cannot_change_the_input_or_a_merged_value_for_others(run):
+    whole = np.zeros(8)
+
+    def change(state, block):
+        state += 1
+        block.get(merged).append("mine")
+        return whole.sum(), len(block.get(merged)), block.get(merged)[0].flags.writeable
+
+    job = bw.Job(cells=8, blocks=4)
+    job.load(lambda block: whole[block.bounds], rereadable=True)
+    merged = gather(job)
+    job.each(change)
+    seen = gather(job)
+    assert run(job, machines=1, processes=1).get(seen) == [(0, 5, False)] * 4
+
+
+def test_workers_use_one_thread_and_the_caller_keeps_its_own(run, monkeypatch):
+    def most_threads(_state=None):
+        return max(pool["num_threads"] for pool in threadpoolctl.threadpool_info())
+
+    for name in [name for name in os.environ if name.endswith("_NUM_THREADS")]:
+        monkeypatch.delenv(name)
+    job = numbered(4)
+    threads = job.merge(most_threads, max)
+    with threadpoolctl.threadpool_limits(2):
+        assert run(job).get(threads) == 1
+        assert most_threads() == 2
+
+
+def test_the_callers_threads_go_on_while_a_job_runs(run):
+    (asked, ask), (answered, answer) = os.pipe(), os.pipe()
+    threading.Thread(target=lambda: os.write(answer, os.read(asked, 1)), daemon=True).start()
+    job = numbered(1)
+    echo = job.merge(lambda state: os.write(ask, b"?") and os.read(answered, 1), operator.add)
+    assert run(job, machines=1).get(echo) == b"?"
+
+
+def test_each_worker_has_its_own_offset_in_a_file_that_was_open(run, tmp_path):
+    (tmp_path / "input").write_bytes(b"abcdefgh")
+    with open(tmp_path / "input", "rb", buffering=0) as file:
+        file.read(2)
+        job = numbered(1)
+        letters = job.merge(lambda state: file.read(3), operator.add)
+        assert run(job).get(letters) == b"cde"
+        assert file.tell() == 2

@@ -1,0 +1,116 @@
+"""Lazily opened variables in, Zarr out."""
+
+import os
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import blockwork as bw
+
+
+@pytest.fixture
+def ocean():
+    heat = np.random.default_rng(3).random((3, 50, 70)).round(2)
+    heat[:, :5, :9] = np.nan
+    coordinates = {"time": np.arange("2020-01-01", "2020-01-04", dtype="M8[D]").astype("M8[ns]"),
+                   "lat": np.linspace(-60, 60, 50), "lon": np.arange(70.)}
+    return xr.DataArray(heat, coordinates, name="heat")
+
+
+def doubling(heat, output, **grid):
+    job = bw.Job(heat.shape, ghost=(0, 1, 1), **grid)
+    job.load(heat)
+    job.swap_ghosts()
+    job.write_zarr(output, like=heat, double=lambda tile: 2 * tile,
+                   warm=lambda tile: tile[job.grid.interior] > 0.5)
+    return job
+
+
+def check(output, heat):
+    with xr.open_zarr(output, consolidated=False) as written:
+        xr.testing.assert_equal(written["double"], 2 * heat)
+        xr.testing.assert_equal(written["warm"], heat > 0.5)
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 3}])
+@pytest.mark.parametrize("kind", ["NETCDF4", "NETCDF3_CLASSIC", "zarr"])
+def test_a_lazy_variable_is_read_again_after_a_kill(run, tmp_path, ocean, kind, chunks):
+    path = tmp_path / ("input.zarr" if kind == "zarr" else "input.nc")
+    if kind == "zarr":
+        ocean.to_zarr(path, consolidated=False)
+    else:
+        packed = {"dtype": "int16", "scale_factor": 0.01, "_FillValue": -1}
+        ocean.to_netcdf(path, format=kind, encoding={"heat": packed})
+    options = {"engine": "zarr", "consolidated": False} if kind == "zarr" else {}
+    with xr.open_dataset(path, chunks=chunks, **options) as dataset:
+        heat = dataset["heat"]
+        heat[0, 0].load()  # the library's handles and threads are now in use in this process
+        result = run(doubling(heat, tmp_path / "out.zarr", blocks=(3, 4, 6)),
+                     machines=3, kill="m1@2")
+        assert result.recoveries >= 1 and not heat.variable._in_memory
+        check(tmp_path / "out.zarr", heat)
+    assert [entry.name for entry in tmp_path.glob("out*")] == ["out.zarr"]
+
+
+@pytest.mark.parametrize("grid", [
+    {"blocks": (1, 1, 1)},
+    {"blocks": (2, 11, 3)},  # ten chunks of five rows cover the eleven blocks
+    {"blocks": (1, 3, 2), "cuts": ([], [1, 48], [69])},
+])
+def test_any_cut_can_be_written(run, tmp_path, ocean, grid):
+    run(doubling(ocean, tmp_path / "out.zarr", **grid))
+    check(tmp_path / "out.zarr", ocean)
+
+
+def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_path, ocean):
+    output = tmp_path / "out.zarr"
+    run(doubling(ocean, output, blocks=(1, 2, 2)))
+    failing = doubling(-ocean, output, blocks=(1, 2, 2))
+    failing.each(lambda tile: 1 / 0)
+    with pytest.raises(bw.JobFailed):
+        run(failing)
+    check(output, ocean)
+    [drafts] = tmp_path.glob("out.zarr.partial*")
+    with pytest.raises(FileNotFoundError):
+        xr.open_zarr(drafts, consolidated=False)
+
+    run(doubling(ocean + 1, output, blocks=(3, 1, 2)))
+    check(output, ocean + 1)
+
+
+def test_a_lost_chunk_fails_the_job(run, tmp_path, ocean):
+    def lose_a_chunk(tile, block):
+        if block.id == 0:
+            next(tmp_path.glob("out.zarr.partial*/warm/c/0/1/1")).unlink()
+
+    job = doubling(ocean, tmp_path / "out.zarr", blocks=(1, 2, 2))
+    job.each(lose_a_chunk)
+    with pytest.raises(bw.JobFailed, match="warm/c/0/1/1 is missing"):
+        run(job)
+    assert not (tmp_path / "out.zarr").exists()
+
+
+def test_a_store_that_is_not_a_jobs_output_is_never_replaced(run, tmp_path, ocean):
+    ocean.to_zarr(tmp_path / "precious.zarr", consolidated=False)
+    with pytest.raises(bw.BadInput, match="not an earlier job's output"):
+        run(doubling(ocean, tmp_path / "precious.zarr"))
+
+
+@pytest.mark.parametrize("changed, opening", [
+    ("day0.nc", lambda: xr.open_dataset("day0.nc")),
+    ("day2.nc", lambda: xr.open_mfdataset("day*.nc")),
+    ("all.zarr/heat/c/0/0/0", lambda: xr.open_zarr("all.zarr", consolidated=False)),
+    ("all.zarr/heat/c/0/0/0", lambda: xr.open_zarr("all.zarr", consolidated=False, chunks=None)),
+])
+def test_input_that_changes_under_the_job_is_noticed(run, tmp_path, monkeypatch, ocean, changed,
+                                                     opening):
+    monkeypatch.chdir(tmp_path)
+    ocean.to_zarr("all.zarr", consolidated=False)
+    for day in range(3):
+        ocean[day:day + 1].to_netcdf(f"day{day}.nc")
+    with opening() as dataset:
+        job = bw.Job(blocks=1)
+        job.load(lambda block: os.utime(changed, (0, 0)), rereadable=dataset["heat"][:, 1:])
+        with pytest.raises((bw.BadInput, bw.JobFailed), match="changed"):
+            run(job)
