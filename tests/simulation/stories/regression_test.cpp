@@ -40,7 +40,10 @@ EventCounts run_seeds(Scenario scenario, std::uint64_t seeds) {
 
 DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
   Job<Tile> job(RunOptions{}, shape.grid);
-  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  const auto load = [seed = shape.seed](const Block& block) {
+    return Tile{.loud = mix(seed, block.id().value)};
+  };
+  job.load(load, Rereadable{});
   job.repeat(20, [&] { job.each([](Tile&) {}); });
   return {job.plan()};
 }
@@ -49,7 +52,7 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   Scenario scenario = plain_job(5, 5);
   scenario.declare = unchanging_job;
   scenario.job_time = 20s;
-  scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 2, .lasts = 20s}};
+  scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 1, .lasts = 20s}};
   scenario.settings.commit_every = 1;
   EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
 }
