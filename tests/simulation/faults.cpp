@@ -21,7 +21,7 @@ std::vector<const Harm*> draw_urn(Random& random) {
 // Recoveries and commits are brief, and a fault at a random time would seldom land inside one.
 void draw_trigger(Random& random, Fault& fault) {
   fault.trigger = random.pick<const char*>({"", "", "ledger:", "ledger:swap-sent", "disk:synced",
-                                            "call:restore", "call:again", "record:epoch"});
+                                            "call:restore", "call:again", "record:epoch", "move"});
   if (random.one_in(5)) fault.round = Round(random.between(1, 15));
   fault.skip = random.pick({0, 0, 1, 2, 4, 9});
   fault.lag = random.between(0s, random.pick<Duration>({0s, 1ms, 30ms}));

@@ -32,6 +32,7 @@ JobShape draw_job(Random& random, std::uint32_t machines) {
   job.rereadable = !random.one_in(3);
   job.culprit =
       BlockId(random.one_in(2) ? 0 : random.below(rows * columns));  // 0 is often the root
+  job.stays_hot = random.one_in(12);
   job.lingers = random.one_in(12);
   if (random.one_in(5)) job.flaw = Flaw::rolls_dice;
   if (random.one_in(25))
@@ -62,6 +63,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   scenario.job = draw_job(random, scenario.hardware.crews.size());
   scenario.settings = draw_settings(random, scenario);
   scenario.job_time = random.pick<Duration>({10ms, 500ms, 2s, 2s, 6s});
+  if (scenario.job.stays_hot) scenario.job_time = 2s;
   if (random.one_in(8)) {
     const std::size_t machine = random.below(scenario.settings.machines);
     scenario.late[machine] = random.between(0s, random.one_in(4) ? 14s : 2s);

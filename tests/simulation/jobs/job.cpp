@@ -43,6 +43,7 @@ class Author {
     const std::uint32_t odd_one = random_.below(count);
     for (std::uint32_t index = 0; index < count; ++index) {
       if (index == odd_one) misbehave();
+      if (index == 0 && shape_.stays_hot) hot_loop();
       if (index == count - 1 && shape_.lingers) linger();
       any_step();
     }
@@ -199,6 +200,17 @@ class Author {
 
   void repeat() {
     job_.repeat(random_.between(0, depth_ == 0 ? 6 : 2), [&] { body(); });
+  }
+
+  void hot_loop() {
+    job_.repeat(random_.between(15, 30), [&] {
+      job_.each([&mischief = mischief_](Tile&, const Block& block) {
+        if (block.id().value < 3) mischief.toil();
+      });
+      ++depth_;
+      body();
+      --depth_;
+    });
   }
 
   void repeat_while() {

@@ -29,6 +29,7 @@ class Mischief {
   virtual std::uint64_t roll(BlockId block, std::size_t index) = 0;
   virtual void misbehave() = 0;
   virtual void linger() = 0;  // takes a long time
+  virtual void toil() = 0;    // takes longer than other blocks do
 };
 
 // The one way in which a job departs from the rules, if any.
@@ -40,8 +41,9 @@ struct JobShape {
   std::size_t ballast_bytes = 0;  // in each block
   bool rereadable = true;
   Flaw flaw = Flaw::none;
-  BlockId culprit{};     // the block that misbehaves or lingers
-  bool lingers = false;  // once, so that the job is still running when all has settled
+  BlockId culprit{};       // the block that misbehaves or lingers
+  bool stays_hot = false;  // some blocks do, through a long loop, so that they are moved
+  bool lingers = false;    // once, so that the job is still running when all has settled
 };
 
 struct DeclaredJob {

@@ -15,6 +15,7 @@ class RecordedMischief : public Mischief {
   }
   void misbehave() override {}
   void linger() override {}
+  void toil() override {}
 
  private:
   const Rolls& rolls_;

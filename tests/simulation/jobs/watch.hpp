@@ -12,6 +12,7 @@ class RealMischief : public Mischief {
  public:
   static constexpr std::string_view complaint = "this callback gives up";
   static constexpr Duration linger_time = 25s;
+  static constexpr Duration toil_time = 40ms;
 
   RealMischief(World& world, Flaw flaw) : world_(world), flaw_(flaw) {}
 
@@ -21,6 +22,7 @@ class RealMischief : public Mischief {
   }
   void misbehave() override;
   void linger() override { world_.running->spend(linger_time); }
+  void toil() override { world_.running->spend(toil_time); }
 
  private:
   World& world_;

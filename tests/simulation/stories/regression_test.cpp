@@ -51,8 +51,8 @@ DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
 TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   Scenario scenario = plain_job(5, 5);
   scenario.declare = unchanging_job;
-  scenario.job_time = 20s;
-  scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 1, .lasts = 20s}};
+  scenario.job_time = 200s;
+  scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 1}};
   scenario.settings.commit_every = 1;
   EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
 }
