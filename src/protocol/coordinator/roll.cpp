@@ -14,6 +14,7 @@ constexpr Duration complaint_ripens_after = 2 * pace::heartbeat;
 
 constexpr Duration first_shunning = 5s;
 constexpr int most_doublings = 7;
+constexpr int hopeless_after_offences = 3;
 
 }  // namespace
 
@@ -69,6 +70,10 @@ Duration Roll::time_left(const Contact& contact) const {
 
 bool Roll::present(const Contact& contact) const {
   return contact.report && time_left(contact) > Duration::zero();
+}
+
+bool Roll::hopeless(const Contact& contact) const {
+  return shunned(contact) && contact.offences >= hopeless_after_offences;
 }
 
 void Roll::shun(const std::string& name) {

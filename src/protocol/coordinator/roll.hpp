@@ -49,6 +49,8 @@ class Roll {
   // It has reported, and lately.
   bool present(const Contact& contact) const;
   bool shunned(const Contact& contact) const { return context_.now < contact.shunned_until; }
+  // It keeps being cut off. Waiting for it to take a copy would hold up the job for ever.
+  bool hopeless(const Contact& contact) const;
   void shun(const std::string& name);
 
   struct Absences {
