@@ -75,8 +75,12 @@ class Copies : public Checker {
         };
         return machine.up() && std::ranges::all_of(truth_.blobs_of(part), kept);
       });
-      expect(copies != 1, "long after the last fault, blocks {} have one live copy",
-             describe(part.blocks));
+      const bool any_is_whole = std::ranges::any_of(world_.machines, [&](Machine& machine) {
+        const auto keeps = [&](Hash blob) { return machine.disk.keeps(blob); };
+        return machine.up() && std::ranges::all_of(truth_.blobs_of(part), keeps);
+      });
+      expect(copies >= 2 || !any_is_whole,
+             "long after the last fault, blocks {} have one live copy", describe(part.blocks));
     }
   }
 

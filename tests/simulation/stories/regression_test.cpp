@@ -83,6 +83,14 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
   EXPECT_GE(reached["takeover"] + reached["takeover-with-support"], 20);
 }
 
+TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
+  Scenario scenario = plain_job(3, 6);
+  scenario.settings.commit_every = 1;
+  scenario.faults = {{.kind = "full-disk", .wait = 100ms, .machine = 0},
+                     {.kind = "pair-cut", .machine = 1}};
+  EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
