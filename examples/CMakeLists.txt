@@ -19,3 +19,6 @@ foreach(source ${sources})
   add_executable(${example} ${source})
   target_link_libraries(${example} PRIVATE Blockwork::blockwork)
 endforeach()
+
+find_package(PNG REQUIRED)
+target_link_libraries(compositing PRIVATE PNG::PNG)

@@ -1,2 +1,8 @@
 add_executable(probe_job probe_job.cpp)
 target_link_libraries(probe_job PRIVATE Blockwork::blockwork)
+
+add_executable(merge_job merge_job.cpp)
+target_link_libraries(merge_job PRIVATE Blockwork::blockwork)
+
+add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
+target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
