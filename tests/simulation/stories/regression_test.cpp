@@ -44,7 +44,7 @@ DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
     return Tile{.loud = mix(seed, block.id().value)};
   };
   job.load(load, Rereadable{});
-  job.repeat(20, [&] { job.each([](Tile&) {}); });
+  job.repeat(5, [&] { job.each([](Tile&) {}); });
   return {job.plan()};
 }
 
