@@ -26,13 +26,16 @@ void Worker::on_orders(Orders orders) {
   generation_ = orders.generation;
   commit_ = orders.commit;
   schedules_ = std::move(orders.schedules);
+  // An answer is a promise. Asked again, it might name a round that others have reached meanwhile.
+  const bool has_answered = !is_new_generation && cut_.stage == Cut::Stage::asking &&
+                            orders.cut.stage == Cut::Stage::asking;
   cut_ = orders.cut;
 
   if (journey_ && is_new_generation) forget_through(committed());
   if (orders.view) on_epoch(std::move(orders.view));
   if (journey_ && journey_->itinerary) journey_->itinerary->on_schedules();
   if (is_new_generation) drop_cut();
-  set_limit();
+  if (!has_answered) set_limit();
   residents_.wake_parked();
   for (PeerMessage& early : std::exchange(from_later_epochs_, {}))
     on_peer_message(std::move(early));
