@@ -13,7 +13,7 @@ constexpr Duration grace_for_a_majority = 2s;
 constexpr Duration complaint_ripens_after = 2 * pace::heartbeat;
 
 constexpr Duration first_shunning = 5s;
-constexpr int most_doublings = 7;
+constexpr int most_quadruplings = 4;
 constexpr int hopeless_after_offences = 3;
 
 }  // namespace
@@ -80,7 +80,7 @@ void Roll::shun(const std::string& name) {
   Contact& contact = contacts_.at(name);
   if (shunned(contact)) return;
   contact.shunned_until =
-      context_.now + first_shunning * (1 << std::min(contact.offences++, most_doublings));
+      context_.now + first_shunning * (1 << 2 * std::min(contact.offences++, most_quadruplings));
 }
 
 Roll::Absences Roll::absences(const View& view) const {
