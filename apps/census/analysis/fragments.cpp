@@ -40,24 +40,9 @@ class Labeller {
     const std::int64_t words = divide_up(shape_[x_axis], 64);
     const Candidate* next = slice.candidates.data();
     for (std::uint32_t row = 0; row < shape_[y_axis]; ++row) {
-      const std::uint32_t row_begin = (level * shape_[y_axis] + row) * shape_[x_axis];
-      const std::size_t row_start = runs_.size();
-      for (std::int64_t word = 0; word < words; ++word) {
-        for (std::uint64_t bits = slice.mask[row * words + word]; bits != 0; bits &= bits - 1) {
-          const Candidate& cell = *next++;
-          if (!(cell.w < threshold)) continue;
-          const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
-          const std::uint32_t positive = cell.vorticity > 0 ? 1 : 0;
-          if (runs_.size() == row_start || runs_.back().end != row_begin + column ||
-              runs_.back().label != positive) {
-            runs_.push_back({row_begin + column, row_begin + column, positive});
-            places_.push_back({level, row, column, 0, 0});
-          }
-          ++runs_.back().end;
-          places_.back().min_w = std::min(places_.back().min_w, cell.w);
-          places_.back().vorticity += geometry_.width_x[lower_[x_axis] + column] * cell.vorticity;
-        }
-      }
+      next =
+          pick_cores({&slice.mask[row * words], static_cast<std::size_t>(words)}, next, threshold);
+      add_runs(level, row);
     }
     level_starts_.push_back(runs_.size());
   }
@@ -110,6 +95,48 @@ class Labeller {
     float min_w;
     double vorticity;  // weighted by width
   };
+
+  // Along a run, each key is 2 more than the one before: twice the column, plus 1 if it is
+  // positive.
+  struct Core {
+    std::uint32_t key;
+    Candidate cell;
+  };
+  static constexpr std::uint32_t no_key = UINT32_MAX - 2;
+
+  // Fills `cores_` from one row, and returns the next row's candidates. Which of them are cores
+  // cannot be foreseen, so this does not branch on it.
+  const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate* next,
+                              float threshold) {
+    Core* out = cores_.data();
+    for (std::size_t word = 0; word < mask.size(); ++word) {
+      for (std::uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
+        const Candidate cell = *next++;
+        const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
+        *out = {2 * column + static_cast<std::uint32_t>(cell.vorticity > 0), cell};
+        out += static_cast<int>(cell.w < threshold);
+      }
+    }
+    out->key = no_key;
+    return next;
+  }
+
+  void add_runs(std::uint32_t level, std::uint32_t row) {
+    const std::uint32_t row_begin = (level * shape_[y_axis] + row) * shape_[x_axis];
+    const double* widths = &geometry_.width_x[lower_[x_axis]];
+    for (const Core* core = cores_.data(); core->key != no_key;) {
+      const std::uint32_t first_key = core->key;
+      std::uint32_t key = first_key;
+      float min_w = 0;
+      double vorticity = 0;
+      for (; core->key == key; ++core, key += 2) {
+        min_w = std::min(min_w, core->cell.w);
+        vorticity += widths[key / 2] * core->cell.vorticity;
+      }
+      runs_.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
+      places_.push_back({level, row, first_key / 2, min_w, vorticity});
+    }
+  }
 
   DisjointSets::Numbering connect() const {
     DisjointSets sets(runs_.size());
@@ -177,6 +204,7 @@ class Labeller {
   bw::Coords shape_;
   std::array<bool, bw::max_axes> open_below_{};
   std::array<bool, bw::max_axes> open_above_{};
+  std::vector<Core> cores_ = std::vector<Core>(shape_[x_axis] + 1);  // of one row, then `no_key`
   std::vector<Run> runs_;
   std::vector<Place> places_;
   std::vector<std::size_t> level_starts_{0};

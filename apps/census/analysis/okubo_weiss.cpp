@@ -88,13 +88,15 @@ class Feed {
 
   // Asks for one of `parts` parts of a row. In a file, a block's rows lie too far apart for the
   // processor to foresee, and asking for a whole one at once would stall it.
-  [[gnu::always_inline]] void expect(std::int64_t row, int component, std::int64_t part,
-                                     std::int64_t part_cells) const {
+  [[gnu::always_inline]] void expect(std::int64_t row, std::int64_t part,
+                                     std::int64_t parts) const {
     if (!band_.has_row(row)) return;
-    const std::int64_t cells = std::min(part_cells, own_.columns - part * part_cells);
-    prefetch(
-        planes_[component].row(row - band_.first_row) + part * part_cells * cell_bytes_[component],
-        cells * cell_bytes_[component]);
+    const std::int64_t part_cells =
+        static_cast<std::uint32_t>(own_.columns) / static_cast<std::uint32_t>(parts);
+    for (const int c : {0, 1}) {
+      const std::int64_t bytes = part_cells * cell_bytes_[c];
+      prefetch(planes_[c].row(row - band_.first_row) + part * bytes, bytes);
+    }
   }
 
  private:
@@ -134,34 +136,38 @@ class Sweep {
     Candidate* end = kept_.get();
     feed_.start_level(level);
     const std::int64_t ghost = criteria_.ghost_width();
-    const std::int64_t part_cells =
-        round_up(divide_up(columns_ + 1, std::max<std::int64_t>(smooth_, 1)), lanes);
+    std::int64_t land_rows = 0;  // the latest, in a row
     for (std::int64_t row = -ghost; row < rows_ + ghost; ++row) {
-      unpack(first_row_ + row);
+      land_rows = unpack(first_row_ + row) ? 0 : land_rows + 1;
+      // A pass has nothing to do while it stands, with the row that it overwrites, on land.
       for (std::int64_t pass = 0; pass < std::min(smooth_, (row + ghost) / 2); ++pass) {
-        for (const int c : {0, 1}) {
-          feed_.expect(first_row_ + row + 3, c, pass, part_cells);
-          const auto [south, center, north] = windows_[c].rows(pass, 0);
+        feed_.expect(first_row_ + row + rows_ahead, pass, smooth_);
+        if (land_rows > pass + 2) continue;
+        for (const Window& window : windows_) {
+          const auto [south, center, north] = window.rows(pass, 0);
           smooth_row(south, center, north, width_);
         }
       }
-      if (row >= ghost) end = finish(row - ghost, slice, end);
+      if (row >= ghost && land_rows <= ghost) end = finish(row - ghost, slice, end);
     }
     slice.candidates.assign(kept_.get(), end);
     return slice;
   }
 
  private:
+  static constexpr std::int64_t rows_ahead = 3;
+
   // Column 0 of a window is `smooth` cells west of the block, which is where the first pass starts.
-  void unpack(std::int64_t row) {
-    const Components<float*> out{windows_[0].advance() - 1, windows_[1].advance() - 1};
-    const bool outside = row < 0 || row >= std::ssize(geometry_.ay);
-    for (float* cells : out) {
-      // Columns outside the grid are undefined from the start, and smoothing keeps them so.
-      if (outside) std::fill_n(cells, width_ + 2, undefined);
+  // False if the row is all land.
+  bool unpack(std::int64_t row) {
+    const Components<float*> out{windows_[0].advance(), windows_[1].advance()};
+    if (row < 0 || row >= std::ssize(geometry_.ay)) {
+      for (float* cells : out) std::fill_n(cells - 1, width_ + 2, undefined);
+      return false;
     }
-    feed_.unpack(row, out);
-    mark_land(out[0] + 1 - lanes, out[1] + 1 - lanes, width_ + 2 * lanes, criteria_.zero_is_land);
+    // Columns outside the grid are undefined from the start, and smoothing keeps them so.
+    feed_.unpack(row, {out[0] - 1, out[1] - 1});
+    return mark_land(out[0] - lanes, out[1] - lanes, width_ + 2 * lanes, criteria_.zero_is_land);
   }
 
   Candidate* finish(std::int64_t row, Slice& slice, Candidate* end) {

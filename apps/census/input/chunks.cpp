@@ -3,7 +3,7 @@
 #include <hdf5.h>
 #include <libdeflate.h>
 
-#include <algorithm>
+#include <bit>
 
 #include "census/kernel.hpp"
 
@@ -11,13 +11,16 @@ namespace census {
 namespace {
 
 // A shuffled chunk has the first bytes of all its cells, then the second bytes, and so on.
-template <int Bytes>
+template <class Word>
 CENSUS_KERNEL void unshuffle(const std::byte* __restrict first_bytes, std::int64_t chunk_cells,
                              std::int64_t count, std::byte* __restrict out) {
+  static_assert(std::endian::native == std::endian::little);
   for (std::int64_t i = 0; i < count; ++i) {
-    for (int byte = 0; byte < Bytes; ++byte) {
-      out[i * Bytes + byte] = first_bytes[byte * chunk_cells + i];
+    Word word = 0;
+    for (int byte = 0; byte < static_cast<int>(sizeof word); ++byte) {
+      word |= static_cast<Word>(first_bytes[byte * chunk_cells + i]) << 8 * byte;
     }
+    std::memcpy(out + i * sizeof word, &word, sizeof word);
   }
 }
 
@@ -96,9 +99,9 @@ bool ChunkReader::load_directly(std::span<const std::size_t> origin) {
 void ChunkReader::copy(const bw::Box& box, std::byte* out) const {
   const bw::Box common = box.intersect(chunk_);
   if (common.cells() == 0) return;
-  const auto gather = cell_bytes_ == 2   ? unshuffle<2>
-                      : cell_bytes_ == 4 ? unshuffle<4>
-                                         : unshuffle<8>;
+  const auto gather = cell_bytes_ == 2   ? unshuffle<std::uint16_t>
+                      : cell_bytes_ == 4 ? unshuffle<std::uint32_t>
+                                         : unshuffle<std::uint64_t>;
   const std::int64_t chunk_cells = shape_.product();
   const bw::Coords shape = box.shape();
   const Area area = Area::of(common);

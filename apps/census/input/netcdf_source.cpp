@@ -102,29 +102,18 @@ void add_order(const Order& order, const bw::Coords& grain, ChunkOrders& chunks)
   }
 }
 
-// A file that the libraries have open.
-struct OpenFile {
-  explicit OpenFile(const InputFile& input) : input(input) {}
-
-  void fill(int component, const ChunkOrders& chunks) {
-    const Variable& variable = input.variables[component];
-    std::optional<ChunkReader>& reader = readers[component];
-    if (!reader) reader.emplace(library, variable, input.stored);
-    for (const auto& [origin, orders] : chunks) {
-      bw::Box chunk{bw::Coords(origin), input.shape};
-      for (int axis = 0; axis < bw::max_axes; ++axis) {
-        chunk.upper[axis] =
-            std::min(origin[axis] + variable.storage.grain[axis], input.shape[axis]);
-      }
-      reader->load(chunk);
-      for (const Order& order : orders) reader->copy(order.box, order.out);
+void fill_orders(const NetcdfFile& library, const InputFile& file, const Variable& variable,
+                 const ChunkOrders& chunks) {
+  ChunkReader reader(library, variable, file.stored);
+  for (const auto& [origin, orders] : chunks) {
+    bw::Box chunk{bw::Coords(origin), file.shape};
+    for (int axis = 0; axis < bw::max_axes; ++axis) {
+      chunk.upper[axis] = std::min(origin[axis] + variable.storage.grain[axis], file.shape[axis]);
     }
+    reader.load(chunk);
+    for (const Order& order : orders) reader.copy(order.box, order.out);
   }
-
-  const InputFile& input;
-  NetcdfFile library{input.path};
-  Components<std::optional<ChunkReader>> readers;
-};
+}
 
 class NetcdfSource : public Source {
  public:
@@ -195,14 +184,14 @@ class NetcdfSource : public Source {
         add_order({box, cells.data()}, file.variables[component].storage.grain, chunks);
       }
     }
-    if (!open_ || &open_->input != &file) open_.emplace(file);
-    open_->fill(component, chunks);
+    if (!open_ || open_->path() != file.path) open_.emplace(file.path);
+    fill_orders(*open_, file, file.variables[component], chunks);
   }
 
   Axes axes_;
   std::vector<InputFile> files_;
   Mappings mappings_;
-  std::optional<OpenFile> open_;  // a worker keeps only its latest file open
+  std::optional<NetcdfFile> open_;  // a worker keeps only its latest file open
 };
 
 }  // namespace

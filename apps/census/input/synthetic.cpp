@@ -48,6 +48,11 @@ std::int64_t wrapped(std::int64_t index, std::int64_t count) {
   return (index % count + count) % count;
 }
 
+CENSUS_KERNEL void add_blend(const float* south, const float* north, float share,
+                             std::int64_t count, float* __restrict sums) {
+  for (std::int64_t i = 0; i < count; ++i) sums[i] += south[i] + (north[i] - south[i]) * share;
+}
+
 // The height of the ground: noise at every scale from continents down to a few cells.
 class Terrain {
  public:
@@ -96,19 +101,18 @@ class Terrain {
       }
       return values;
     };
-    std::int64_t knot_row = -1;
+    std::int64_t knot_row = -2;
     std::vector<float> south;
     std::vector<float> north;
     for (std::int64_t j = area.first_row; j < area.first_row + area.rows; ++j, heights += width) {
       const double place = static_cast<double>(j * knots) / static_cast<double>(2 * rows_);
       if (whole(place) != knot_row) {
+        south = whole(place) == knot_row + 1 ? std::move(north) : line(whole(place));
         knot_row = whole(place);
-        south = line(knot_row);
         north = line(knot_row + 1);
       }
       const auto share = static_cast<float>(place - std::floor(place));
-      for (std::int64_t i = 0; i < width; ++i)
-        heights[i] += south[i] + (north[i] - south[i]) * share;
+      add_blend(south.data(), north.data(), share, width, heights);
     }
   }
 

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "census/output/decimal.hpp"
 #include "census/output/in_order.hpp"
 #include "census/output/writers.hpp"
 
@@ -13,17 +14,16 @@ namespace {
 constexpr std::string_view header =
     "id,track,snapshot,rotation,polarity,cells,x,y,depth,top,bottom,area,radius,min_w,"
     "mean_vorticity\n";
-constexpr std::size_t most_number_chars = 24;
-constexpr std::size_t most_row_chars = 15 * most_number_chars;
+constexpr std::size_t most_row_chars = 15 * most_decimal_chars;
 constexpr std::size_t rows_at_once = 8192;
 
 char* print_row(const Row& row, const Axes& axes, char* out) {
   const auto whole = [&](std::int64_t number) {
-    out = std::to_chars(out, out + most_number_chars, number).ptr;
+    out = std::to_chars(out, out + most_decimal_chars, number).ptr;
     *out++ = ',';
   };
   const auto real = [&](double number) {
-    out = std::to_chars(out, out + most_number_chars, number, std::chars_format::general, 9).ptr;
+    out = print_decimal(number, out);
     *out++ = ',';
   };
   const Eddy& eddy = row.eddy;

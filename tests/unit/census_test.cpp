@@ -1,0 +1,182 @@
+// The census's parts by themselves. tests/cluster/ checks the whole against the reference.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <blockwork/serialize.hpp>
+#include <cmath>
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "census/analysis/runs.hpp"
+#include "census/analysis/stencils.hpp"
+#include "census/cut.hpp"
+#include "census/input/fetcher.hpp"
+#include "census/input/netcdf_source.hpp"
+#include "census/input/synthetic.hpp"
+#include "census/kernel.hpp"
+#include "census/output/decimal.hpp"
+#include "census/output/writers.hpp"
+
+namespace census {
+namespace {
+
+std::string decimal(double number) {
+  std::array<char, most_decimal_chars> text{};
+  return {text.data(), print_decimal(number, text.data())};
+}
+
+TEST(CensusDecimal, PrintsAsPrintfDoes) {
+  for (const double number :
+       {0.0, 1.0, -10.0, 0.1, 1e-4, 9.9e-5, 1e8, 123456789.0, 999999999.7, 1e9, 0.99999999996,
+        -2.5e-11, 1e-300, 1e300, -HUGE_VAL, std::nan("")}) {
+    EXPECT_EQ(decimal(number), fmt::format("{:.9g}", number));
+  }
+}
+
+TEST(CensusDecimal, KeepsEveryBitOfAFloat) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const auto number = std::bit_cast<float>(static_cast<std::uint32_t>(random()));
+    if (!std::isfinite(number)) continue;
+    const std::string text = decimal(number);
+    ASSERT_EQ(std::strtof(text.c_str(), nullptr), number) << text;
+    ASSERT_LE(std::abs(std::stod(text) - number), 5.1e-9 * std::abs(number)) << text;
+  }
+}
+
+TEST(CensusStencils, SmoothingFollowsTheDefinitionOnAnyValues) {
+  constexpr std::array odd{undefined, -undefined, INFINITY, -INFINITY, 3e38F, -0.0F, 1e-42F};
+  std::mt19937 random(2);
+  const auto row = [&] {
+    std::vector<float> values(4096 + 2);
+    for (float& value : values) {
+      value = random() % 4 == 0 ? odd[random() % odd.size()]
+                                : std::normal_distribution<float>()(random);
+    }
+    return values;
+  };
+  const std::vector<float> south = row();
+  const std::vector<float> center = row();
+  const std::vector<float> north = row();
+  std::vector<float> smoothed = south;
+  smooth_row(&smoothed[1], &center[1], &north[1], 4096);
+  for (int i = 1; i <= 4096; ++i) {
+    const float c = center[i];
+    const auto sea = [c](float value) { return std::isnan(value) ? c : value; };
+    const volatile float own = 4 * c;  // never fused with the sum
+    const float expected =
+        (((sea(center[i - 1]) + sea(center[i + 1])) + (sea(south[i]) + sea(north[i]))) + own) *
+        0.125F;
+    ASSERT_TRUE(smoothed[i] == expected || (std::isnan(smoothed[i]) && std::isnan(expected))) << i;
+  }
+}
+
+TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
+  Moments moments;
+  for (int row = 0; row < 1000; ++row) {
+    std::vector<float> w(64, undefined);
+    for (int i = row % 7; i < row % 7 + 50; ++i) w[i] = 8'000'000.0F + static_cast<float>(i % 2);
+    add_moments(w.data(), 64, moments);
+  }
+  EXPECT_EQ(moments.count, 50'000);
+  EXPECT_NEAR(moments.squares / moments.count, 0.25, 1e-12);
+}
+
+TEST(CensusThresholds, AreTheSameForAnyGroupingAndTakeAFloatForEachSlice) {
+  constexpr Thresholds::Rule rule{.blocks_per_slab = 15, .sigmas = 0.2};
+  constexpr int slabs = 7;
+  constexpr int slices = 42;
+  const auto merged = [&](std::mt19937 grouping) {
+    std::mt19937 random(3);
+    std::vector<Thresholds> values;
+    for (std::uint32_t block = 0; block < slabs * rule.blocks_per_slab; ++block) {
+      std::vector<Moments> moments(slices);
+      for (Moments& slice : moments) slice = {9, std::normal_distribution()(random), 1};
+      values.emplace_back(rule, block, moments);
+    }
+    while (values.size() > 1) {
+      const auto later = values.begin() + 1 + grouping() % (values.size() - 1);
+      later[-1].append(rule, *later);
+      values.erase(later);
+    }
+    return bw::to_bytes(values[0]);
+  };
+  const bw::Bytes first = merged(std::mt19937(0));
+  EXPECT_LT(first.size(), slabs * (slices * sizeof(float) + 16));
+  for (int seed = 1; seed < 20; ++seed) EXPECT_EQ(merged(std::mt19937(seed)), first);
+}
+
+TEST(CensusRuns, OverlapsCountCellsOfTheSameRotationOnly) {
+  const std::vector<census::Run> theirs{
+      {0, 10, 2}, {10, 12, 5}, {20, 30, 2}, {4'000'000'000, 4'000'000'009, 5}};
+  const std::vector<census::Run> ours{
+      {5, 12, 0}, {19, 22, 0}, {25, 26, 3}, {4'000'000'008, 4'000'000'020, 3}};
+  const std::vector<Overlap> overlaps = overlaps_between(unpack_runs(pack_runs(theirs)), ours, 2);
+  EXPECT_EQ(bw::to_bytes(overlaps), bw::to_bytes(std::vector<Overlap>{{1, 0, 7}, {2, 1, 1}}));
+}
+
+// Only has a shape, and counts how often it is asked to fetch.
+class Chunked : public Source {
+ public:
+  Chunked(const bw::Coords& shape, const bw::Coords& grain)
+      : ocean_(make_synthetic(shape, 1)), grain_(grain) {}
+
+  const Axes& axes() const override { return ocean_->axes(); }
+  const Components<Encoding>& encodings(std::int64_t t) const override {
+    return ocean_->encodings(t);
+  }
+  bw::Coords grain() const override { return grain_; }
+  std::vector<std::vector<Velocities>> fetch(std::span<const bw::Box> boxes) override {
+    batches.push_back(boxes.size());
+    return Source::fetch(boxes);
+  }
+  std::unique_ptr<Reader> open(const bw::Box&, std::int64_t, const Velocities&) override {
+    return nullptr;
+  }
+
+  std::vector<std::size_t> batches;
+
+ private:
+  std::unique_ptr<Source> ocean_;
+  bw::Coords grain_;
+};
+
+TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
+  for (const bw::Coords grain : {bw::Coords{1, 1, 1, 1}, {1, 1, 2400, 3600}, {2, 5, 343, 515}}) {
+    Chunked source({4, 42, 2400, 3600}, grain);
+    const bw::Decomposition decomposition(cut_grid(source, {}, std::nullopt));
+    EXPECT_EQ(Fetcher(source, decomposition).stripe(), 0);
+    EXPECT_GE(decomposition.block_count(), 64);
+    EXPECT_LE(decomposition.block_count(), 1024);
+  }
+}
+
+TEST(CensusFetcher, FetchesSharersTogetherButNoneOfAnotherWorker) {
+  Chunked source({2, 4, 64, 64}, {1, 1, 64, 64});
+  const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{2, 1, 4, 4}));
+  Fetcher fetcher(source, decomposition);
+  EXPECT_EQ(fetcher.stripe(), 16);
+  const bw::MergedValues none;
+  for (std::uint32_t id = 10; id <= 20; ++id) {
+    fetcher.fetch({decomposition, bw::BlockId(id), bw::Round(0), {none, 0}, 20 - id});
+  }
+  EXPECT_EQ(source.batches, (std::vector<std::size_t>{6, 5}));
+}
+
+TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
+  const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
+  write_field(*make_synthetic({1, 1, 8, 8}, 1), 0, 1, path);
+  const std::unique_ptr<Source> source = open_netcdf({path}, {"u", "v"});
+  const Velocities nothing;
+  const std::unique_ptr<Reader> reader = source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0, nothing);
+  EXPECT_NO_THROW(reader->verify());
+  std::ofstream(path, std::ios::app).put(0);
+  EXPECT_THROW(reader->verify(), bw::BadInput);
+  std::filesystem::remove(path);
+}
+
+}  // namespace
+}  // namespace census
