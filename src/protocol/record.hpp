@@ -122,7 +122,7 @@ using Schedules = std::map<std::uint32_t, MergeChoice>;
 
 struct Record {
   std::uint64_t version = 0;  // the ledger's: 1 for the first record
-  Hash fingerprint;           // of the program, the plan and the input
+  Hash fingerprint;           // of the program, the plan, the input and the secret
   Generation generation;
   std::shared_ptr<const View> view;      // never null
   std::shared_ptr<const Commit> commit;  // null before the first
@@ -132,7 +132,7 @@ struct Record {
   bool replayed = false;    // blocks have been replayed since the last commit or rollback
   bool start_over = false;  // the operator asks to drop the commit and load the input again
   std::optional<Ending> ending;
-  std::string delivered_by;  // the machine that took on writing the output
+  std::string delivered_by;  // the machine that has written the output
 };
 
 // Throws Malformed unless the ids in it refer to things that it has.

@@ -10,7 +10,8 @@ void LedgerView::learn(Record record) {
   if (record.version <= record_.version) return;
   if (record.fingerprint != context_.settings.fingerprint) {
     return context_.host.refuse(
-        {Verdict::bad_input, "the ledger belongs to a job with another program, plan or input"});
+        {Verdict::bad_input,
+         "the ledger belongs to a job with another program, plan, input or secret"});
   }
   if (!record_.view || record.view->coordinator.boot != record_.view->coordinator.boot) {
     pulse_ = {};

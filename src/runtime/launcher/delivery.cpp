@@ -10,7 +10,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Clock::duration head_start = 3s;
+constexpr Clock::duration head_start = 10s;
 
 double in_thousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
 
@@ -51,25 +51,28 @@ std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::strin
   return std::nullopt;
 }
 
-bool claim_delivery(LedgerClient& ledger, const std::string& machine) {
-  const auto claimant = [&] { return ledger.latest().record->delivered_by; };
+bool is_our_turn_to_deliver(LedgerClient& ledger, const std::string& machine) {
+  const auto is_delivered = [&] { return !ledger.latest().record->delivered_by.empty(); };
   if (result_holders(*ledger.latest().record).front() != machine) {
     const Clock::time_point turn = Clock::now() + head_start;
-    while (claimant().empty() && Clock::now() < turn) {
+    while (!is_delivered() && Clock::now() < turn) {
       std::this_thread::sleep_for(50ms);
       ledger.refresh();
     }
   }
+  return !is_delivered();
+}
+
+void record_delivery(LedgerClient& ledger, const std::string& machine) {
   try {
     ledger.amend([&](Record& record) {
-      if (!record.delivered_by.empty()) return false;
+      if (!record.ending || !record.delivered_by.empty()) return false;
       record.delivered_by = machine;
       return true;
     });
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch)
-    // The ending is already certain, and the same output twice is better than none.
+    // The other holder will write it too. The same output twice is better than none.
   }
-  return claimant().empty() || claimant() == machine;
 }
 
 void say_what_auto_chose(const Result& result) {

@@ -14,8 +14,10 @@ std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::strin
                                  const Record& record);
 
 // Among separate machines: whether this holder of the result is the one to write the output. The
-// first holder has a head start, and the other stands in if it does not show up.
-bool claim_delivery(LedgerClient& ledger, const std::string& machine);
+// first holder has a head start, and the other stands in unless the ledger says by then that the
+// output is written. A claim made before writing would be no use: the claimant may die.
+bool is_our_turn_to_deliver(LedgerClient& ledger, const std::string& machine);
+void record_delivery(LedgerClient& ledger, const std::string& machine);
 
 // The lines that --json prints.
 void print_outcome(const Result& result);

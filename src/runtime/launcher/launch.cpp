@@ -47,6 +47,7 @@ class Launcher {
     if (finish) finish(*result);
     if (options_.json) print_outcome(*result);
     log_.write("delivered", "");
+    if (job_.file.node) record_delivery(ledger, job_.file.node->name);
     return result;
   }
 
@@ -104,8 +105,9 @@ class Launcher {
     const std::optional<Record>& record = ledger.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
       throw BadInput(
-          "the ledger holds a job with another program, plan, arguments or input (the sizes and "
-          "times of input files count); use another ledger or --job");
+          "the ledger holds a job with another program, plan, arguments, secret or input (the "
+          "sizes "
+          "and times of input files count); use another ledger or --job");
     }
     if (record && std::exchange(seen_version_, record->version) != record->version) {
       try {
@@ -151,7 +153,7 @@ class Launcher {
           "compute it again: blockwork resume --from-start {}",
           fmt::join(holders, " and "), job_.dir.path().string()));
     }
-    if (node && !claim_delivery(ledger, node->name) && !ended_before) {
+    if (node && !ended_before && !is_our_turn_to_deliver(ledger, node->name)) {
       return point_elsewhere(*ledger.latest().record);
     }
     if (holders.size() < 2) say("there was only one machine, so the result has only one copy");

@@ -85,16 +85,42 @@ JobDir choose_dir(const std::optional<fs::path>& resumed, const RunOptions& opti
 }
 
 void check_same_job(const JobDir& dir, const JobFile& file) {
-  const JobFile earlier = dir.read();
-  if (earlier.fingerprint != file.fingerprint) {
-    throw BadInput(fmt::format(
-        "{} holds a job with another program, plan, arguments or input; restore them, or start a "
-        "new job in another directory",
-        dir.path().string()));
+  if (dir.read().fingerprint == file.fingerprint) return;
+  throw BadInput(fmt::format(
+      "{} holds a job with another program, plan, arguments, input or secret; restore them, or "
+      "start a new job in another directory",
+      dir.path().string()));
+}
+
+// For a real machine the ledger decides which job this is, and job.json only guards the copies of
+// another one. So a disk on which it is damaged is no reason to stay away.
+void check_store(const JobDir& dir, const JobFile& file) {
+  std::optional<JobFile> earlier;
+  try {
+    earlier = dir.read();
+  } catch (const BadInput&) {
+    return;
   }
-  if (file.node && earlier.ledger.key != file.node->ledger.key) {
+  if (earlier->ledger.key != file.node->ledger.key) {
     throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));
   }
+  check_same_job(dir, file);
+}
+
+// Nor is a full disk: it may hold the very copies that a paused job is waiting for.
+void write_job_file(const JobDir& dir, const JobFile& file) {
+  try {
+    dir.write(file);
+  } catch (const JobFailed& error) {
+    if (!file.node) throw;
+    say(fmt::format("{}; going on without it", error.what()));
+  }
+}
+
+// Machines with different secrets cannot hear each other. Under one ledger they would fight for it.
+Hash with_secret(Hash fingerprint, const JobFile& file) {
+  if (!file.node) return fingerprint;
+  return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
 }
 
 LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const Secret& secret) {
@@ -121,14 +147,17 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   check_plan(plan, settings);
   check_limits(file);
   const Hash input = stamp_of_input(plan);
-  settings.fingerprint = file.fingerprint = fingerprint_of_job(plan, options, input);
+  settings.fingerprint = file.fingerprint =
+      with_secret(fingerprint_of_job(plan, options, input), file);
 
   const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
   JobDir dir = choose_dir(resumed, options, file);
   dir.lock();
-  if (dir.holds_job() && (resumed || file.node)) {
+  if (file.node) {
+    check_store(dir, file);
+  } else if (resumed && dir.holds_job()) {
     check_same_job(dir, file);
-  } else if (!file.node) {
+  } else {
     dir.check_unused();
     Secret::create(dir.secret());
   }
@@ -140,7 +169,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   } else {
     file.ledger = etcd ? etcd->place() : ledger_for(options, dir, secret);
   }
-  dir.write(file);
+  write_job_file(dir, file);
 
   const JobSetup setup{plan,
                        settings,
