@@ -37,23 +37,29 @@ def wait_until(condition, what):
     """Returns the first true value of `condition()`."""
     deadline = time.monotonic() + PATIENCE_SECONDS
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        assert time.monotonic() < deadline, f"gave up waiting for {what() if callable(what) else what}"
         time.sleep(0.02)
     return value
 
 
-def live_processes(session):
-    """The pids in a session, without zombies."""
-    pids = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        stat = Path("/proc", pid, "stat")
+def process_table():
+    """(pid, parent, session) of every process but the zombies."""
+    for name in filter(str.isdigit, os.listdir("/proc")):
         try:
-            state, _, _, its_session = stat.read_text().rpartition(") ")[2].split()[:4]
+            with open(f"/proc/{name}/stat") as stat:
+                state, parent, _, session = stat.read().rpartition(") ")[2].split()[:4]
         except (OSError, ValueError):
             continue
-        if int(its_session) == session and state != "Z":
-            pids.append(int(pid))
-    return pids
+        if state != "Z":
+            yield int(name), int(parent), int(session)
+
+
+def live_processes(session):
+    return [pid for pid, _, its_session in process_table() if its_session == session]
+
+
+def children(*parents):
+    return sorted(pid for pid, parent, _ in process_table() if parent in parents)
 
 
 def send_signal(pids, number):
@@ -67,12 +73,12 @@ def send_signal(pids, number):
 class Job:
     """One launcher, in a session of its own. `dir` is where `blockwork status` finds it."""
 
-    def __init__(self, command, dir, output):
+    def __init__(self, command, dir, output, cwd=None):
         self.dir = Path(dir)
         self._stdout, self._stderr = Path(f"{output}.stdout"), Path(f"{output}.stderr")
         with self._stdout.open("w") as stdout, self._stderr.open("w") as stderr:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout,
-                                            stderr=stderr, cwd=self._stdout.parent,
+                                            stderr=stderr, cwd=cwd or self._stdout.parent,
                                             start_new_session=True)
 
     @property
@@ -159,9 +165,9 @@ class Jobs:
         self.folder = folder
         self._started = []
 
-    def spawn(self, command, dir):
+    def spawn(self, command, dir, cwd=None):
         """Any command line, such as `blockwork node` inside a network namespace."""
-        self._started.append(Job(command, dir, self.folder / f"output{len(self._started)}"))
+        self._started.append(Job(command, dir, self.folder / f"output{len(self._started)}", cwd))
         return self._started[-1]
 
     def start(self, *arguments, program=BLOCKWORK):

@@ -4,12 +4,14 @@
 //
 // It crawls while INPUT.slow exists. Block 5 waits in round 3 while INPUT.hold exists, and then
 // does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
+// With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 
 #include <blockwork/blockwork.hpp>
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <random>
 #include <thread>
 
 namespace {
@@ -33,6 +35,7 @@ void misbehave(const std::string& input, const std::string& mischief, bw::Outbox
 void run(const bw::RunOptions& options) {
   const std::string input = options.arguments.at(1);
   const std::string mischief = options.arguments.at(2);
+  const bool dice = mischief == "dice";
   const bw::Links ring(block_count, [](bw::BlockId block) {
     return std::vector{bw::BlockId((block.value + 1) % block_count)};
   });
@@ -45,10 +48,14 @@ void run(const bw::RunOptions& options) {
         [=](Word& word, bw::Outbox<Word>& outbox, const bw::Block& block) {
           if (exists(input + ".slow")) std::this_thread::sleep_for(50ms);
           if (block.id().value == 5 && block.round().value == 3) misbehave(input, mischief, outbox);
-          outbox.send(outbox.links().front(), word);
+          const Word message = dice ? std::random_device()() : word;
+          if (dice) word -= message;
+          outbox.send(outbox.links().front(), message);
         },
-        [](Word& word, bw::Inbox<Word>& inbox) {
-          for (const auto& [from, message] : inbox) word = 3 * word + 2 * message + 1;
+        [=](Word& word, bw::Inbox<Word>& inbox) {
+          for (const auto& [from, message] : inbox) {
+            word = dice ? word + message : 3 * word + 2 * message + 1;
+          }
         });
   });
   const auto all = job.merge([](Word& word) { return std::to_string(word) + ";"; }, std::plus());

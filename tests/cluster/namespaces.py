@@ -1,0 +1,120 @@
+"""Separate machines on one host: each has its own network, steady clock and disk.
+
+The namespaces have no names. Each lives only as long as a process that reads a pipe from us, so
+none can collide with another test's or outlive this one, however it ends.
+"""
+
+import functools
+import itertools
+import subprocess
+from pathlib import Path
+
+from harness import words
+
+NODE_PORT = 7000
+
+
+@functools.cache
+def why_unavailable():
+    """None if namespaces can be made here."""
+    trial = "ip link add name hub type bridge && nft add table ip trial"
+    done = subprocess.run(["unshare", "--net", "--mount", "--time", "sh", "-c", trial],
+                          capture_output=True, text=True)
+    if done.returncode != 0:
+        return f"needs root, namespaces, ip and nft: {done.stderr.strip()}"
+
+
+class Namespace:
+    def __init__(self, uptime_days=0):
+        command = words("unshare --net --mount --time --monotonic", uptime_days * 86400, "cat")
+        self._holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.pid = self._holder.pid
+        self._holder.stdin.write(b"\n")
+        self._holder.stdin.flush()
+        assert self._holder.stdout.readline(), "cannot make a namespace"
+
+    def inside(self, *command):
+        """The command line that runs `command` here, for as long as we live."""
+        return words("nsenter --net --mount --wd=. --target", self.pid,
+                     f"--time=/proc/{self.pid}/ns/time_for_children",
+                     "setpriv --pdeathsig KILL") + list(command)
+
+    def run(self, *command, input=None):
+        subprocess.run(self.inside(*words(*command)), input=input, text=True, check=True)
+
+    def close(self):
+        self._holder.kill()
+        self._holder.communicate()
+
+
+class Host(Namespace):
+    """Every host has a disk at the same path, which no other sees. `disk` is our way into it."""
+
+    def __init__(self, hub, number, mount_point, disk_size):
+        super().__init__(uptime_days=number * 7 % 10)
+        self.address = f"10.77.0.{number}"
+        self.disk = Path(f"/proc/{self.pid}/root{mount_point}")
+        hub.run("ip -batch -", input=f"link add name v{number} type veth peer name eth0 netns "
+                f"{self.pid}\nlink set v{number} master hub up\n")
+        self.run("ip -batch -", input=f"address add {self.address}/24 dev eth0\n"
+                 "link set eth0 up\nlink set lo up\n")
+        self.run(f"mount -t tmpfs -o size={disk_size} disk", mount_point)
+
+    def __repr__(self):
+        return self.address
+
+    def fill_disk(self):
+        with (self.disk / "ballast").open("ab", buffering=0) as ballast:
+            try:
+                while True:
+                    ballast.write(bytes(1 << 20))
+            except OSError:
+                pass
+
+    def free_disk(self):
+        (self.disk / "ballast").unlink(missing_ok=True)
+
+
+class Network:
+    """Hosts on a bridge, which is in a namespace of its own: no packet can leave it."""
+
+    def __init__(self, mount_point):
+        self.mount_point = mount_point
+        mount_point.mkdir()
+        self.hosts = []
+        self._hub = Namespace()
+        self._hub.run("ip link add name hub up type bridge")
+        self._cut_numbers = itertools.count()
+
+    def add_host(self, disk_size="64m"):
+        self.hosts.append(Host(self._hub, len(self.hosts) + 1, self.mount_point, disk_size))
+        return self.hosts[-1]
+
+    def cut(self, these, those, one_way=False, workers_only=False, verdict="drop"):
+        """Loses what `these` send to `those`, and the reverse. Returns the function that heals it."""
+        table = f"cut{next(self._cut_numbers)}"
+        # Two rules: nft 1.0.6 would merge two inequalities into one, which matches nearly all.
+        spared = f"tcp sport {NODE_PORT} accept; tcp dport {NODE_PORT} accept" if workers_only else ""
+        deaf = [(host, these) for host in those] + [(host, those) for host in these if not one_way]
+        for host, senders in deaf:
+            addresses = ", ".join(sender.address for sender in senders)
+            host.run("nft -f -", input=f"""table ip {table} {{
+                chain incoming {{
+                    type filter hook input priority 0
+                    {spared}
+                    ip saddr {{ {addresses} }} ip protocol tcp {verdict}
+                }}
+            }}""")
+
+        def heal():
+            for host, _ in deaf:
+                host.run("nft delete table ip", table)
+
+        return heal
+
+    def isolate(self, host):
+        return self.cut([host], [other for other in self.hosts if other is not host])
+
+    def close(self):
+        for namespace in [*self.hosts, self._hub]:
+            namespace.close()

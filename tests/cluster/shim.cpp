@@ -1,0 +1,128 @@
+// Preloaded into a job by the tests, so that they can pace its workers, slow its disk and move its
+// wall clock from outside while it runs. See shim.py, which sets the dials.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+#include <utility>
+
+namespace {
+
+struct Dials {
+  std::atomic<std::int64_t> sends_allowed;  // from workers to workers, since the start
+  std::atomic<std::int64_t> sends_made;
+  std::atomic<std::int64_t> clock_offset_seconds;
+  std::atomic<std::int64_t> sync_delay_ms;
+  std::atomic<std::int64_t> syncs_delayed;
+  std::array<char, 64> slow_files;  // a part of their path
+};
+
+int forks_deep = 0;  // a launcher forks nodes, which fork workers
+bool send_refused = false;
+
+Dials& dials() {
+  static Dials* const mapped = [] {
+    const int file = open(std::getenv("SHIM_DIALS"), O_RDWR);
+    void* memory = mmap(nullptr, sizeof(Dials), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (memory == MAP_FAILED) std::abort();
+    close(file);
+    pthread_atfork(nullptr, nullptr, [] { ++forks_deep; });
+    return static_cast<Dials*>(memory);
+  }();
+  return *mapped;
+}
+
+[[maybe_unused]] const Dials& mapped_before_any_fork = dials();
+
+template <class Function>
+Function* original(Function* /*ours*/, const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// A worker's socket to its own node has no address.
+bool joins_two_workers(int socket) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  return forks_deep >= 2 && getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+         size > sizeof(sa_family_t);
+}
+
+void delay_sync(int file) {
+  if (dials().sync_delay_ms == 0) return;
+  std::error_code ignored;
+  const std::string path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  if (path.find(dials().slow_files.data()) == std::string::npos) return;
+  ++dials().syncs_delayed;
+  for (int waited_ms = 0; waited_ms < dials().sync_delay_ms; waited_ms += 10) usleep(10'000);
+}
+
+}  // namespace
+
+extern "C" {
+
+// Beyond the allowance a socket seems full, so a worker still heeds its node.
+ssize_t sendmsg(int socket, const msghdr* message, int flags) {
+  static const auto next = original(sendmsg, "sendmsg");
+  if (joins_two_workers(socket)) {
+    if (dials().sends_made >= dials().sends_allowed) {
+      send_refused = true;
+      errno = EAGAIN;
+      return -1;
+    }
+    ++dials().sends_made;
+  }
+  return next(socket, message, flags);
+}
+
+// The kernel would say at once that such a socket has room, and keep the worker at it for ever.
+int epoll_wait(int poller, epoll_event* events, int most, int timeout_ms) {
+  static const auto next = original(epoll_wait, "epoll_wait");
+  if (!std::exchange(send_refused, false)) return next(poller, events, most, timeout_ms);
+  usleep(5'000);
+  return 0;
+}
+
+int fsync(int file) {
+  delay_sync(file);
+  return original(fsync, "fsync")(file);
+}
+
+int fdatasync(int file) {
+  delay_sync(file);
+  return original(fdatasync, "fdatasync")(file);
+}
+
+int clock_gettime(clockid_t clock, timespec* now) noexcept {
+  static const auto next = original(clock_gettime, "clock_gettime");
+  const int failed = next(clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += dials().clock_offset_seconds;
+  return failed;
+}
+
+time_t time(time_t* seconds) noexcept {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return seconds != nullptr ? *seconds = now.tv_sec : now.tv_sec;
+}
+
+int gettimeofday(timeval* wall, void* /*zone*/) noexcept {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  *wall = {now.tv_sec, now.tv_nsec / 1000};
+  return 0;
+}
+}

@@ -1,0 +1,128 @@
+"""Cuts between separate machines, and between them and the ledger. Most are never healed."""
+
+import signal
+
+import pytest
+from cluster import Cluster, alive
+from harness import send_signal, wait_until
+
+either_victim = pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
+
+
+@either_victim
+@pytest.mark.parametrize("way", ["both", "mute", "deaf"])
+def test_a_machine_is_cut_from_the_others_while_all_reach_the_ledger(cluster, load, victim, way):
+    cluster.build(load).start().wait_for_commit()
+    alone = victim(cluster)
+    sides = [[alone.host], cluster.hosts_besides(alone)]
+    cluster.network.cut(*(reversed(sides) if way == "deaf" else sides), one_way=way != "both")
+    before = cluster.wait_for(lambda s: alone.name not in alive(s) and len(alive(s)) == 2 and
+                              s["recoveries"] > 0)
+    # Sides that kept evicting each other would never commit again.
+    cluster.wait_for(lambda status: status["commits"] > before["commits"], advance=True)
+    assert cluster.finish()["coordinator"] != alone.name
+
+
+def test_two_halves_do_not_evict_each_other_for_ever(cluster, load):
+    m0, m1, m2, m3 = cluster.build(load, machines=4).start()
+    cluster.wait_for_commit()
+    cluster.network.cut([m0.host, m1.host], [m2.host, m3.host])  # each half has every block
+    assert alive(cluster.finish()) in [["m0", "m1"], ["m2", "m3"]]
+
+
+@pytest.mark.parametrize("how", [{}, {"one_way": True}, {"verdict": "reject with tcp reset"}],
+                         ids=["two-way", "one-way", "reset"])
+def test_only_the_workers_of_two_machines_are_cut(cluster, load, how):
+    m0, m1, _ = cluster.build(load).start()
+    cluster.wait_for_commit()
+    cluster.network.cut([m0.host], [m1.host], workers_only=True, **how)
+    assert cluster.finish()["recoveries"] > 0
+    assert any("cut off" in note["detail"] for note in cluster.events("replay", "rollback"))
+
+
+def test_two_followers_lose_each_other(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    one, other = cluster.hosts_besides(cluster.coordinator())
+    cluster.network.cut([one], [other])
+    assert cluster.finish()["recoveries"] > 0
+
+
+def test_a_healed_machine_comes_back(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    alone = cluster.coordinator()
+    heal = cluster.network.isolate(alone.host)
+    cluster.wait_until_lost(alone)
+    heal()
+    assert alone.name in alive(cluster.wait_for_commit())
+    cluster.finish()
+
+
+def test_a_coordinator_that_loses_only_the_ledger_is_replaced(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    first = cluster.coordinator()
+    heal = cluster.network.cut([first.host], cluster.etcd.hosts)
+    cluster.wait_for(lambda status: status["coordinator"] != first.name)
+    cluster.wait_for_commit()
+    heal()
+    cluster.finish()
+
+
+def assert_no_answer_from(machines):
+    for machine in machines:
+        wait_until(lambda: "the ledger does not answer" in machine.node.stderr, "a complaint")
+        assert not machine.has_ended() and machine.node.stdout == ""
+        assert not (machine.home / "catalog.csv").exists()
+
+
+def test_the_larger_side_never_reports_without_the_ledger(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    alone = cluster.follower()
+    majority = [machine for machine in cluster if machine is not alone]
+    heal = cluster.network.cut([m.host for m in majority], [alone.host, *cluster.etcd.hosts])
+    cluster.release()
+    status = cluster.wait_for(lambda s: s["coordinator"] == alone.name and
+                              (s["state"] == "done" or s["missing_blocks"]))
+    assert_no_answer_from(majority)
+    assert '"ledger_answers":false' in majority[0].command("status", "--json").stdout
+    assert status["state"] == "paused"  # one machine of three cannot have every block
+    heal()
+    cluster.finish()
+
+
+def test_a_job_that_has_run_to_its_end_does_not_report_without_a_quorum(cluster, load):
+    load.commits = "--commit auto"
+    cluster.build(load).start().wait_for(lambda status: status["round"] > 0, advance=True)
+    for host in cluster.etcd.hosts[:2]:
+        cluster.etcd.kill(host)
+    cluster.release()
+    assert_no_answer_from(cluster)
+    assert cluster.status() is None
+    assert_no_answer_from(cluster)
+    cluster.etcd.start(cluster.etcd.hosts[0])
+    cluster.finish()
+
+
+def test_each_etcd_member_is_lost_in_turn(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    first, second, third = cluster.etcd.hosts
+    heal = cluster.network.isolate(first)
+    cluster.wait_for_commit()
+    heal()
+    send_signal(cluster.etcd.members[second].processes(), signal.SIGSTOP)
+    cluster.wait_for_commit()
+    send_signal(cluster.etcd.members[second].processes(), signal.SIGCONT)
+    cluster.etcd.kill(third)
+    cluster.coordinator().lose_power()
+    assert cluster.finish()["recoveries"] > 0
+
+
+def test_a_death_while_there_is_no_quorum(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    dead = cluster.coordinator()
+    heal = cluster.network.cut(cluster.etcd.hosts[:1], cluster.etcd.hosts[1:])
+    cluster.etcd.kill(cluster.etcd.hosts[1])
+    dead.lose_power()
+    cluster.release()
+    assert_no_answer_from([machine for machine in cluster if machine is not dead])
+    heal()
+    assert dead.name not in alive(cluster.finish())

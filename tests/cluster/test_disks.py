@@ -1,0 +1,117 @@
+"""Separate machines whose disks are old, empty, corrupt, full or slow; and the pause."""
+
+import random
+
+import disks
+import pytest
+from cluster import alive
+from harness import wait_until
+
+
+def lose_all_but(cluster, survivor):
+    """Returns the paused status. One machine of three cannot have every block."""
+    lost = [machine for machine in cluster if machine is not survivor]
+    heal = cluster.network.cut([survivor.host], [machine.host for machine in lost])
+    heal_ledger = cluster.network.cut(cluster.etcd.hosts, [machine.host for machine in lost])
+    for machine in lost:
+        machine.kill()
+    heal()
+    heal_ledger()
+    status = cluster.wait_for(lambda status: status["missing_blocks"])
+    assert status["state"] == "paused"
+    assert status["missing_held_by"] == [machine.name for machine in lost]
+    return status
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "corrupt", "truncated"])
+def test_a_machine_returns_with_a_bad_disk_and_is_made_a_holder_again(cluster, load, disk):
+    m0, m1, _ = cluster.build(load).start()
+    cluster.wait_for_commit()
+    harm = {"old": disks.back_up(m1.dir), "empty": disks.wipe, "corrupt": disks.corrupt,
+            "truncated": disks.truncate}[disk]
+    cluster.wait_for_commit()
+    m1.kill()
+    harm(m1.dir, random.Random(1))
+    m1.start()
+    cluster.wait_for(lambda status: status["recoveries"] > 0 and len(alive(status)) == 3)
+    cluster.wait_for_commit()
+    m0.lose_power()
+    cluster.finish()
+
+
+def test_a_pause_names_the_blocks_and_ends_when_a_copy_returns(cluster, load):
+    m0, m1, _ = cluster.build(load).start()
+    cluster.wait_for_commit()
+    status = lose_all_but(cluster, m0)
+    cluster.release()
+    wait_until(lambda: "blockwork restart" in m0.node.stderr, "the advice")
+    text = m0.command("status").stdout
+    assert "held by m1, m2" in m0.node.stderr and "held by m1, m2" in text
+    for first, last in status["missing_blocks"]:
+        ids = f"{first}-{last}" if last > first else f"{first}"
+        assert f"blocks {ids} lie in cells [" in m0.node.stderr and ids in text
+    assert not m0.has_ended() and m0.node.stdout == ""
+    m1.start()
+    assert cluster.finish()["missing_blocks"] == []
+
+
+def test_a_copy_returns_on_a_full_disk(cluster, drill):
+    m0, m1, _ = cluster.build(drill).start()
+    cluster.wait_for_commit()
+    lose_all_but(cluster, m0)
+    m1.host.fill_disk()
+    m1.start()
+    wait_until(lambda: m1.has_ended() or cluster.events("unpause"), "the copy")
+    cluster.finish()
+
+
+def test_bad_copies_do_not_end_a_pause_but_the_operator_can(cluster, load):
+    m0, m1, m2 = cluster.build(load).start()
+    cluster.wait_for_commit()
+    go_back = disks.back_up(m1.store)
+    cluster.wait_for_commit()
+    cluster.wait_for_commit()
+    assert not cluster.restart()
+    lose_all_but(cluster, m0)
+    go_back(m1.store)
+    disks.corrupt(m2.store, random.Random(1))
+    for machine in [m1, m2]:
+        machine.start()
+        wait_until(lambda: "paused: no live copy" in machine.node.stderr, "it to hear of the pause")
+    cluster.release()
+    assert cluster.wait_for(lambda status: status["missing_blocks"])["state"] == "paused"
+    assert not cluster.events("unpause")
+    wait_until(cluster.restart, "the restart")
+    cluster.finish()
+
+
+def test_a_disk_fills_up(cluster, load):
+    _, m1, _ = cluster.build(load).start()
+    cluster.wait_for_commit()
+    m1.host.fill_disk()
+    before = cluster.wait_for(lambda _: cluster.events("store-failing"), advance=True)["commits"]
+    cluster.wait_for(lambda status: status["commits"] > before, advance=True)
+    cluster.finish()
+
+
+def test_every_disk_is_full_for_a_while(cluster, load):
+    cluster.build(load).start().wait_for_commit()
+    for machine in cluster:
+        machine.host.fill_disk()
+    cluster.wait_for(lambda status: not status["saving"], advance=True)
+    cluster.release()
+    for machine in cluster:
+        machine.host.free_disk()
+    cluster.finish()
+
+
+def test_a_very_slow_disk(cluster, load):
+    m0, m1, _ = cluster.build(load).start()
+    cluster.wait_for_commit()
+    m1.shim.slow_syncs(2000)  # longer than any silence that is taken for death
+    cluster.wait_for(lambda _: m1.shim.syncs_delayed, advance=True)
+    cluster.wait_for_commit()
+    m0.lose_power()
+    cluster.wait_until_lost(m0)
+    m1.shim.slow_syncs(0)
+    cluster.finish()

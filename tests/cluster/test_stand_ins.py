@@ -1,0 +1,149 @@
+"""Faults as a script from outside makes them: through the pids and stores that status names."""
+
+import random
+import signal
+
+import disks
+import pytest
+from harness import BLOCKWORK, children, send_signal, wait_until, words
+from probe import BLOCKS, Probe
+from shim import FOR_EVER, Shim
+
+LAYOUT = "--machines 4 --processes 2"
+
+
+class Paced:
+    """A job on stand-in machines, held at a chosen moment."""
+
+    def __init__(self, jobs, load, moment, options=""):
+        self.jobs, self.load, self.shim = jobs, load, Shim.create(jobs.folder / "dials")
+        dir = jobs.folder / "job"
+        commits = "--commit 100000" if moment == "end" else load.commits
+        self.job = jobs.spawn([*self.shim.prefix, *load.command,
+                               *words(LAYOUT, commits, options, "--json --dir", dir)], dir)
+        self.status = self.job.wait_for(lambda status: len(status["machines"]) == 4)
+        if moment == "middle":
+            self.advance_until(lambda status: status["commits"] > 1)
+        elif moment == "end":  # the result has been computed, and is being saved
+            self.shim.slow_syncs(FOR_EVER, "/pack")
+            self.shim.allow(FOR_EVER)
+            self.status = self.job.wait_for(lambda _: self.shim.syncs_delayed)
+
+    def advance_until(self, condition):
+        self.status = self.job.wait_for(lambda s: condition(s) or self.shim.allow(self.load.stride))
+
+    def release(self):
+        self.shim.slow_syncs(0)
+        self.shim.allow(FOR_EVER)
+
+    def finish(self, job=None):
+        self.release()
+        outcome = (job or self.job).outcome()
+        assert self.load.check(outcome, self.jobs.folder)
+        return outcome
+
+
+def kill(machine):
+    send_signal(machine["pids"], signal.SIGKILL)
+
+
+def kill_the_node_alone(machine):
+    send_signal(machine["pids"][:1], signal.SIGKILL)
+
+
+def destroy(machine):
+    kill(machine)
+    disks.wipe(machine["store"])
+
+
+def stop(machine):
+    send_signal(machine["pids"], signal.SIGSTOP)
+
+
+def wipe_under_it(machine):
+    disks.wipe(machine["store"])
+
+
+def corrupt_under_it(machine):
+    disks.corrupt(machine["store"], random.Random(1))
+
+
+moments = pytest.mark.parametrize("moment", ["start", "middle", "end"])
+
+
+@moments
+@pytest.mark.parametrize("victim", [0, 3])
+@pytest.mark.parametrize("harm", [destroy, kill_the_node_alone, stop, wipe_under_it, corrupt_under_it])
+def test_one_machine(jobs, load, harm, victim, moment):
+    paced = Paced(jobs, load, moment)
+    harm(paced.status["machines"][victim])
+    paced.finish()
+
+
+@moments
+@pytest.mark.parametrize("harm", [destroy, stop])
+def test_two_machines_at_once(jobs, load, harm, moment):
+    paced = Paced(jobs, load, moment)
+    for machine in paced.status["machines"][:2]:  # neighbors never hold each other's copies
+        harm(machine)
+    assert paced.finish()["recoveries"] > 0
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_a_node_dies_before_the_job_has_members(jobs, drill, victim):
+    shim = Shim.create(jobs.folder / "dials")
+    shim.allow(FOR_EVER)
+    shim.slow_syncs(FOR_EVER, "/ledger")
+    dir = jobs.folder / "job"
+    job = jobs.spawn([*shim.prefix, *drill.command, *words(LAYOUT, "--json --dir", dir)], dir)
+    wait_until(lambda: len(children(job.process.pid)) == 4, "the nodes")
+    send_signal([children(job.process.pid)[victim]], signal.SIGKILL)
+    shim.slow_syncs(0)
+    assert drill.check(job.outcome(), jobs.folder)
+
+
+def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
+    paced = Paced(jobs, load, "middle")
+    m0, _, m2, _ = paced.status["machines"]
+    stop(m0)
+    stop(m2)
+    status = paced.job.wait_for(lambda status: status["missing_blocks"])
+    assert status["state"] == "paused" and status["missing_held_by"] == ["m0", "m2"]
+    assert [machine["alive"] for machine in status["machines"]] == [False, True] * 2
+    paced.release()
+    send_signal(m2["pids"], signal.SIGCONT)
+    paced.finish()
+
+
+@pytest.mark.parametrize("harm", [wipe_under_it, corrupt_under_it])
+def test_a_death_after_the_other_copy_was_ruined_pauses_the_job(jobs, drill, harm):
+    paced = Paced(jobs, drill, "middle")
+    _, m1, _, m3 = paced.status["machines"]
+    stop(m1)
+    harm(m3)
+    paced.job.wait_for(lambda status: status["missing_blocks"])
+    send_signal(m1["pids"], signal.SIGCONT)
+    paced.finish()
+
+
+@pytest.mark.parametrize("ledger", ["dir", "etcd"])
+@pytest.mark.parametrize("harm", [wipe_under_it, corrupt_under_it])
+def test_everything_is_killed_and_one_store_ruined_before_a_resume(jobs, load, ledger, harm):
+    paced = Paced(jobs, load, "middle", f"--ledger {ledger}")
+    paced.job.kill()
+    harm(paced.status["machines"][1])
+    resumed = jobs.spawn([*paced.shim.prefix, BLOCKWORK, "resume", paced.job.dir, "--json"],
+                         paced.job.dir)
+    status = resumed.wait_for(lambda status: status["recoveries"] > paced.status["recoveries"])
+    assert status["committed_round"] >= paced.status["committed_round"]
+    paced.finish(resumed)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("commit", ["auto", "7"])
+def test_a_callback_that_is_not_deterministic_makes_recovery_roll_back(jobs, commit):
+    job = Probe(jobs, 40, "dice").start(LAYOUT, "--kill m1@20 --commit", commit)
+    words_held = map(int, job.outcome()["answer"].split(";")[:-1])
+    assert sum(words_held) % 2**64 == sum(range(BLOCKS))
+    events = [note["event"] for note in job.events()]
+    assert "rollback" in events[events.index("letter-differs"):]
