@@ -1,4 +1,4 @@
-"""Runs jobs on separate machines under random faults, up to three at once, and checks each job.
+"""Runs many jobs under random faults, and checks each.
 
 A seed fixes a job and its dice. Where a fault lands in the job is up to the host's timing.
 """
@@ -6,159 +6,32 @@ A seed fixes a job and its dice. Where a fault lands in the job is up to the hos
 import argparse
 import collections
 import concurrent.futures as futures
-import json
 import random
 import shutil
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
-import disks
-import faults
-from cluster import Cluster
+from ambush import Ambush
 from harness import Jobs
-from loads import Census, Drill
 from namespaces import why_unavailable
+from storm import Storm
 
-MOST_FAULTS_AT_ONCE = 3
-PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-support", "rejoin",
-         "copy-damaged", "store-failing", "swap-unknown", "commit"]
-
-
-class Trial:
-    def __init__(self, seed, cluster):
-        self.random, self.cluster = random.Random(seed), cluster
-        self.tally = collections.Counter()
-        self.active = []  # (when to mend it, the fault, what it has to itself)
-        self.backups, self.ruined = {}, set()
-        self.most_ruined = self.random.choice([1, 1, 5])  # with one, no commit can be lost
-        self.pace = 0.15
-
-    def may_ruin(self, machine):
-        if len(self.ruined | {machine.name}) > self.most_ruined:
-            return False
-        self.ruined.add(machine.name)
-        return True
-
-    def note(self, text):
-        with (self.cluster.jobs.folder / "faults.log").open("a") as log:
-            print(f"{time.time():.3f} {text}", file=log)
-
-    def begin(self):
-        choice, folder = self.random.choice, self.cluster.jobs.folder
-        if self.random.random() < 0.5:
-            load = Census(folder, seed=self.random.randrange(1000))
-            load.commits = f"--commit {choice(['auto', 'every', 3])}"
-        else:
-            load = Drill(folder, f"--rounds 300 --merge-every {choice([1, 7, 50])} "
-                         f"--hot {choice(['none', 'moving'])} --seed {self.random.randrange(1000)}")
-            load.commits = f"--commit {choice(['auto', 'every', 4, 25])}"
-            self.pace = 0.6
-        self.tally[f"jobs: {type(load).__name__.lower()}"] += 1
-        self.cluster.build(load, self.random.randint(3, 5),
-                           f"--recovery {choice(['replay', 'replay', 'rollback'])}").start()
-        self.cluster.status()
-
-    def strike(self, status):
-        busy = {one for _, _, its in self.active for one in its}
-        everything = [*self.cluster, *self.cluster.etcd.hosts]
-        kind = self.random.choice(faults.ON_A_MACHINE + faults.ON_A_MEMBER + faults.ON_EVERYTHING)
-        if kind in faults.ON_A_MEMBER:
-            targets = [self.random.choice(self.cluster.etcd.hosts)]
-        elif kind in faults.ON_A_MACHINE:
-            leader = [m for m in self.cluster if status and m.name == status["coordinator"]]
-            targets = [self.random.choice([*self.cluster, *leader])]
-        else:
-            targets = []
-        if busy & set(targets or everything):
-            return
-        fault = kind(self, *targets)
-        if next(fault, "impossible") is None:
-            name = " ".join([kind.__name__, *(str(target) for target in targets)])
-            self.note(name)
-            self.tally[f"faults: {kind.__name__}"] += 1
-            self.tally[f"struck while: {status['state'] if status else 'the ledger was silent'}"] += 1
-            lasts = self.random.choice([0.1, 0.5, 1.5, 3, 6]) * self.random.uniform(0.7, 1.3)
-            self.active.append((time.monotonic() + lasts, (name, fault), targets or everything))
-
-    def mend(self, due_by):
-        for entry in [entry for entry in self.active if entry[0] <= due_by]:
-            self.active.remove(entry)
-            name, fault = entry[1]
-            next(fault, None)
-            self.note(f"mended {name}")
-
-    def storm(self):
-        """Until the job is done, or has had its share. It is let go for the last few faults."""
-        share, strike_at = self.random.randint(6, 20), time.monotonic()
-        while count_faults(self.tally) < share or time.monotonic() < strike_at:
-            status = self.cluster.status()
-            if status and status["state"] == "done":
-                break
-            if count_faults(self.tally) >= share - 1 and self.random.random() < 0.3:
-                self.cluster.release()
-            elif self.random.random() < self.pace:
-                self.cluster.allow(self.cluster.load.stride)
-            if self.random.random() < 0.1:
-                machine = self.random.choice([*self.cluster])
-                self.backups[machine] = disks.back_up(machine.dir)
-            self.mend(time.monotonic())
-            if time.monotonic() >= strike_at and len(self.active) < MOST_FAULTS_AT_ONCE:
-                self.strike(status)
-                strike_at = time.monotonic() + self.random.expovariate(1 / 1.5)
-        self.mend(float("inf"))
-
-    def is_over(self, status):
-        """A pause may stand only if every holder of the missing blocks has had its disk ruined."""
-        lost = status["missing_blocks"] and set(status["missing_held_by"]) <= self.ruined
-        if lost and len(status["missing_held_by"]) > 1 and self.cluster.restart():
-            self.note("restart")
-            self.tally["jobs: restarted by the operator"] += 1
-        return status["state"] == "done"
-
-    def settle(self):
-        self.cluster.release()
-        self.cluster.wait_for(self.is_over)
-        for machine in self.cluster:
-            machine.node.wait()
-        # A run that was killed later may have given the answer, and so may several.
-        answers = 0
-        for machine in self.cluster:
-            for run in machine.runs:
-                answers += self.check(machine, run)
-        assert answers > 0 or len(self.ruined) > 1, "nobody gave the answer"
-        self.tally["jobs: answers checked"] += answers
-        self.tally["jobs: without an answer, its copies ruined"] += answers == 0
-        self.tally.update(f"paths: {note['event']}" for note in self.cluster.events(*PATHS))
-
-    def check(self, machine, run):
-        if run.process.returncode > 0:
-            assert machine.name in self.ruined and "no longer in a store" in run.stderr, run.stderr
-        elif run.stdout:
-            return self.cluster.load.check(json.loads(run.stdout), machine.home)
-        return False
+MOST_FAILURES = 10
 
 
-def count_faults(tally):
-    return sum(count for name, count in tally.items() if name.startswith("faults"))
-
-
-def run_trial(seed):
+def run_trial(kind, seed):
     """Its tally, and what went wrong if anything did. The folder of a failed one is kept."""
-    folder = Path(tempfile.mkdtemp(prefix=f"blockwork-faults-{seed}-"))
-    trial = Trial(seed, Cluster(Jobs(folder)))
+    jobs, tally = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-faults-{seed}-"))), collections.Counter()
     try:
-        trial.begin()
-        trial.storm()
-        trial.settle()
+        kind(jobs, random.Random(seed), tally).run()
     except Exception:
-        return trial.tally, f"seed {seed} failed; see {folder}\n{traceback.format_exc()}"
+        return tally, f"seed {seed} failed; see {jobs.folder}\n{traceback.format_exc()}"
     finally:
-        trial.cluster.close()
-    shutil.rmtree(folder)
-    return trial.tally, None
+        jobs.end_all()
+    shutil.rmtree(jobs.folder)
+    return tally, None
 
 
 def main():
@@ -166,24 +39,25 @@ def main():
     parser.add_argument("--faults", type=int, default=600, help="at least this many in all")
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--jobs", type=int, default=6, help="at the same time")
+    parser.add_argument("--stand-ins", action="store_true", help="in place of separate machines")
     options = parser.parse_args()
-    if reason := why_unavailable():
+    if not options.stand_ins and (reason := why_unavailable()):
         sys.exit(f"The campaign {reason}")
 
     tally, running, seed, failures = collections.Counter(), set(), options.first, 0
     with futures.ProcessPoolExecutor(options.jobs) as pool:
-        while running or count_faults(tally) < options.faults:
-            while len(running) < min(options.jobs, options.faults - count_faults(tally)):
-                running.add(pool.submit(run_trial, seed))
+        while running or tally['faults'] < options.faults and failures < MOST_FAILURES:
+            while failures < MOST_FAILURES and len(running) < min(options.jobs, options.faults - tally['faults']):
+                running.add(pool.submit(run_trial, Ambush if options.stand_ins else Storm, seed))
                 seed += 1
             ended, running = futures.wait(running, return_when=futures.FIRST_COMPLETED)
             for its_tally, failure in (one.result() for one in ended):
                 tally += its_tally
                 failures += failure is not None
-                print(failure or f"{count_faults(tally)} faults so far", file=sys.stderr, flush=True)
+                print(failure or f"{tally['faults']} faults so far", file=sys.stderr, flush=True)
     for name, count in sorted(tally.items()):
         print(f"{count:6} {name}")
-    print(f"seeds {options.first} to {seed - 1}: {count_faults(tally)} faults, {failures} jobs failed")
+    print(f"seeds {options.first} to {seed - 1}: {tally['faults']} faults, {failures} jobs failed")
     sys.exit(1 if failures else 0)
 
 

@@ -3,13 +3,18 @@
 import subprocess
 
 from harness import words
+from shim import Shim
 
 
 def make_certificates(folder, addresses):
-    def issue(name, *options):
-        subprocess.run(words("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes",
-                             f"-days 3650 -subj /O={name} -keyout {name}.key -out {name}.crt",
-                             *options), cwd=folder, check=True, capture_output=True)
+    """Valid from ten years ago: no machine could reach etcd with its clock outside their dates."""
+    long_ago = Shim.create(folder / "issuer-dials")
+    long_ago.clock_offset_seconds = -3650 * 86400
+
+    def issue(name, options=""):
+        command = words("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes",
+                        f"-days 20000 -subj /O={name} -keyout {name}.key -out {name}.crt", options)
+        subprocess.run(long_ago.prefix + command, cwd=folder, check=True, capture_output=True)
 
     signed = "-CA ca.crt -CAkey ca.key -addext basicConstraints=CA:FALSE -addext extendedKeyUsage="
     names = ",".join(f"IP:{address}" for address in addresses)

@@ -26,9 +26,9 @@ class Drill:
 class Census:
     stride = 2
 
-    def __init__(self, folder, seed=1):
+    def __init__(self, folder, seed=1, size="4,3,96,192"):
         self.input = folder / "ocean.nc"
-        assert blockwork("synth 4,3,96,192 --seed", seed, "-o", self.input).returncode == 0
+        assert blockwork("synth", size, "--seed", seed, "-o", self.input).returncode == 0
         self.command = [BLOCKWORK, *words("census", self.input, "-o catalog.csv --blocks 4,1,4,4",
                                           "--smooth 8 --schedule 2,2,2,2,2,2")]
         self.commits = "--commit every"

@@ -1,11 +1,10 @@
 """Faults as a script from outside makes them: through the pids and stores that status names."""
 
-import random
 import signal
 
-import disks
 import pytest
 from harness import BLOCKWORK, children, send_signal, wait_until, words
+from outside import corrupt_under_it, destroy, go_on, kill_the_node_alone, stop, wipe_under_it
 from probe import BLOCKS, Probe
 from shim import FOR_EVER, Shim
 
@@ -41,31 +40,6 @@ class Paced:
         outcome = (job or self.job).outcome()
         assert self.load.check(outcome, self.jobs.folder)
         return outcome
-
-
-def kill(machine):
-    send_signal(machine["pids"], signal.SIGKILL)
-
-
-def kill_the_node_alone(machine):
-    send_signal(machine["pids"][:1], signal.SIGKILL)
-
-
-def destroy(machine):
-    kill(machine)
-    disks.wipe(machine["store"])
-
-
-def stop(machine):
-    send_signal(machine["pids"], signal.SIGSTOP)
-
-
-def wipe_under_it(machine):
-    disks.wipe(machine["store"])
-
-
-def corrupt_under_it(machine):
-    disks.corrupt(machine["store"], random.Random(1))
 
 
 moments = pytest.mark.parametrize("moment", ["start", "middle", "end"])
@@ -111,7 +85,7 @@ def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
     assert status["state"] == "paused" and status["missing_held_by"] == ["m0", "m2"]
     assert [machine["alive"] for machine in status["machines"]] == [False, True] * 2
     paced.release()
-    send_signal(m2["pids"], signal.SIGCONT)
+    go_on(m2)
     paced.finish()
 
 
@@ -122,7 +96,7 @@ def test_a_death_after_the_other_copy_was_ruined_pauses_the_job(jobs, drill, har
     stop(m1)
     harm(m3)
     paced.job.wait_for(lambda status: status["missing_blocks"])
-    send_signal(m1["pids"], signal.SIGCONT)
+    go_on(m1)
     paced.finish()
 
 
