@@ -1,5 +1,7 @@
 #include "jobs/model.hpp"
 
+#include "protocol/worker/pattern.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -178,13 +180,11 @@ std::uint32_t extra_rounds(const detail::Plan& plan, const detail::Step& step) {
   return extra;
 }
 
-// With as few blocks as here, one round gathers or spreads an array.
+// How a merge is cut into rounds is the engine's choice, and no part of what the job means.
 std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
                       const MergeChoice& choice) {
-  const std::size_t levels = choice.schedule.size();
-  if (merge.scan) return 2 * levels;
-  if (!merge.array || plan.decomposition.block_count() == 1) return levels;
-  return levels + (merge.array->keep ? choice.split_levels < levels : choice.split_levels > 0);
+  const auto stages = stages_of(choice, kind_of(merge), plan.decomposition.block_count());
+  return (stages.size() - 1) * (merge.scan ? 2 : 1);
 }
 
 }  // namespace

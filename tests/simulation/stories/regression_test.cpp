@@ -44,7 +44,7 @@ DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
     return Tile{.loud = mix(seed, block.id().value)};
   };
   job.load(load, Rereadable{});
-  job.repeat(5, [&] { job.each([](Tile&) {}); });
+  job.repeat(15, [&] { job.each([](Tile&) {}); });
   return {job.plan()};
 }
 
@@ -53,8 +53,21 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   scenario.declare = unchanging_job;
   scenario.job_time = 200s;
   scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 1}};
-  scenario.settings.commit_every = 1;
+  scenario.settings.commit_every = 3;
   EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
+}
+
+// The cut lies just before a value is handed back, and the next merge's schedule is a new record.
+TEST(Story, AWorkerRelaysAValueFromBeyondACutThatItHasNotHeardOf) {
+  Scenario scenario = plain_job(12, 12);
+  scenario.declare = random_job;
+  scenario.job.grid.ghost = 1;
+  scenario.hardware.crews.assign(12, 2);
+  scenario.job.grid.blocks = 24;
+  scenario.job_time = 10ms;
+  scenario.settings.commit_every = 2;
+  scenario.faults = {{.kind = "congestion", .wait = 200ms, .lasts = 5s}};
+  run_seeds(scenario, 200);
 }
 
 TEST(Story, TwoDamagedCopiesMendEachOther) {
