@@ -57,19 +57,6 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
 }
 
-// The cut lies just before a value is handed back, and the next merge's schedule is a new record.
-TEST(Story, AWorkerRelaysAValueFromBeyondACutThatItHasNotHeardOf) {
-  Scenario scenario = plain_job(12, 12);
-  scenario.declare = random_job;
-  scenario.job.grid.ghost = 1;
-  scenario.hardware.crews.assign(12, 2);
-  scenario.job.grid.blocks = 24;
-  scenario.job_time = 10ms;
-  scenario.settings.commit_every = 2;
-  scenario.faults = {{.kind = "congestion", .wait = 200ms, .lasts = 5s}};
-  run_seeds(scenario, 200);
-}
-
 TEST(Story, TwoDamagedCopiesMendEachOther) {
   Scenario scenario = job_with_one_commit(2, 8);
   scenario.hardware.fixed_ports = false;

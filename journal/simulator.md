@@ -1,0 +1,83 @@
+# The simulator: what it judges by, and what it found
+
+**Problem.** The promises must hold under faults that meet inside windows of a few milliseconds. Real
+processes give a few runs a second and cannot replay one. How to use it is in
+`tests/simulation/README.md`. Times here were taken on a busy shared host.
+
+## Choices
+
+**Judge by a serial model and by the disks, never by the protocol's own books.** The model takes
+every block through each step in turn and keeps a digest of every state and inbox. Each callback of
+the real run is compared with it as it begins, and each commit as it lands, so a failure shows at
+the first wrong step rather than in the answer. A first idea was a step counter inside each block's
+state. It was dropped before it was built: every state would have changed in every round, so commits
+would never have shared blobs, and bug 1 below lives exactly there.
+
+**A job that is not deterministic records its own dice.** The rolls travel in the state and come out
+in the last merge. The model runs again with them, and must give the same answer. That tests "one
+consistent history" without knowing which history won.
+
+**Aim the faults.** Half are set off by an event (a swap, a sync, a restore, a letter of some round)
+rather than by the time, and each run uses only some kinds, so that rare pairs meet. Some cuts,
+pauses and full disks never heal by themselves. When all of them healed, a job that simply waited
+passed the liveness check; letting them last found bugs 6 and 7.
+
+**Planted bugs stay out of `src/`.** They are edits to a copy, made at build time, all in one extra
+executable behind a switch. There are 16, and every checker catches at least one. They also measure
+the generator: "trust a replayed value" was first caught in seed 10,554, and in seed 815 once jobs
+often rolled a die just before a merge that they then read.
+
+A seed costs about 3 to 7 ms of one core.
+
+## Bugs found
+Rates are from the campaign that found each. Stories are in `tests/simulation/stories/`; each was
+seen to fail with its fix taken out.
+
+| | what was wrong | how often | fix | story |
+| --- | --- | --- | --- | --- |
+| 1 | If a commit landed before a node had read back the manifest of its own unchanged part, it deleted the part's blobs, took its disk for failing, and was evicted **with no fault at all** | 1 in 40,000 | 01e34d3 | `ACommitOfUnchangedBlocks...` |
+| 2 | A machine that returned with one bad blob **deleted the good ones** of that part. And two holders that had each lost a different blob paused the job for ever | 1 in 200 | 39f6dbd | `TwoDamagedCopiesMendEachOther` |
+| 3 | Damage to an older commit's copy counted as a failing disk, which evicted the machine or left the result with one copy | 1 in 25,000 | c763ea0 | `DamageToAnOldCopy...` |
+| 4 | A replay whose merged value came out differently took another way through the plan, and its letters broke an invariant in a survivor | 1 in 100,000 | f0884fc | `AReplayTakesAnotherWay...` |
+| 5 | A result made on a machine with a failing disk got no second copy, though another machine could take one | 1 in 100,000 | e363476 | none |
+| 6 | A coordinator cut off from the ledger alone was never replaced, since everyone still heard it | 1 in 800 | 4211ee4 | `ACoordinatorThatLosesOnlyTheLedger...` |
+| 7 | The only two working disks were cut off from each other: the two machines were evicted in turn for ever, waiting for a commit | 1 in 300,000 | f0a7f94 | `TheOnlyTwoDisksThatWork...` |
+| 8 | A worker that relayed a merged value from beyond a cut, and was then given the same orders again, raised its limit and **ran past the cut**. An invariant stopped it | 1 in 40,000 | 577fb24 | `AWorkerKeepsToItsLimit...` |
+| 9 | With long callbacks, a machine's shunning ran out before the next commit, so a lasting cut cost a rollback again and again | 1 in 150,000 | 0b3c1de | none |
+
+None of them gave a wrong answer.
+
+## Where the simulator was wrong
+- It wanted an ending under two lasting one-way cuts that left no two machines able to talk both
+  ways. TCP could not keep such a cut one-way for ever, so one now becomes two-way after 20 s.
+- It wanted an ending when every member's disk was full, and a repair when the only copy left had
+  rotted. The operator now frees the disks, and a repair is asked for only from a whole copy.
+- Its time limit ignored a disk that stays slow. The limit now counts that disk's real latency.
+- It wanted two copies of a result whenever two machines lived. With no second disk that works, the
+  design gives the answer from one.
+- It took the rollback that follows a callback's failure after a replay for a needless one.
+- The model counted the rounds of an array merge wrongly beyond 64 blocks.
+
+## At full scale
+65,536 blocks on 4,096 workers: two exchanges and two merges by 16,16,16,16, a commit every 2 rounds,
+and a silent death in the first merge's third level. The most that any one process sent and received:
+
+| machines | role | messages | bytes | peers |
+| --- | --- | --- | --- | --- |
+| 16 (4,096 blocks) | worker | 316 | 25 kB | 43 |
+| | coordinator | 2,564 | 0.55 MB | 16 |
+| 256 | worker | 282 | 24 kB | 61 |
+| | node | 2,724 | 4.3 MB | 93 |
+| | coordinator | 30,025 | 9.4 MB | 256 |
+| 1,000 | worker | 285 | 21 kB | 75 |
+| | node | 999 | 11 MB | 47 |
+| | coordinator | 111,401 | 31 MB | 1,000 |
+
+The record is 93 kB on 256 machines and 187 kB on 1,000, against etcd's 1,536.
+
+At first the coordinator sent each new record to every node itself. A record grows with the
+machines, so that was quadratic: **65 MB on 256 machines and 575 MB on 1,000**. At the 70 MiB/s of
+one stream that is an estimated 0.9 s and 8 s, on the connections that carry heartbeats. Records now
+go down a tree 16 wide (20372b8), and the coordinator tells directly only a node that is still behind
+after half a second. The price is a hop or two for each record, and the megabytes in the node rows.
+Up to 17 machines, the tree is the same star as before.

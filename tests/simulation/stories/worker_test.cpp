@@ -1,0 +1,59 @@
+// Stories that need only one worker, and an order of events that seeds seldom bring about.
+
+#include "protocol/worker.hpp"
+
+#include <gtest/gtest.h>
+
+#include <blockwork/job.hpp>
+
+namespace bw {
+namespace {
+
+// Keeps only the worker's last word on its progress.
+struct Listener : WorkerHost {
+  Time now() override { return {}; }
+  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+  void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage /*message*/) override {}
+  void hang_up(Life /*life*/) override {}
+  void enter_callback(BlockId /*block*/, Round /*round*/) override {}
+  void leave_callback() override {}
+  void check_input() override {}
+  void tell_node(FromWorker message) override {
+    if (const auto* told = std::get_if<Progress>(&message)) progress = *told;
+  }
+
+  Progress progress;
+};
+
+TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
+  Job<int> job(RunOptions{}, Grid{.blocks = 2});
+  job.load([](const Block&) { return 0; }, Rereadable{});
+  job.repeat(10, [] {});
+  const Life life(1);
+  const WorkerId self{MachineId(0), 0};
+  const WorkerId other{MachineId(0), 1};
+  const Epoch epoch(2);
+  const auto view = std::make_shared<View>();
+  view->epoch = epoch;
+  view->members.emplace_back().crew = {life, {1, 2}, {1, 2}};
+  view->placement.runs = {{{BlockId(0), BlockId(1)}, other, epoch},
+                          {{BlockId(1), BlockId(2)}, self, epoch}};
+
+  Listener host;
+  Worker worker(job.plan(), Settings{.commit_every = 5}, life, self.slot, host);
+  Orders orders{view, Generation(2), std::nullopt, {}, Cut{.stage = Cut::Stage::asking}};
+  worker.on_node_message(orders);
+  worker.flush();
+  ASSERT_EQ(host.progress.limit, Round(5));
+
+  // Others have heard of the cut, and have passed it.
+  worker.on_peer_message({epoch, other, ValueWanted{Round(6)}});
+  worker.on_peer_message({epoch, other, ValueGiven{Round(6), to_bytes(1)}});
+  orders.view = nullptr;
+  worker.on_node_message(orders);
+  worker.flush();
+  EXPECT_EQ(host.progress.limit, Round(5));
+}
+
+}  // namespace
+}  // namespace bw
