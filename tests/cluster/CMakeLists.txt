@@ -6,6 +6,7 @@ target_link_libraries(merge_job PRIVATE Blockwork::blockwork)
 
 add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
 target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
+
 add_library(shim MODULE shim.cpp)
 target_compile_options(shim PRIVATE -fno-sanitize=all)
 set_target_properties(shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>)

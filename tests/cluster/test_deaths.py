@@ -142,3 +142,13 @@ def test_clocks_that_jump(cluster, load):
     cluster.finish()
     times = [note["time"] for note in cluster.events("ended")]
     assert max(times) - min(times) > 86400 * 4000
+
+
+def test_a_clock_outside_the_dates_of_etcds_certificate_is_explained(cluster, drill):
+    m0, *_ = cluster.build(drill)
+    m0.shim.clock_offset_seconds = -86400 * 5000
+    cluster.start()
+    wait_until(lambda: "certificate is not yet valid" in m0.node.stderr, "the reason")
+    m0.shim.clock_offset_seconds = 0
+    cluster.wait_for_commit()
+    cluster.finish()

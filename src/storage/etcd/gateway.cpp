@@ -1,8 +1,10 @@
 #include "storage/etcd/gateway.hpp"
 
 #include <curl/curl.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "core/require.hpp"
 
@@ -24,6 +26,15 @@ std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* t
   return size;
 }
 
+// The job waits, since a clock or a certificate can be put right. But it must not look like a cut.
+void explain_bad_certificate(const std::string& url, const char* why) {
+  static std::atomic_flag explained;
+  if (explained.test_and_set()) return;
+  fmt::print(stderr,
+             "blockwork: cannot trust {} ({}); check --ledger-ca and this machine's clock\n", url,
+             why);
+}
+
 }  // namespace
 
 struct Gateway::Curl {
@@ -42,6 +53,7 @@ struct Gateway::Curl {
     curl_easy_setopt(easy, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(easy, CURLOPT_NOPROXY, "*");
     curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, error.data());
     curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, append_to);
     curl_easy_setopt(easy, CURLOPT_WRITEDATA, &reply);
     curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(place.endpoints.size()));
@@ -88,6 +100,7 @@ struct Gateway::Curl {
   CURL* easy = nullptr;
   curl_slist* headers = nullptr;
   std::string reply;
+  std::array<char, CURL_ERROR_SIZE> error{};
 };
 
 Gateway::Gateway(LedgerPlace place) : place_(std::move(place)), patience_(least_patience) {
@@ -128,6 +141,9 @@ Gateway::Outcome Gateway::attempt(std::string_view path, const std::string& requ
   curl_easy_setopt(curl_->easy, CURLOPT_POSTFIELDS, request.data());
   const CURLcode result = curl_->perform(deadline, abandoned_);
   if (result == CURLE_OK && curl_->info(CURLINFO_RESPONSE_CODE) == 200) return Outcome::answered;
+  if (result == CURLE_PEER_FAILED_VERIFICATION) {
+    explain_bad_certificate(place_.endpoints[member_], curl_->error.data());
+  }
   if (result == CURLE_OPERATION_TIMEDOUT) return Outcome::timed_out;
   // When an old connection breaks, libcurl tries a new one by itself: the error alone does not say.
   const bool sent = result != CURLE_COULDNT_CONNECT || curl_->info(CURLINFO_REQUEST_SIZE) > 0;
