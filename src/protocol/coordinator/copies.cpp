@@ -8,7 +8,7 @@ Copies::Copies(const Roll& roll, const View& view, Generation generation)
     const Contact& contact = roll.of(view.members[i]);
     if (!roll.present(contact)) continue;
     const Report& report = *contact.report;
-    present_.emplace(i, contact.node.address);
+    present_.emplace(i, &contact);
     for (const Hash manifest : report.holds) holders_[manifest].emplace_back(i);
     up_to_date_[i] = report.progress.generation == generation;
     if (!view.members[i].alive || report.store_failing || roll.hopeless(contact)) continue;
@@ -44,7 +44,8 @@ void Copies::mend(const Part& part) {
   for (const MachineId holder : part.holders) {
     Errand errand{part.manifest, {}};
     for (const MachineId other : part.holders) {
-      if (other != holder && present_.contains(other)) errand.sources.push_back(present_.at(other));
+      if (other != holder && present_.contains(other))
+        errand.sources.push_back(present_.at(other)->node.address);
     }
     if (present_.contains(holder) && !errand.sources.empty()) errands_[holder].push_back(errand);
   }
@@ -62,7 +63,14 @@ void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::s
   const std::size_t after = std::ranges::upper_bound(ring, source) - ring.begin();
   const std::size_t steps =
       std::clamp<std::size_t>((others + 1) * (index + 1) / (count + 1), 1, others);
-  errands_[ring[(after + steps - 1) % ring.size()]].push_back({manifest, {present_.at(source)}});
+  const Contact& from = *present_.at(source);
+  const auto further = [&](std::size_t more) {
+    return ring[(after + steps - 1 + more) % ring.size()];
+  };
+  std::size_t more = 0;
+  while (more < ring.size() && (further(more) == source || from.cut_from.contains(further(more))))
+    ++more;
+  errands_[further(more)].push_back({manifest, {from.node.address}});
 }
 
 }  // namespace bw

@@ -35,7 +35,7 @@ class Copies {
   void send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count);
 
   std::map<Hash, std::vector<MachineId>> holders_;
-  std::map<MachineId, Address> present_;
+  std::map<MachineId, const Contact*> present_;
   std::vector<bool> up_to_date_;      // by machine: it knows this generation
   std::vector<MachineId> keepers_;    // rising
   std::vector<MachineId> preferred_;  // those of them that are not shunned

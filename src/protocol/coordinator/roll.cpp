@@ -13,7 +13,7 @@ constexpr Duration grace_for_a_majority = 2s;
 constexpr Duration complaint_ripens_after = 2 * pace::heartbeat;
 
 constexpr Duration first_shunning = 5s;
-constexpr int most_quadruplings = 4;
+constexpr int most_doublings = 7;
 constexpr int hopeless_after_offences = 3;
 
 }  // namespace
@@ -80,7 +80,7 @@ void Roll::shun(const std::string& name) {
   Contact& contact = contacts_.at(name);
   if (shunned(contact)) return;
   contact.shunned_until =
-      context_.now + first_shunning * (1 << 2 * std::min(contact.offences++, most_quadruplings));
+      context_.now + first_shunning * (1 << std::min(contact.offences++, most_doublings));
 }
 
 Roll::Absences Roll::absences(const View& view) const {
@@ -130,6 +130,10 @@ std::vector<MachineId> Roll::outcasts(const View& view) {
     }
   }
   complaints_ = std::move(standing);
+  for (const auto& [from, to] : quarrels) {
+    contacts_.at(view.member(from).node.name).cut_from.insert(to);
+    contacts_.at(view.member(to).node.name).cut_from.insert(from);
+  }
 
   // Whoever is in the most quarrels goes first. Of two, one with blocks goes before one that only
   // has copies to give, and the coordinator's machine last.

@@ -17,6 +17,7 @@ struct Contact {
   // A machine that has caused trouble gets no blocks or copies for a while, if others can.
   Time shunned_until{};
   int offences = 0;
+  std::set<MachineId> cut_from;  // now or ever: its copies go to others, if there are any
 
   // The last directive sent to it.
   Directive told;

@@ -91,6 +91,19 @@ TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
   EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
 }
 
+TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
+  Scenario scenario = plain_job(4, 4);
+  scenario.declare = unchanging_job;
+  scenario.job_time = 300s;
+  scenario.settings.commit_every = 3;
+  scenario.faults = {{.kind = "pair-cut", .wait = 100ms, .machine = 1}};
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
+    EXPECT_LE(run.world().ledger.record()->tally.recoveries, 1) << "seed " << scenario.seed;
+  }
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
