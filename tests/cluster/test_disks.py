@@ -1,6 +1,7 @@
 """Separate machines whose disks are old, empty, corrupt, full or slow; and the pause."""
 
 import random
+import shutil
 
 import disks
 import pytest
@@ -115,3 +116,14 @@ def test_a_very_slow_disk(cluster, load):
     cluster.wait_until_lost(m0)
     m1.shim.slow_syncs(0)
     cluster.finish()
+
+
+def test_a_pause_ends_when_a_disk_is_moved_to_another_machine(cluster, drill):
+    m0, m1, m2 = cluster.build(drill).start()
+    cluster.wait_for_commit()
+    lose_all_but(cluster, m0)
+    disks.wipe(m2.dir)
+    shutil.copytree(m1.dir, m2.dir, symlinks=True)
+    m2.name = m1.name
+    m2.start()
+    assert alive(cluster.finish()) == ["m0", "m1"]

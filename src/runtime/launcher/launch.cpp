@@ -156,7 +156,7 @@ class Launcher {
     if (node && !ended_before && !is_our_turn_to_deliver(ledger, node->name)) {
       return point_elsewhere(*ledger.latest().record);
     }
-    if (holders.size() < 2) say("there was only one machine, so the result has only one copy");
+    if (holders.size() < 2) say("no second machine could keep it, so the result has only one copy");
     return result_of(job_.setup.plan, record, *bookmark);
   }
 
