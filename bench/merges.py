@@ -17,16 +17,16 @@ MACHINES = 16
 TARGET = 1.1
 
 
-def schedules(blocks):
-    """Every way of writing a power of two as a product of group sizes."""
+def schedules(blocks, largest):
+    """Every way of writing a power of two as a product of group sizes, the largest first."""
     if blocks == 1:
         return [[]]
-    return [[1 << bits, *rest] for bits in range(1, blocks.bit_length())
-            for rest in schedules(blocks >> bits)]
+    return [[1 << bits, *rest] for bits in range(1, min(blocks, largest).bit_length())
+            for rest in schedules(blocks >> bits, 1 << bits)]
 
 
 def ways(blocks):
-    fixed = [",".join(map(str, sizes)) for sizes in schedules(blocks)]
+    fixed = [",".join(map(str, sizes)) for sizes in schedules(blocks, blocks)]
     return ["auto", "auto/whole", *(f"{sizes}/{how}" for how in ("whole", "split") for sizes in fixed)]
 
 

@@ -26,6 +26,7 @@ struct MergeReport {
   std::uint64_t value_bytes = 0;    // of one block, as sampled
   double predicted_seconds = 0;
   // The slowest worker's best time, which includes any wait for blocks that came later.
+  // 0 if a recovery came between, and nobody timed the whole of it.
   double measured_seconds = 0;
 };
 

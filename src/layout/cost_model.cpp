@@ -10,6 +10,8 @@ namespace {
 
 constexpr NetworkSpeed inside_machine;
 constexpr double block_round_seconds = 40e-9;  // every block passes through every round
+constexpr double waking_seconds = 30e-6;       // a worker is slower to answer than a node's echo
+constexpr double sending_excess = 0.5;  // over the mean of sending a message and receiving one
 constexpr double letter_seconds = 100e-9;
 constexpr double copy_seconds_per_byte = 0.1e-9;
 constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
@@ -24,16 +26,19 @@ constexpr std::uint32_t widest_fan_out = 64;
 
 // One round as its busiest worker, or machine, sees it.
 struct Traffic {
-  double peers = 0;
+  double sources = 0;
+  double targets = 0;
   double bytes = 0;
 };
 
 double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
-  const double streams = std::max(traffic.peers, 1.0);
-  const double rate =
-      std::min(streams * network.stream_bytes_per_second, network.intake_bytes_per_second);
-  return std::min(traffic.peers, 1.0) * network.latency_seconds +
-         (streams - 1) * network.message_seconds + traffic.bytes / rate;
+  const double peers = traffic.sources + traffic.targets;
+  const double rate = std::min(std::max(peers, 1.0) * network.stream_bytes_per_second,
+                               network.intake_bytes_per_second);
+  const double further_messages = std::max(traffic.sources - 1, 0.0) * (1 - sending_excess) +
+                                  std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
+  return std::min(peers, 1.0) * (network.latency_seconds + waking_seconds) +
+         further_messages * network.message_seconds + traffic.bytes / rate;
 }
 
 }  // namespace
@@ -117,12 +122,12 @@ double CostModel::round_seconds(Stage from, Stage to) {
     const double most_peers = (shape(reach).*side).most_runs * (homes - 1);
     const auto flow = [&](std::uint64_t stride, double letters, double bytes_each) {
       const double away = (shape(stride).*side).most_runs * (1 - 1 / homes);
-      return Traffic{std::min(away * letters, most_peers), away * bytes_each};
+      return std::pair(std::min(away * letters, most_peers), away * bytes_each);
     };
-    const Traffic in = flow(to.stride, letters_in, runs * bytes / receivers);
-    const Traffic out = flow(from.stride, letters_out, bytes / senders);
-    if (runs > 1 && receivers > 1) return Traffic{in.peers + out.peers, in.bytes + out.bytes};
-    return receivers > senders ? out : in;
+    const auto [sources, bytes_in] = flow(to.stride, letters_in, runs * bytes / receivers);
+    const auto [targets, bytes_out] = flow(from.stride, letters_out, bytes / senders);
+    if (runs > 1 && receivers > 1) return Traffic{sources, targets, bytes_in + bytes_out};
+    return receivers > senders ? Traffic{0, targets, bytes_out} : Traffic{sources, 0, bytes_in};
   };
   const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
                                  seconds_for(crossing(&Shape::workers), inside_machine));
@@ -144,17 +149,17 @@ double CostModel::hand_back_seconds(std::uint32_t fan_out) {
                                            : facts_.sample.bytes_of(block_count_);
   const double chunk = std::min<double>(bytes, hand_back_chunk_bytes);
   const double neighbors = all.workers.per_run / all.machines.per_run - 1;
-  double seconds = seconds_for({neighbors, neighbors * bytes}, inside_machine);
+  double seconds = seconds_for({0, neighbors, neighbors * bytes}, inside_machine);
 
   // The first chunk goes all the way down, and the rest follow at the pace of the top machine.
   double left = all.machines.per_run - 1;
   const double widest = std::min<double>(fan_out, left);
   for (double senders = 1; left > 0; senders *= fan_out, left -= senders) {
     const double below = std::min<double>(fan_out, left);
-    seconds += seconds_for({below, below * chunk}, network_);
+    seconds += seconds_for({0, below, below * chunk}, network_);
   }
-  return seconds + seconds_for({widest, widest * (bytes - chunk)}, network_) -
-         seconds_for({widest, 0}, network_);
+  return seconds + seconds_for({0, widest, widest * (bytes - chunk)}, network_) -
+         seconds_for({0, widest, 0}, network_);
 }
 
 MergeChoice CostModel::price(Schedule schedule, std::uint32_t split_levels) {

@@ -62,7 +62,7 @@ class Worker {
   Block context(const Resident& block, const Leg& leg, std::int64_t iteration) const;
 
   // worker/merges.cpp: entering and leaving merges.
-  bool may_enter_merge(const Resident& block, const Leg& leg);
+  bool may_enter_merge(Resident& block, const Leg& leg);
   const Bytes* value_of_partner(const Resident& block);
   void enter_merge(Resident& block, const Leg& leg);
   void take_letters(Resident& block, const Leg& leg, std::span<Letter> letters);

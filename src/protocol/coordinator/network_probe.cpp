@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr int empty_repeats = 4;
 constexpr std::size_t nodes_for_message_cost = 16;
 constexpr std::size_t nodes_for_intake = 4;
+constexpr Duration long_enough = 20ms;  // for a small merge to wait for the repeats
 constexpr Duration give_up_after = 400ms;
 
 // Smaller values are not worth a probe. Volleys grow until one is slow enough to be trusted, but
@@ -68,7 +69,9 @@ bool NetworkProbe::on_echo(const Echo& echo) {
   const Volley volley = volleys_.front();
   volleys_.pop_front();
   ++volleys_done_;
-  record(volley, std::chrono::duration<double>(context_.host.now() - sent_at_).count());
+  const Duration time = context_.host.now() - sent_at_;
+  spent_ += time;
+  record(volley, std::chrono::duration<double>(time).count());
   return true;
 }
 
@@ -89,10 +92,15 @@ void NetworkProbe::record(const Volley& volley, double seconds) {
 
   const double bytes = static_cast<double>(volley.bytes) * volley.nodes;
   const double moving = std::max(seconds - 2 * network_.latency_seconds, seconds / 8) + 1e-6;
-  if (volley.nodes == 1) network_.stream_bytes_per_second = bytes / moving;
-  network_.intake_bytes_per_second = std::max(bytes / moving, network_.stream_bytes_per_second);
-  if (moving < trusted_seconds && 4 * bytes <= most_bytes_) {
-    volleys_.push_front({volley.nodes, 4 * volley.bytes, Lane::bulk});
+  double& rate =
+      volley.nodes == 1 ? network_.stream_bytes_per_second : network_.intake_bytes_per_second;
+  rate = volley.is_repeat ? std::max(rate, bytes / moving) : bytes / moving;
+  network_.intake_bytes_per_second =
+      volley.nodes == 1 ? rate : std::max(rate, network_.stream_bytes_per_second);
+  if (moving < trusted_seconds && !volley.is_repeat) {
+    // The first of any size also pays for fresh pages and a small window.
+    const bool grows = 4 * bytes <= most_bytes_;
+    volleys_.push_front({volley.nodes, (grows ? 4 : 1) * volley.bytes, Lane::bulk, !grows});
   } else if (volley.nodes == 1 && volleys_.size() == 1) {
     volleys_.front().bytes = volley.bytes / 2;
   }
@@ -101,7 +109,9 @@ void NetworkProbe::record(const Volley& volley, double seconds) {
 std::optional<NetworkSpeed> NetworkProbe::network_for(double value_bytes, const View& view) {
   if (others(view).empty()) return network_;
   if (value_bytes < least_bytes_worth_probing) {
-    return volleys_done_ >= 2 ? std::optional(network_) : std::nullopt;
+    const bool is_known =
+        volleys_done_ >= 2 * empty_repeats || (volleys_done_ >= 2 && spent_ > long_enough);
+    return is_known ? std::optional(network_) : std::nullopt;
   }
   if (most_bytes_ == 0) {
     most_bytes_ = static_cast<std::uint32_t>(

@@ -27,6 +27,7 @@ class NetworkProbe {
     std::size_t nodes;
     std::uint32_t bytes;  // of each echo
     Lane lane;
+    bool is_repeat = false;
   };
 
   std::vector<Address> others(const View& view) const;
@@ -39,6 +40,7 @@ class NetworkProbe {
   Time sent_at_{};
 
   std::size_t volleys_done_ = 0;
+  Duration spent_{};
   std::uint32_t most_bytes_ = 0;  // for one volley; 0 until bandwidth is asked for
   std::optional<double> one_echo_seconds_;
   std::optional<double> many_echoes_seconds_;

@@ -10,17 +10,24 @@ namespace {
 // Until a merge has a schedule nothing can be folded, so only about this much of its values is
 // made.
 constexpr std::uint64_t most_early_bytes = 4 << 20;
-constexpr Duration quick_combine = std::chrono::milliseconds(5);
+constexpr std::uint64_t least_ordered_bytes = 16 << 10;
 
 Round opening_of(const Resident& block, const Leg& leg) { return block.round - leg.cursor.level; }
 
 }  // namespace
 
-bool Worker::may_enter_merge(const Resident& block, const Leg& leg) {
-  if (!leg.awaits_schedule()) return true;
+// If not, the block is set to wait.
+bool Worker::may_enter_merge(Resident& block, const Leg& leg) {
+  if (!leg.awaits_schedule()) {
+    // Values that are made in the declared order are folded at once, in the cache.
+    const std::uint64_t bytes = schedules_.at(leg.merge->index).value_bytes;
+    return bytes < least_ordered_bytes || residents_.take_turn(block, order_.position_of(block.id));
+  }
   if (early_.round != block.round) early_ = {block.round};
   // However large they are, the sample needs two that the merge will combine.
-  return early_.bytes <= most_early_bytes || value_of_partner(block) != nullptr;
+  if (early_.bytes <= most_early_bytes || value_of_partner(block) != nullptr) return true;
+  residents_.park(block);
+  return false;
 }
 
 // The value that this block's will first be combined with, if that is here and waiting.
@@ -97,10 +104,12 @@ void Worker::sample_merge() {
     guard(first_of_pair, round, [&] {
       std::size_t combined = 0;
       // The first try also pays for cold code and fresh pages.
-      for (int tries = 0; tries < 2 && sample.combine_time < quick_combine; ++tries) {
+      sample.combine_time = Duration::max();
+      for (int tries = pair[0].size() <= most_early_bytes ? 3 : 1; tries > 0; --tries) {
+        const std::array copies{Bytes::copy_of(pair[0].text()), pair[1]};  // one to write over
         const Time start = host_.now();
-        combined = leg.merge->fold(pair).size();
-        sample.combine_time = host_.now() - start;
+        combined = leg.merge->fold(copies).size();
+        sample.combine_time = std::min(sample.combine_time, host_.now() - start);
       }
       sample.growth = static_cast<float>(2 * combined + 2) /
                       static_cast<float>(pair[0].size() + pair[1].size() + 2);

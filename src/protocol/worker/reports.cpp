@@ -83,6 +83,10 @@ void Worker::sample_state_size() {
     guard(block.id, block.round, [&] { bytes += write(block, nullptr); });
   }
   progress_.state_bytes = bytes * residents_.size() / count;
+  if (residents_.find(order_.root()) != nullptr) {  // it also saves the merged values
+    const Itinerary& itinerary = *journey_->itinerary;
+    progress_.state_bytes += serialized_size(itinerary.at(itinerary.last()).start);
+  }
   const Time end = host_.now();
   next_size_sample_ = end + std::max(between_size_samples, (end - start) * 200);
 }

@@ -78,8 +78,19 @@ void Residents::wake_first(Resident& block) {
   if (!std::exchange(block.queued, true)) runnable_.push_front(&block);
 }
 
+bool Residents::take_turn(Resident& block, std::uint32_t rank) {
+  if (&block == has_turn_) return true;
+  if (!std::exchange(block.queued, true)) in_line_.emplace(rank, &block);
+  return false;
+}
+
 Resident* Residents::next() {
+  has_turn_ = nullptr;
   if (idle()) return nullptr;
+  if (runnable_.empty() && loadable_.empty()) {
+    runnable_.push_back(in_line_.extract(in_line_.begin()).value().second);
+    has_turn_ = runnable_.back();
+  }
   auto& queue = runnable_.empty() ? loadable_ : runnable_;
   Resident* block = queue.front();
   queue.pop_front();

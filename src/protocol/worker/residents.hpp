@@ -3,6 +3,7 @@
 // The blocks on one worker: where each stands, the letters that wait for it, and which can run.
 
 #include <deque>
+#include <set>
 
 #include "protocol/worker/heat.hpp"
 #include "protocol/worker/pattern.hpp"
@@ -66,7 +67,11 @@ class Residents {
   void wake(Resident& block, bool first = false);
   void wake_first(Resident& block);
   Resident* next();
-  bool idle() const { return runnable_.empty() && loadable_.empty(); }
+  bool idle() const { return runnable_.empty() && loadable_.empty() && in_line_.empty(); }
+
+  // Queues a block behind all other work, and by `rank` among its like. True once its turn has
+  // come.
+  bool take_turn(Resident& block, std::uint32_t rank);
 
   // For a block that waits on something other than its letters, until wake_parked().
   void park(Resident& block);
@@ -85,6 +90,8 @@ class Residents {
   std::vector<Stretch> stretches_;
   std::deque<Resident*> runnable_;
   std::deque<Resident*> loadable_;
+  std::set<std::pair<std::uint32_t, Resident*>> in_line_;
+  const Resident* has_turn_ = nullptr;
   std::vector<Resident*> parked_;
   Round slowest_;
   std::deque<std::uint32_t> blocks_in_round_;  // from the slowest on

@@ -89,10 +89,11 @@ void Worker::load(Resident& block) {
 }
 
 bool Worker::prepare(Resident& block, const Leg& leg) {
-  if (!pass_cut(block, leg) || !may_enter_merge(block, leg)) {
+  if (!pass_cut(block, leg)) {
     residents_.park(block);
     return false;
   }
+  if (leg.opens_merge() && !may_enter_merge(block, leg)) return false;
   journey_->furthest = std::max(journey_->furthest, block.round);
   if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size());
   host_.enter_callback(block.id, block.round);
@@ -208,7 +209,9 @@ void Worker::on_peer_message(PeerMessage message) {
   } else if (const auto* wanted = std::get_if<ValueWanted>(&message.body)) {
     if (!journey_->values.on_wanted(message.from, *wanted)) raise_doubt("value-forgotten");
   } else {
-    on_value(journey_->values.on_given(std::get<ValueGiven>(message.body)));
+    const auto& given = std::get<ValueGiven>(message.body);
+    const bool is_as_before = journey_->values.on_given(given);
+    if (given.is_last) on_value(is_as_before);
   }
 }
 

@@ -80,10 +80,11 @@ void say_what_auto_chose(const Result& result) {
     const MergeReport& merge = result.merges[index];
     if (!merge.automatic || merge.schedule.empty()) continue;
     const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
-    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms, measured {:.2f} ms", index + 1,
+    const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
+    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", index + 1,
                     describe(merge.schedule, merge.split_levels),
                     merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
-                    merge.measured_seconds * 1000));
+                    merge.measured_seconds > 0 ? measured : ""));
   }
 }
 
