@@ -20,7 +20,7 @@ consistent history" without knowing which history won.
 **Aim the faults.** Half are set off by an event (a swap, a sync, a restore, a letter of some round)
 rather than by the time, and each run uses only some kinds, so that rare pairs meet. Some cuts,
 pauses and full disks never heal by themselves. When all of them healed, a job that simply waited
-passed the liveness check; letting them last found bugs 6 and 7.
+passed the liveness check; letting them last found bugs 6, 7 and 9.
 
 **Planted bugs stay out of `src/`.** They are edits to a copy, made at build time, all in one extra
 executable behind a switch. There are 16, and every checker catches at least one. They also measure
@@ -43,9 +43,11 @@ seen to fail with its fix taken out.
 | 6 | A coordinator cut off from the ledger alone was never replaced, since everyone still heard it | 1 in 800 | 4211ee4 | `ACoordinatorThatLosesOnlyTheLedger...` |
 | 7 | The only two working disks were cut off from each other: the two machines were evicted in turn for ever, waiting for a commit | 1 in 300,000 | f0a7f94 | `TheOnlyTwoDisksThatWork...` |
 | 8 | A worker that relayed a merged value from beyond a cut, and was then given the same orders again, raised its limit and **ran past the cut**. An invariant stopped it | 1 in 40,000 | 577fb24 | `AWorkerKeepsToItsLimit...` |
-| 9 | With long callbacks, a machine's shunning ran out before the next commit, so a lasting cut cost a rollback again and again | 1 in 150,000 | 0b3c1de | none |
+| 9 | A lasting cut between a machine and the one that backs it up evicted them in turn, a recovery each time | 1 in 150,000 | 6772b81 | `CopiesGoAroundACut...` |
 
-None of them gave a wrong answer.
+None of them gave a wrong answer. For bug 9 the first guess was wrong: shunning a machine for longer
+(0b3c1de, since undone) only slowed the turns down, and the same seed failed again. The coordinator
+now remembers which pairs were cut, and sends their copies elsewhere.
 
 ## Where the simulator was wrong
 - It wanted an ending under two lasting one-way cuts that left no two machines able to talk both
