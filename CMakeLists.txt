@@ -40,7 +40,7 @@ include(cmake/install.cmake)
 
 # A plain `make` does not install GoogleTest.
 find_package(GTest QUIET)
-if(GTest_FOUND)
+if(TARGET GTest::gmock)
   enable_testing()
   add_subdirectory(tests)
 endif()
