@@ -66,9 +66,10 @@ def test_coordinates(jobs, grid):
 
 @pytest.mark.parametrize("axes, shape", [(("y", "x"), (1, 1)), (("time", "y", "x"), (3, 1)),
                                          (("depth", "y", "x"), (1, 3))])
-@pytest.mark.parametrize("how", [{}, dict(format="NETCDF3_64BIT_OFFSET"), dict(records=True)])
-def test_absent_axes(jobs, axes, shape, how):
-    ocean = swirls((*shape, 30, 44), axes=axes, **how)
+@pytest.mark.parametrize("records", [False, True])
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT_OFFSET"])
+def test_absent_axes(jobs, axes, shape, records, format):
+    ocean = swirls((*shape, 12, 2000), axes=axes, records=records, format=format)
     assert checked_census(jobs, ocean, cuts=[f"{shape[0]},{shape[1]},2,3"])
 
 
@@ -105,6 +106,20 @@ def test_kinds_of_file(jobs, kind):
     assert checked_census(jobs, swirls((4, 3, 29, 43), **FILES[kind]), cuts=["", "3,2,3,4"])
 
 
+@pytest.mark.sanitized
+@pytest.mark.parametrize("how", [dict(storage=dict(chunksizes=(2, 2, 110, 170))),
+                                 dict(dtype=">f8", storage=dict(endian="big"), records=True)])
+def test_chunks_large_enough_to_be_mapped(jobs, how):
+    assert checked_census(jobs, swirls((3, 3, 250, 400), size=4, **how), cuts=["", "2,2,3,5"])
+
+
+def test_attributes_written_as_text(jobs):
+    path = swirls(SHAPE, **packed("i2", 1e-4)).write(jobs.folder / "ocean.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file["u"].setncattr("scale_factor", "2e-4")
+    assert check(census(jobs, path), path)
+
+
 def test_files_of_different_kinds_are_joined(jobs):
     whole = swirls((7, 3, 30, 44))
     parts = zip([0, 2, 3, 3, 6], [2, 3, 3, 6, 7], ["shuffled", "classic", "records", "cdf5", "nan"])
@@ -114,12 +129,13 @@ def test_files_of_different_kinds_are_joined(jobs):
         assert {row["snapshot"] for row in check(census(jobs, *paths, cut), *paths)} == set("0123456")
 
 
-def test_components_of_different_kinds_with_unwritten_chunks(jobs):
-    ocean = swirls(SHAPE)
+@pytest.mark.parametrize("zlib", [False, True])
+def test_components_of_different_kinds_with_unwritten_chunks(jobs, zlib):
+    ocean = swirls((4, 1, 200, 200), size=4)
     path = ocean.write(jobs.folder / "ocean.nc")
     with netCDF4.Dataset(path, "a") as file:
-        north = file.createVariable("north", "f8", ocean.axes, zlib=True, chunksizes=(1, 1, 10, 11))
-        north[:3, :, :20] = ocean.v[:3, :, :20]
+        north = file.createVariable("north", "f8", ocean.axes, zlib=zlib, chunksizes=(1, 1, 99, 190))
+        north[:3, :, :120] = ocean.v[:3, :, :120]
     assert check(census(jobs, path, "--v north --blocks 2,1,2,3"), path, "--v north")
 
 

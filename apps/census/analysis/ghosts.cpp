@@ -83,11 +83,13 @@ Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Bloc
       destinations.emplace_back(to, area);
     }
   }
+  // Asking for any cell brings its level in from the disk, and that belongs to the time of loading.
+  if (areas.empty()) areas.push_back({bounds.lower[y_axis], bounds.lower[x_axis], 1, 1});
   Rim rim;
   for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
     const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
     std::vector<Velocities> cells = copy_areas(*reader, source.encodings(t), bounds, areas);
-    for (std::size_t i = 0; i < areas.size(); ++i) {
+    for (std::size_t i = 0; i < destinations.size(); ++i) {
       rim[destinations[i].first].push_back({t, destinations[i].second, std::move(cells[i])});
     }
   }

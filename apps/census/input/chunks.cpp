@@ -49,6 +49,20 @@ std::optional<std::int64_t> Hdf5Dataset::offset() const {
   return offset;
 }
 
+std::optional<std::int64_t> Hdf5Dataset::chunk_offset(std::span<const std::size_t> origin) const {
+  // Versions of HDF5 differ on whether these offsets count a user block.
+  const hid_t properties = H5Fget_create_plist(file_);
+  hsize_t user_block = 1;
+  H5Pget_userblock(properties, &user_block);
+  H5Pclose(properties);
+  const std::vector<hsize_t> at(origin.begin(), origin.end());
+  haddr_t offset = HADDR_UNDEF;
+  hsize_t bytes = 0;
+  H5Dget_chunk_info_by_coord(dataset_, at.data(), nullptr, &offset, &bytes);
+  if (user_block != 0 || offset == HADDR_UNDEF || bytes == 0) return std::nullopt;
+  return offset;
+}
+
 bool Hdf5Dataset::read_chunk(std::span<const std::size_t> origin,
                              std::vector<std::byte>& stored) const {
   const std::vector<hsize_t> at(origin.begin(), origin.end());
@@ -86,7 +100,7 @@ void ChunkReader::load(const bw::Box& chunk) {
 }
 
 bool ChunkReader::load_directly(std::span<const std::size_t> origin) {
-  shape_ = storage_.grain;
+  shape_ = storage_.chunk;
   shuffled_ = storage_.shuffled && cell_bytes_ > 1;
   const std::size_t bytes = shape_.product() * cell_bytes_;
   if (!storage_.deflated) return dataset_.read_chunk(origin, cells_) && cells_.size() == bytes;

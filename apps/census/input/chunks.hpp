@@ -17,6 +17,9 @@ class Hdf5Dataset {
   // Where it starts in the file, if it is contiguous and has been written.
   std::optional<std::int64_t> offset() const;
 
+  // The same for the chunk that starts at a cell.
+  std::optional<std::int64_t> chunk_offset(std::span<const std::size_t> origin) const;
+
   // A chunk as it is stored. False if it was never written, or skipped one of the filters.
   bool read_chunk(std::span<const std::size_t> origin, std::vector<std::byte>& stored) const;
 

@@ -29,7 +29,7 @@ std::shared_ptr<const std::byte> map_stretch(const std::string& path, std::int64
   if (descriptor < 0) cannot_read(path, errno);
   const std::int64_t lead = offset % sysconf(_SC_PAGESIZE);
   const std::size_t length = lead + bytes;
-  void* const start = mmap(nullptr, length, PROT_READ, MAP_SHARED, descriptor, offset - lead);
+  void* const start = mmap(nullptr, length, PROT_READ, MAP_PRIVATE, descriptor, offset - lead);
   const int error = errno;
   close(descriptor);
   if (start == MAP_FAILED) cannot_read(path, error);

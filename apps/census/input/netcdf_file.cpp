@@ -110,6 +110,11 @@ std::string NetcdfFile::text(int variable, const char* attribute) const {
 std::vector<double> NetcdfFile::numbers(int variable, const char* attribute) const {
   std::size_t length = 0;
   if (nc_inq_attlen(id_, variable, attribute, &length) != NC_NOERR) return {};
+  if (const std::string written = text(variable, attribute); !written.empty()) {
+    char* end = nullptr;  // some programs write numbers as text
+    const double value = std::strtod(written.c_str(), &end);
+    if (*end == '\0') return {value};
+  }
   std::vector<double> values(length);
   if (nc_get_att_double(id_, variable, attribute, values.data()) != NC_NOERR) {
     refuse(fmt::format("the attribute {} is not a number; correct it with ncatted", attribute));

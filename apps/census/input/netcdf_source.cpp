@@ -7,79 +7,10 @@
 #include <map>
 
 #include "census/input/chunks.hpp"
-#include "census/input/mapped_file.hpp"
-#include "census/input/netcdf_axes.hpp"
+#include "census/input/file_reader.hpp"
 
 namespace census {
 namespace {
-
-struct InputFile {
-  std::string path;
-  FileStamp stamp;
-  std::int64_t first_snapshot = 0;
-  bw::Coords shape;
-  std::vector<Axis> stored;
-  Components<Variable> variables;
-  Components<Encoding> encodings{variables[0].encoding, variables[1].encoding};
-
-  // The part of `box` that the file holds, with snapshots counted from the file's first.
-  bw::Box part_of(bw::Box box) const {
-    box.lower[time_axis] -= first_snapshot;
-    box.upper[time_axis] -= first_snapshot;
-    return box.intersect({{0, 0, 0, 0}, shape});
-  }
-};
-
-// Reads each component from what was fetched or, if it is plain, from the file.
-class FileReader : public Reader {
- public:
-  FileReader(const InputFile& file, Mappings& mappings, const bw::Box& box, std::int64_t snapshot,
-             const Velocities& fetched)
-      : file_(file), mappings_(mappings), box_(box), snapshot_(snapshot), fetched_(fetched) {}
-
-  Components<Plane> read(std::int64_t level, const Area& area) override {
-    if (level != level_) planes_ = {whole_level(0, level), whole_level(1, level)};
-    level_ = level;
-    Components<Plane> planes = planes_;
-    for (const int c : {0, 1}) {
-      planes[c].first = planes[c].row(area.first_row - own_.first_row) +
-                        (area.first_column - own_.first_column) * file_.encodings[c].cell_bytes();
-    }
-    return planes;
-  }
-
-  void verify() const override {
-    if (FileStamp::of(file_.path) == file_.stamp) return;
-    throw bw::BadInput(fmt::format("{}: changed while it was being read; run again", file_.path));
-  }
-
- private:
-  Plane whole_level(int component, std::int64_t level) {
-    const Storage& storage = file_.variables[component].storage;
-    const std::int64_t row_bytes = own_.columns * file_.encodings[component].cell_bytes();
-    if (storage.kind != Storage::Kind::plain) {
-      const std::int64_t rows_before = (level - box_.lower[depth_axis]) * own_.rows;
-      return {fetched_[component].data() + rows_before * row_bytes, row_bytes};
-    }
-    const bw::Coords& strides = storage.strides;
-    const std::int64_t offset = storage.offset +
-                                (snapshot_ - file_.first_snapshot) * strides[time_axis] +
-                                level * strides[depth_axis] + own_.first_row * strides[y_axis];
-    mapped_[component] =
-        mappings_.map(file_.path, offset, own_.rows * strides[y_axis], own_.rows * row_bytes);
-    return {mapped_[component].get() + own_.first_column * strides[x_axis], strides[y_axis]};
-  }
-
-  const InputFile& file_;
-  Mappings& mappings_;
-  bw::Box box_;
-  Area own_ = Area::of(box_);
-  std::int64_t snapshot_;
-  const Velocities& fetched_;
-  std::int64_t level_ = -1;
-  Components<std::shared_ptr<const std::byte>> mapped_;
-  Components<Plane> planes_;
-};
 
 // One snapshot of a block, in a file's terms, and where its cells go.
 struct Order {
@@ -108,7 +39,7 @@ void fill_orders(const NetcdfFile& library, const InputFile& file, const Variabl
   for (const auto& [origin, orders] : chunks) {
     bw::Box chunk{bw::Coords(origin), file.shape};
     for (int axis = 0; axis < bw::max_axes; ++axis) {
-      chunk.upper[axis] = std::min(origin[axis] + variable.storage.grain[axis], file.shape[axis]);
+      chunk.upper[axis] = std::min(origin[axis] + variable.storage.chunk[axis], file.shape[axis]);
     }
     reader.load(chunk);
     for (const Order& order : orders) reader.copy(order.box, order.out);
@@ -126,7 +57,10 @@ class NetcdfSource : public Source {
   }
 
   const Axes& axes() const override { return axes_; }
-  bw::Coords grain() const override { return file_of(0).variables[0].storage.grain; }
+  bw::Coords grain() const override {
+    const Storage& storage = file_of(0).variables[0].storage;
+    return storage.kind == Storage::Kind::plain ? Source::grain() : storage.chunk;
+  }
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
     return file_of(snapshot).encodings;
   }
@@ -145,7 +79,7 @@ class NetcdfSource : public Source {
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
                                const Velocities& fetched) override {
-    return std::make_unique<FileReader>(file_of(snapshot), mappings_, box, snapshot, fetched);
+    return make_file_reader(file_of(snapshot), mappings_, box, snapshot, fetched);
   }
 
  private:
@@ -153,15 +87,15 @@ class NetcdfSource : public Source {
     const FileStamp stamp = FileStamp::of(path);
     const std::optional<ClassicHeader> classic = ClassicHeader::read(path);
     const NetcdfFile file(path);
-    const auto [axes, stored] =
+    const FileAxes grid =
         read_axes(file, {find_variable(file, names[0]), find_variable(file, names[1])});
-    const Components<Variable> variables{inspect_variable(file, classic, names[0], stored),
-                                         inspect_variable(file, classic, names[1], stored)};
-    files_.push_back({path, stamp, axes_.snapshots, axes.shape(), stored, variables});
+    const Components<Variable> variables{inspect_variable(file, classic, names[0], grid),
+                                         inspect_variable(file, classic, names[1], grid)};
+    files_.push_back({path, stamp, axes_.snapshots, grid.axes.shape(), grid.stored, variables});
     if (files_.size() == 1) {
-      axes_ = axes;
+      axes_ = grid.axes;
     } else {
-      join_axes(axes_, axes, files_[0].path, path);
+      join_axes(axes_, grid.axes, files_[0].path, path);
     }
   }
 
@@ -181,7 +115,7 @@ class NetcdfSource : public Source {
         bw::Bytes& cells =
             fetched[i][file.first_snapshot + t - boxes[i].lower[time_axis]][component];
         cells = bw::Bytes(box.cells() * file.encodings[component].cell_bytes());
-        add_order({box, cells.data()}, file.variables[component].storage.grain, chunks);
+        add_order({box, cells.data()}, file.variables[component].storage.chunk, chunks);
       }
     }
     if (!open_ || open_->path() != file.path) open_.emplace(file.path);

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "census/input/chunks.hpp"
+#include "census/kernel.hpp"
 
 namespace census {
 namespace {
@@ -66,21 +67,45 @@ Encoding read_encoding(const NetcdfFile& file, int variable, const std::string& 
   // clang-format on
 }
 
-void make_plain(Variable& variable, std::int64_t offset, std::endian order, const NetcdfFile& file,
-                const std::vector<Axis>& stored) {
+void make_plain(Variable& variable, std::vector<std::int64_t> offsets, std::endian order) {
   Storage& storage = variable.storage;
   storage.kind = Storage::Kind::plain;
-  storage.offset = offset;
+  storage.offsets = std::move(offsets);
   variable.encoding.swapped = order != std::endian::native;
-  const std::vector<int> dimensions = file.dimensions(storage.variable);
   std::int64_t stride = variable.encoding.cell_bytes();
-  for (std::size_t i = stored.size(); i-- > 0;) {
-    storage.strides[stored[i]] = stride;
-    stride *= static_cast<std::int64_t>(file.dimension_length(dimensions[i]));
-  }
+  for (int axis = x_axis; axis >= 0; stride *= storage.chunk[axis--])
+    storage.strides[axis] = stride;
 }
 
-void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const std::vector<Axis>& stored) {
+// None unless all are written, and they are few and large enough to be worth mapping: HDF5 finds
+// each by a search through all.
+std::vector<std::int64_t> chunk_offsets(const Variable& variable, const NetcdfFile& file,
+                                        const FileAxes& axes) {
+  constexpr std::int64_t most_chunks = 1024;
+  constexpr std::int64_t least_level_cells = 1 << 14;
+  const bw::Coords& chunk = variable.storage.chunk;
+  bw::Coords counts = axes.axes.shape();
+  for (int axis = 0; axis < bw::max_axes; ++axis)
+    counts[axis] = divide_up(counts[axis], chunk[axis]);
+  if (counts.product() > most_chunks || chunk[y_axis] * chunk[x_axis] < least_level_cells)
+    return {};
+
+  const Hdf5Dataset dataset(file.path(), variable.name);
+  std::vector<std::int64_t> offsets;
+  for (std::int64_t index = 0; index < counts.product(); ++index) {
+    std::vector<std::size_t> origin(axes.stored.size());
+    std::int64_t rest = index;
+    for (std::size_t i = origin.size(); i-- > 0; rest /= counts[axes.stored[i]]) {
+      origin[i] = rest % counts[axes.stored[i]] * chunk[axes.stored[i]];
+    }
+    const std::optional<std::int64_t> offset = dataset.chunk_offset(origin);
+    if (!offset) return {};
+    offsets.push_back(*offset);
+  }
+  return offsets;
+}
+
+void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const FileAxes& axes) {
   Storage& storage = variable.storage;
   int layout = 0;
   int endian = 0;
@@ -90,19 +115,21 @@ void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const std::vect
   const std::endian order = endian == NC_ENDIAN_BIG ? std::endian::big : std::endian::little;
   if (layout != NC_CHUNKED) {
     if (const auto offset = Hdf5Dataset(file.path(), variable.name).offset()) {
-      make_plain(variable, *offset, order, file, stored);
-    } else {
-      storage.grain[x_axis] = static_cast<std::int64_t>(
-          file.dimension_length(file.dimensions(storage.variable).back()));
+      return make_plain(variable, {*offset}, order);
     }
+    storage.chunk = {1, 1, 1, storage.chunk[x_axis]};
     return;
   }
 
-  for (std::size_t i = 0; i < stored.size(); ++i) {
-    storage.grain[stored[i]] = static_cast<std::int64_t>(chunk[i]);
+  for (std::size_t i = 0; i < axes.stored.size(); ++i) {
+    storage.chunk[axes.stored[i]] = static_cast<std::int64_t>(chunk[i]);
   }
   std::size_t count = 0;
   file.check(nc_inq_var_filter_ids(file.id(), storage.variable, &count, nullptr));
+  if (count == 0) {
+    std::vector<std::int64_t> offsets = chunk_offsets(variable, file, axes);
+    if (!offsets.empty()) return make_plain(variable, std::move(offsets), order);
+  }
   std::vector<unsigned> filters(count);
   file.check(nc_inq_var_filter_ids(file.id(), storage.variable, &count, filters.data()));
   storage.deflated = !filters.empty() && filters.back() == H5Z_FILTER_DEFLATE;
@@ -120,17 +147,18 @@ int find_variable(const NetcdfFile& file, const std::string& name) {
 }
 
 Variable inspect_variable(const NetcdfFile& file, const std::optional<ClassicHeader>& classic,
-                          const std::string& name, const std::vector<Axis>& stored) {
+                          const std::string& name, const FileAxes& axes) {
   const int id = find_variable(file, name);
-  Variable variable{name, {.variable = id}, read_encoding(file, id, name)};
+  Encoding encoding = read_encoding(file, id, name);
+  Variable variable{name, {.variable = id, .chunk = axes.axes.shape()}, std::move(encoding)};
   if (!classic) {
-    inspect_netcdf4(variable, file, stored);
+    inspect_netcdf4(variable, file, axes);
     return variable;
   }
   const ClassicHeader::Variable& place = classic->variables.at(id);
-  make_plain(variable, static_cast<std::int64_t>(place.offset), std::endian::big, file, stored);
+  make_plain(variable, {static_cast<std::int64_t>(place.offset)}, std::endian::big);
   if (place.has_records) {
-    variable.storage.strides[stored[0]] = static_cast<std::int64_t>(classic->record_bytes);
+    variable.storage.strides[axes.stored[0]] = static_cast<std::int64_t>(classic->record_bytes);
   }
   return variable;
 }

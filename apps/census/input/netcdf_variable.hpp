@@ -1,28 +1,27 @@
 #pragma once
 
 #include "census/input/classic_header.hpp"
-#include "census/input/netcdf_file.hpp"
-#include "census/input/source.hpp"
+#include "census/input/netcdf_axes.hpp"
 
 namespace census {
 
 // How u or v lies in one file.
 struct Storage {
   enum class Kind {
-    plain,    // in C order at a known offset, so that it can be mapped
+    plain,    // unfiltered and at known offsets, so that it can be mapped
     chunked,  // in chunks that ChunkReader decodes by itself
     opaque,   // only the NetCDF library can read it
   };
 
   Kind kind = Kind::opaque;
   int variable = 0;
+  bw::Coords chunk{1, 1, 1, 1};  // its shape; a contiguous variable is one chunk
 
-  // If plain, in bytes: where it starts, and the step along each axis.
-  std::int64_t offset = 0;
+  // If plain, in bytes: where each chunk starts, in C order, and the step along each axis in one.
+  std::vector<std::int64_t> offsets;
   bw::Coords strides{0, 0, 0, 0};
 
-  // Otherwise, the shape of what is read at once.
-  bw::Coords grain{1, 1, 1, 1};
+  // If chunked.
   bool shuffled = false;
   bool deflated = false;
 };
@@ -37,6 +36,6 @@ struct Variable {
 int find_variable(const NetcdfFile& file, const std::string& name);
 
 Variable inspect_variable(const NetcdfFile& file, const std::optional<ClassicHeader>& classic,
-                          const std::string& name, const std::vector<Axis>& stored);
+                          const std::string& name, const FileAxes& axes);
 
 }  // namespace census

@@ -1,8 +1,27 @@
 #include "census/input/source.hpp"
 
+#include <algorithm>
+
 #include "census/kernel.hpp"
 
 namespace census {
+
+Area Area::intersect(const Area& other) const {
+  const std::int64_t south = std::max(first_row, other.first_row);
+  const std::int64_t west = std::max(first_column, other.first_column);
+  const std::int64_t north = std::min(first_row + rows, other.first_row + other.rows);
+  const std::int64_t east = std::min(first_column + columns, other.first_column + other.columns);
+  return {south, west, std::max(north, south) - south, std::max(east, west) - west};
+}
+
+void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
+               std::int64_t out_stride_bytes) {
+  constexpr std::int64_t rows_ahead = 16;  // short rows far apart cost a wait for memory each
+  for (std::int64_t j = 0; j < rows; ++j) {
+    if (j + rows_ahead < rows) prefetch(from.row(j + rows_ahead), 1);
+    std::memcpy(out + j * out_stride_bytes, from.row(j), row_bytes);
+  }
+}
 
 std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxes) {
   std::vector<std::vector<Velocities>> nothing;
@@ -12,7 +31,6 @@ std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxe
 
 std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
                                    const bw::Box& box, std::span<const Area> areas) {
-  constexpr std::int64_t rows_ahead = 16;  // short rows far apart cost a wait for memory each
   const std::int64_t levels = box.shape()[depth_axis];
   const Components<std::int64_t> cell_bytes{encodings[0].cell_bytes(), encodings[1].cell_bytes()};
   std::vector<Velocities> copies;
@@ -26,10 +44,7 @@ std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& e
       for (const int c : {0, 1}) {
         const std::int64_t row_bytes = areas[i].columns * cell_bytes[c];
         std::byte* out = copies[i][c].data() + k * areas[i].rows * row_bytes;
-        for (std::int64_t j = 0; j < areas[i].rows; ++j) {
-          if (j + rows_ahead < areas[i].rows) prefetch(planes[c].row(j + rows_ahead), 1);
-          std::memcpy(out + j * row_bytes, planes[c].row(j), row_bytes);
-        }
+        copy_rows(planes[c], areas[i].rows, row_bytes, out, row_bytes);
       }
     }
   }

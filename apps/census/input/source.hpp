@@ -29,6 +29,7 @@ struct Area {
             box.upper[x_axis] - box.lower[x_axis]};
   }
   std::int64_t cells() const { return rows * columns; }
+  Area intersect(const Area& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
 
@@ -39,6 +40,9 @@ struct Plane {
 
   const std::byte* row(std::int64_t index) const { return first + index * stride_bytes; }
 };
+
+void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
+               std::int64_t out_stride_bytes);
 
 // Reads from one snapshot of one box.
 class Reader {

@@ -1,8 +1,9 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
 #include <charconv>
-#include <fstream>
+#include <cstdio>
 
 #include "census/output/decimal.hpp"
 #include "census/output/in_order.hpp"
@@ -55,9 +56,20 @@ bw::Bytes print_rows(const std::vector<Row>& rows, const Axes& axes) {
 }  // namespace
 
 void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path) {
-  std::ofstream file(path, std::ios::binary);
-  file << header;
-  InOrder<bw::Bytes> pieces([&](const bw::Bytes& text) { file << text.text(); });
+  const std::unique_ptr<std::FILE, decltype(&std::fclose)> file(std::fopen(path.c_str(), "w"),
+                                                                std::fclose);
+  const auto check = [&](bool done) {
+    if (!done) throw bw::JobFailed(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+  };
+  const auto write = [&](std::string_view text) {
+    check(file && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size());
+  };
+  write(header);
+  InOrder<bw::Bytes> pieces([&](const bw::Bytes& text) {
+    write(text.text());
+    // The disk works while more is printed, which leaves little for the final sync.
+    sync_file_range(fileno(file.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
+  });
   std::vector<Row> batch;
   const auto flush = [&] {
     pieces.add([&axes, rows = std::exchange(batch, {})] { return print_rows(rows, axes); });
@@ -69,10 +81,9 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
       if (batch.size() == rows_at_once) flush();
     }
   });
-  flush();
+  if (!batch.empty()) flush();
   pieces.finish();
-  file.close();
-  if (!file) throw bw::JobFailed(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+  check(std::fflush(file.get()) == 0);
 }
 
 }  // namespace census

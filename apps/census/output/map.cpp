@@ -144,9 +144,10 @@ class Map {
     return speeds;
   }
 
+  // A ring around the globe has no x, and an eddy on levels of no thickness no place at all.
   Point place(const Row& row) const {
-    const double x = std::isnan(row.eddy.x) ? axes_.x.values[0] : row.eddy.x;  // a ring has none
-    return {x_.place(x, width_), y_.place(row.eddy.y, height_)};
+    const auto or_edge = [](double place) { return std::isnan(place) ? 0 : place; };
+    return {or_edge(x_.place(row.eddy.x, width_)), or_edge(y_.place(row.eddy.y, height_))};
   }
 
   const Color& color_of(const Row& row) const {
