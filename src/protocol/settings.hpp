@@ -33,6 +33,8 @@ inline constexpr Duration pulse = 100ms;
 inline constexpr Duration silence = 1500ms;             // a machine not heard for this long is dead
 inline constexpr Duration silence_after_break = 300ms;  // or this long, once its connection broke
 inline constexpr Duration wait_for_members = 10s;  // at the start, and after everything stopped
+inline constexpr Duration disk_silence =
+    30s;  // a disk that answers nothing for this long has failed
 inline constexpr Duration longest_without_commit = 10min;
 
 }  // namespace pace

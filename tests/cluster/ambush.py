@@ -54,7 +54,7 @@ class Ambush:
         """A pause may stand only if both holders of the missing blocks have been harmed."""
         holders = set(job.status()["missing_held_by"])
         if len(holders) > 1 and holders <= self.harmed:
-            self.tally["jobs: restarted by the operator"] += blockwork("restart", job.dir).returncode == 0
+            self.tally["jobs: restarted by the operator"] |= blockwork("restart", job.dir).returncode == 0
         return job.process.poll() is not None
 
     def check(self, job, load):

@@ -108,7 +108,7 @@ class Storm:
         lost = status["missing_blocks"] and set(status["missing_held_by"]) <= self.ruined
         if lost and len(status["missing_held_by"]) > 1 and self.cluster.restart():
             self.note("restart")
-            self.tally["jobs: restarted by the operator"] += 1
+            self.tally["jobs: restarted by the operator"] = 1
         return status["state"] == "done"
 
     def settle(self):

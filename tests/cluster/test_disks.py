@@ -5,8 +5,9 @@ import shutil
 
 import disks
 import pytest
-from cluster import alive
+from cluster import Cluster, alive
 from harness import wait_until
+from shim import FOR_EVER
 
 
 def lose_all_but(cluster, survivor):
@@ -127,3 +128,11 @@ def test_a_pause_ends_when_a_disk_is_moved_to_another_machine(cluster, drill):
     m2.name = m1.name
     m2.start()
     assert alive(cluster.finish()) == ["m0", "m1"]
+
+
+@pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
+def test_a_disk_that_never_answers(cluster, drill, victim):
+    cluster.build(drill).start().wait_for_commit()
+    victim(cluster).shim.slow_syncs(FOR_EVER, "/pack")
+    assert cluster.finish()["recoveries"] > 0
+    assert cluster.events("store-stalled")

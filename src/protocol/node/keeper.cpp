@@ -68,7 +68,7 @@ void Keeper::look_for_copies() {
 
 void Keeper::put(Hash hash, Bytes blob, std::function<void()> done) {
   loose_.push_back(hash);
-  context_.host.store().put(hash, std::move(blob), [this, done = std::move(done)](bool ok) {
+  store_.put(hash, std::move(blob), [this, done = std::move(done)](bool ok) {
     if (!ok) on_write_failed();
     done();
   });
@@ -117,23 +117,23 @@ Keeper::Holding& Keeper::begin(Hash manifest, Holding::Origin origin) {
 
 void Keeper::read_manifest(Hash manifest) {
   Holding& holding = holdings_.at(manifest);
-  context_.host.store().get(
-      manifest, holding.lifeline.guard([this, manifest, &holding](std::optional<Bytes> blob) {
-        if (!blob) return on_lacking(manifest, {manifest});
-        holding.manifest = from_bytes<Manifest>(*blob);
-        check(manifest);
-      }));
+  store_.get(manifest,
+             holding.lifeline.guard([this, manifest, &holding](std::optional<Bytes> blob) {
+               if (!blob) return on_lacking(manifest, {manifest});
+               holding.manifest = from_bytes<Manifest>(*blob);
+               check(manifest);
+             }));
 }
 
 void Keeper::check(Hash manifest) {
   Holding& holding = holdings_.at(manifest);
   std::vector<Hash> hashes{manifest};
   for (const ManifestEntry& entry : *holding.manifest) hashes.push_back(entry.state);
-  context_.host.store().lacking(
-      std::move(hashes), holding.lifeline.guard([this, manifest](const std::vector<Hash>& lacking) {
-        if (!lacking.empty()) return on_lacking(manifest, lacking);
-        sync(manifest);
-      }));
+  store_.lacking(std::move(hashes),
+                 holding.lifeline.guard([this, manifest](const std::vector<Hash>& lacking) {
+                   if (!lacking.empty()) return on_lacking(manifest, lacking);
+                   sync(manifest);
+                 }));
 }
 
 void Keeper::sync(Hash manifest) {
@@ -143,7 +143,7 @@ void Keeper::sync(Hash manifest) {
     holding.held = true;
     changed_();
   });
-  context_.host.store().sync([this, on_synced](bool ok) {
+  store_.sync([this, on_synced](bool ok) {
     on_synced(ok);
     if (!ok) on_write_failed();
   });
@@ -162,8 +162,7 @@ void Keeper::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
 }
 
 void Keeper::on_fetched(Hash manifest, Hash hash, Bytes blob, const std::function<void()>& done) {
-  context_.host.store().put(hash, std::move(blob),
-                            [this, done](bool ok) { ok ? done() : on_write_failed(); });
+  store_.put(hash, std::move(blob), [this, done](bool ok) { ok ? done() : on_write_failed(); });
   if (--holdings_.at(manifest).fetching == 0) read_manifest(manifest);
 }
 
@@ -191,7 +190,7 @@ void Keeper::on_write_failed() {
 
 void Keeper::serve(const BlobsWanted& request) {
   for (const Hash hash : request.hashes) {
-    context_.host.store().get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
+    store_.get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
       if (!blob) distrust(hash);
       context_.host.send(to, Lane::bulk, BlobGiven{hash, std::move(blob)});
     });
@@ -218,6 +217,7 @@ void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 }
 
 void Keeper::tick() {
+  store_.tick();
   if (has_garbage_ && fenced_ && !record_.ending) collect_garbage();
   if (probe_at_ && context_.now >= *probe_at_) probe();
 }
@@ -225,8 +225,8 @@ void Keeper::tick() {
 void Keeper::probe() {
   probe_at_.reset();
   const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
-  context_.host.store().put(hash_of(blob), blob, [this](bool written) {
-    context_.host.store().sync([this, written](bool synced) {
+  store_.put(hash_of(blob), blob, [this](bool written) {
+    store_.sync([this, written](bool synced) {
       writable_ = written && synced;
       if (!writable_) probe_at_ = context_.now + between_probes;
       // Copies that a failure made it drop may be whole after all.
@@ -249,19 +249,19 @@ void Keeper::collect_garbage() {
     for (const ManifestEntry& entry : *holding.manifest) kept.push_back(entry.state);
   }
   has_garbage_ = false;
-  context_.host.store().keep_only(std::move(kept));
+  store_.keep_only(std::move(kept));
 }
 
 std::set<Hash> Keeper::holds() const {
   std::set<Hash> held;
   for (const auto& [manifest, holding] : holdings_) {
-    if (holding.held) held.insert(manifest);
+    if (holding.held && !store_.stalled()) held.insert(manifest);
   }
   return held;
 }
 
 bool Keeper::checking() const {
-  return std::ranges::any_of(holdings_, [](const auto& entry) {
+  return !store_.stalled() && std::ranges::any_of(holdings_, [](const auto& entry) {
     return entry.second.origin == Holding::Origin::found && !entry.second.held;
   });
 }

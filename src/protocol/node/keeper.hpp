@@ -5,13 +5,14 @@
 // name.
 
 #include "protocol/node/transfer.hpp"
+#include "protocol/node/watched_store.hpp"
 
 namespace bw {
 
 class Keeper {
  public:
   Keeper(NodeContext& context, std::function<void()> changed)
-      : context_(context), changed_(std::move(changed)) {}
+      : context_(context), store_(context), changed_(std::move(changed)) {}
 
   void on_record(const Record& record);
 
@@ -27,7 +28,7 @@ class Keeper {
 
   std::set<Hash> holds() const;
   bool checking() const;
-  bool failing() const { return spoiled_ || !writable_; }
+  bool failing() const { return spoiled_ || !writable_ || store_.stalled(); }
 
  private:
   struct Holding {
@@ -55,6 +56,7 @@ class Keeper {
   void collect_garbage();
 
   NodeContext& context_;
+  WatchedStore store_;
   std::function<void()> changed_;
   Record record_;
   std::map<Hash, Holding> holdings_;  // by manifest

@@ -1,0 +1,57 @@
+#pragma once
+
+// The machine's store, watched for a disk that stops answering while its node lives on. Every
+// commit would wait for it.
+
+#include "protocol/context.hpp"
+
+namespace bw {
+
+class WatchedStore final : public Store {
+ public:
+  explicit WatchedStore(NodeContext& context) : context_(context) {}
+
+  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
+    context_.host.store().put(hash, std::move(blob), watch(std::move(done)));
+  }
+  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+    context_.host.store().get(hash, watch(std::move(done)));
+  }
+  void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
+    context_.host.store().lacking(std::move(hashes), watch(std::move(done)));
+  }
+  void sync(std::function<void(bool)> done) override {
+    context_.host.store().sync(watch(std::move(done)));
+  }
+  void keep_only(std::vector<Hash> hashes) override {
+    context_.host.store().keep_only(std::move(hashes));
+  }
+
+  void tick() {
+    if (stalled_ || unanswered_ == 0 || context_.now - heard_at_ < patience_) return;
+    stalled_ = true;
+    context_.host.note("store-stalled", context_.self.store + " does not answer");
+  }
+
+  bool stalled() const { return stalled_; }
+
+ private:
+  template <class Answer>
+  std::function<void(Answer)> watch(std::function<void(Answer)> done) {
+    if (unanswered_++ == 0) heard_at_ = context_.now;
+    return [this, done = std::move(done)](Answer answer) {
+      --unanswered_;
+      heard_at_ = context_.now;
+      if (std::exchange(stalled_, false)) patience_ *= 2;  // it was only slow, or had much to do
+      done(std::move(answer));
+    };
+  }
+
+  NodeContext& context_;
+  std::size_t unanswered_ = 0;
+  Time heard_at_{};
+  Duration patience_ = pace::disk_silence;
+  bool stalled_ = false;
+};
+
+}  // namespace bw
