@@ -16,9 +16,14 @@ constexpr double letter_seconds = 100e-9;
 constexpr double copy_seconds_per_byte = 0.1e-9;
 constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
 
-// Values that wait for their fold beyond this much have left the cache, and are on fresh pages.
+// Values that wait for their fold leave the cache, and then need fresh pages.
 constexpr double cache_bytes = 1 << 20;
 constexpr double cold_seconds_per_byte = 0.1e-9;
+constexpr double recycled_bytes = 32 << 20;
+constexpr double fresh_seconds_per_byte = 1e-9;
+
+// In a split round every machine sends and receives at once, and each waits for the slowest.
+constexpr double split_crowding = 1.5;
 
 // Below this, splitting could save less than a noisy measurement can promise.
 constexpr std::uint64_t least_split_bytes = 16 << 10;
@@ -39,6 +44,15 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
                                   std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
   return std::min(peers, 1.0) * (network.latency_seconds + waking_seconds) +
          further_messages * network.message_seconds + traffic.bytes / rate;
+}
+
+// The cost of holding `bytes` at once, beyond the two values that any fold needs.
+double waiting_seconds(double bytes, double value_bytes) {
+  const auto beyond = [&](double room) {
+    return std::max(0.0, bytes - std::max(room, 2 * value_bytes));
+  };
+  return beyond(cache_bytes) * cold_seconds_per_byte +
+         beyond(recycled_bytes) * fresh_seconds_per_byte;
 }
 
 }  // namespace
@@ -130,12 +144,12 @@ double CostModel::round_seconds(Stage from, Stage to) {
     return receivers > senders ? Traffic{0, targets, bytes_out} : Traffic{sources, 0, bytes_in};
   };
   const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
-                                 seconds_for(crossing(&Shape::workers), inside_machine));
+                                 seconds_for(crossing(&Shape::workers), inside_machine)) *
+                        (runs > 1 && receivers > 1 ? split_crowding : 1);
   // A worker's share of one group's values is all there before any of it is folded.
   const double together = std::max(1.0, receivers / shape(reach).workers.per_run);
-  const double waiting = together * runs * bytes / receivers - std::max(cache_bytes, 2 * bytes);
   const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers) +
-                           std::max(0.0, waiting) / together * cold_seconds_per_byte +
+                           waiting_seconds(together * runs * bytes / receivers, bytes) / together +
                            (receivers > 1 ? bytes / receivers * copy_seconds_per_byte : 0);
   const double seconds = moving + shape(to.stride).workers.most_runs * receiving +
                          shape(1).workers.most_runs * block_round_seconds;

@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr int empty_repeats = 4;
 constexpr std::size_t nodes_for_message_cost = 16;
+constexpr double most_message_share = 0.25;  // of the latency
 constexpr std::size_t nodes_for_intake = 4;
 constexpr Duration long_enough = 20ms;  // for a small merge to wait for the repeats
 constexpr Duration give_up_after = 400ms;
@@ -75,23 +76,29 @@ bool NetworkProbe::on_echo(const Echo& echo) {
   return true;
 }
 
-void NetworkProbe::record(const Volley& volley, double seconds) {
+void NetworkProbe::record_empty(std::size_t nodes, double seconds) {
   // Load on either machine only ever adds to a time, so the least is kept.
-  if (volley.lane == Lane::control) {
-    auto& least = volley.nodes == 1 ? one_echo_seconds_ : many_echoes_seconds_;
-    least = std::min(seconds, least.value_or(seconds));
-    network_.latency_seconds = one_echo_seconds_.value_or(seconds) / 2;
-    if (volley.nodes == 1) return;
-    // Each further node was one message out and one in.
-    const double extra = *many_echoes_seconds_ - 2 * network_.latency_seconds;
-    network_.message_seconds =
-        std::max(extra / 2 / (volley.nodes - 1), NetworkSpeed().message_seconds);
-    return;
-  }
+  auto& least = nodes == 1 ? one_echo_seconds_ : many_echoes_seconds_;
+  least = std::min(seconds, least.value_or(seconds));
+  const double one_way = one_echo_seconds_.value_or(seconds) / 2;
+  if (!many_echoes_seconds_) network_.latency_seconds = one_way;
+  if (nodes == 1) return;
+
+  // Each further node was one message out and one in. But on busy machines most of the extra is the
+  // wait for the slowest, which a round pays only once.
+  const double extra = std::max(*many_echoes_seconds_ / 2 - one_way, 0.0);
+  const auto further = static_cast<double>(nodes - 1);
+  network_.message_seconds = std::max(std::min(extra / further, one_way * most_message_share),
+                                      NetworkSpeed().message_seconds);
+  network_.latency_seconds = one_way + std::max(extra - further * network_.message_seconds, 0.0);
+}
+
+void NetworkProbe::record(const Volley& volley, double seconds) {
+  if (volley.lane == Lane::control) return record_empty(volley.nodes, seconds);
   if (volley.bytes == 0) return;
 
   const double bytes = static_cast<double>(volley.bytes) * volley.nodes;
-  const double moving = std::max(seconds - 2 * network_.latency_seconds, seconds / 8) + 1e-6;
+  const double moving = std::max(seconds - one_echo_seconds_.value_or(0), seconds / 8) + 1e-6;
   double& rate =
       volley.nodes == 1 ? network_.stream_bytes_per_second : network_.intake_bytes_per_second;
   rate = volley.is_repeat ? std::max(rate, bytes / moving) : bytes / moving;

@@ -31,6 +31,7 @@ class NetworkProbe {
   };
 
   std::vector<Address> others(const View& view) const;
+  void record_empty(std::size_t nodes, double seconds);
   void record(const Volley& volley, double seconds);
 
   NodeContext& context_;
