@@ -69,7 +69,8 @@ def test_coordinates(jobs, grid):
 @pytest.mark.parametrize("records", [False, True])
 @pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT_OFFSET"])
 def test_absent_axes(jobs, axes, shape, records, format):
-    ocean = swirls((*shape, 12, 2000), axes=axes, records=records, format=format)
+    ocean = swirls((*shape, 12, 2000), axes=axes, records=records, format=format,
+                   y=np.arange(12) * 0.18)
     assert checked_census(jobs, ocean, cuts=[f"{shape[0]},{shape[1]},2,3"])
 
 

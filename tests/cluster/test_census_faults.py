@@ -42,6 +42,8 @@ def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, 
     assert job.outcome()["recoveries"] >= 1
     assert not (job.dir / victim).exists()
     assert catalog.read_bytes() == expected
+    # A callback that is not deterministic would still give the answer, but by the slow path.
+    assert not [note for note in job.events() if note["event"].endswith("-differs")]
 
 
 @pytest.mark.parametrize("round", [1, 6])
