@@ -3,6 +3,7 @@
 
 The job's time is all of `run`: launch, load, ghost swaps, commits and the merge of the answer.
 """
+import ctypes
 import importlib.util
 import os
 import sys
@@ -17,6 +18,7 @@ VENV = ROOT / "build/venv"
 BLOCKS = 4  # along each of two periodic axes
 SIDE = 512  # of a block of float32, which makes 1 MiB
 ROUNDS = 500
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3  # malloc.h
 
 
 def stencil(tile):
@@ -69,6 +71,9 @@ def as_job(answers):
 
 def main():
     SCRATCH.mkdir(parents=True, exist_ok=True)
+    # Workers keep freed memory for the next temporary, so the bare loop gets that advantage too.
+    ctypes.CDLL(None).mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, 1 << 30)
     answers = []
     job, bare = alternate(lambda: as_job(answers), lambda: bare_loop(answers))
     expect(all(answer == answers[0] for answer in answers), "the job and the bare loop disagree")

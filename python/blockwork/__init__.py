@@ -1,6 +1,6 @@
 """Block-parallel analysis that survives dead machines. Start reading at `Job`."""
 
-from ._block import Block, Merged, Moment, Outbox
+from ._block import Block, Merged, Moment, Outbox, Postbox
 from ._census import census
 from ._engine import Links
 from ._errors import BadInput, JobFailed
@@ -10,5 +10,5 @@ from ._options import arguments
 
 __all__ = [
     "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
-    "Result", "arguments", "census",
+    "Postbox", "Result", "arguments", "census",
 ]

@@ -100,27 +100,31 @@ class Block(Moment):
             raise ValueError(f"the input has shape {source.shape}, but the grid {self.grid.cells}")
         own = source[self.bounds]
         if isinstance(own, np.ma.MaskedArray):
-            own = own.astype(np.result_type(own.dtype, np.float32)).filled(np.nan)
+            own = np.ma.filled(own.astype(np.result_type(own.dtype, np.float32)), np.nan)
         own = np.asarray(own)
         array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
         array[self.interior] = own
         return array
 
 
-class Outbox:
-    """Takes one block's messages for one round."""
+class Postbox:
+    """Takes one block's messages for a redistribution."""
 
     def __init__(self, lent: Any) -> None:
         self._lent = lent
 
+    def send(self, to: int, message: Any) -> None:
+        """Copies any picklable `message` now. A block may be sent any number, or none."""
+        self._lent.send(operator.index(to), _pickling.pack(message))
+
+
+class Outbox(Postbox):
+    """Takes one block's messages for one round of an exchange."""
+
     @property
     def links(self) -> list[int]:
-        """The blocks that this one may send to, by rising id."""
+        """The only blocks that this one may send to, by rising id."""
         return self._lent.links()
-
-    def send(self, to: int, message: Any) -> None:
-        """Copies any picklable `message` now. A link takes any number in a round, or none."""
-        self._lent.send(operator.index(to), _pickling.pack(message))
 
 
 def _takes_block(callback: Callable, others: int) -> bool:

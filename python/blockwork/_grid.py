@@ -10,7 +10,7 @@ Neighbors = Literal["all", "faces"]
 Slices = tuple[slice, ...]
 
 
-def _numbers(given: int | Sequence[int]) -> list[int]:
+def whole_numbers(given: int | Sequence[int]) -> list[int]:
     return [operator.index(n) for n in (given if isinstance(given, Iterable) else [given])]
 
 
@@ -36,8 +36,8 @@ class Grid:
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
                  cuts: Sequence[Sequence[int]] = ()) -> None:
         self._decomposition = _engine.Decomposition(
-            _numbers(cells), _numbers(blocks), _numbers(ghost), [bool(p) for p in periodic],
-            [_numbers(along) for along in cuts])
+            whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
+            [bool(p) for p in periodic], [whole_numbers(along) for along in cuts])
         self.cells: tuple[int, ...] = self._decomposition.cells()
         self.blocks: tuple[int, ...] = self._decomposition.blocks()
         self.ghost: tuple[int, ...] = self._decomposition.ghost()
@@ -51,11 +51,11 @@ class Grid:
 
     def block_at(self, position: Sequence[int]) -> int:
         """The inverse of `position`. Wraps along periodic axes; IndexError past other edges."""
-        return self._decomposition.block_at(_numbers(position))
+        return self._decomposition.block_at(whole_numbers(position))
 
     def owner(self, cell: Sequence[int]) -> int:
         """The block that holds a cell. Wraps along periodic axes; IndexError past other edges."""
-        return self._decomposition.owner(_numbers(cell))
+        return self._decomposition.owner(whole_numbers(cell))
 
     def bounds(self, block: int) -> Slices:
         """Picks a block's own cells out of an array of the whole grid."""
@@ -73,9 +73,9 @@ class Grid:
     def adjacent(self, neighbors: Neighbors = "all", axes: Sequence[int] = ()) -> _engine.Links:
         """Links between adjacent blocks, along the given axes only (by default, all of them)."""
         return _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors),
-                                      _numbers(axes))
+                                      whole_numbers(axes))
 
     def links(self, targets_of: Callable[[int], Iterable[int]]) -> _engine.Links:
         """Any graph: `targets_of(block)` gives the blocks to which that one may send."""
-        targets = [_numbers(list(targets_of(block))) for block in range(self.block_count)]
+        targets = [whole_numbers(list(targets_of(block))) for block in range(self.block_count)]
         return _engine.Links(self._decomposition, targets)

@@ -40,7 +40,8 @@ def hash_of_code() -> str:
 
 
 def _topmost_entries(path: str) -> list[str]:
-    entries, waiting = [], deque([path])
+    entries: list[str] = []
+    waiting = deque([path])
     while waiting and len(entries) < _MOST_ENTRIES_OF_A_STORE:
         entries.append(waiting.popleft())
         if os.path.isdir(entries[-1]):

@@ -6,8 +6,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import _engine, _fields, _forking, _identity, _options, _pickling
-from ._block import Merged, Moment, Outbox, with_block
+from . import _engine, _fields, _forking, _identity, _merging, _options, _pickling
+from ._block import Merged, Moment, Outbox, Postbox, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, neighbors_named
 
@@ -57,7 +57,7 @@ class Job:
     def order(self, blocks: Sequence[int] | Literal["morton"]) -> None:
         """The order in which merges see the blocks: a permutation of their ids. C by default."""
         morton = isinstance(blocks, str) and blocks == "morton"
-        ids = self.grid._decomposition.morton_order() if morton else blocks
+        ids: Any = self.grid._decomposition.morton_order() if morton else blocks
         self._plan.order([operator.index(block) for block in ids])
 
     def hint(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
@@ -118,7 +118,7 @@ class Job:
         The inbox is a list of (sender, message), by rising sender and then in the order of sending.
         `receive` may return a new state, as in `each`.
         """
-        self._exchange(links, send, receive, until_quiet=False)
+        self._plan.exchange(links, self._sender(send, Outbox), self._receiver(receive))
 
     def exchange_until_quiet(self, links: _engine.Links, send: Callable[..., None],
                              receive: Callable[..., Any]) -> None:
@@ -127,16 +127,70 @@ class Job:
         Every block may send in the first round; after that, only the blocks that have just
         received something are called.
         """
-        self._exchange(links, send, receive, until_quiet=True)
+        self._plan.exchange_until_quiet(links, self._sender(send, Outbox), self._receiver(receive))
 
-    def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T]) -> Merged[T]:
+    def redistribute(self, send: Callable[..., None], receive: Callable[..., Any],
+                     ways: int = 8) -> None:
+        """An exchange in which any block may send to any other: `send(state, postbox)`.
+
+        Messages are routed, so that in each round a block writes to fewer than `ways` others.
+        """
+        self._plan.redistribute(self._sender(send, Postbox), self._receiver(receive), ways)
+
+    def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T], *,
+              schedule: Sequence[int] = ()) -> Merged[T]:
         """Combines `value_of(state)` of every block, once each and in the declared order.
 
         `combine(earlier, later)` is associative and returns the result. Its arguments are its own,
-        so it may build the result in one of them.
+        so it may build the result in one of them. `schedule` overrides --schedule for this merge.
         """
         call = with_block(value_of, self.grid, 1)
-        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state), combine))
+        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state), combine,
+                                                  _merging.hints(schedule)))
+
+    def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
+             receive: Callable[..., Any], *, schedule: Sequence[int] = ()) -> Merged[T]:
+        """A merge that also calls `receive(state, before)`: to number things across blocks, say.
+
+        `before` is `initial` and the values of all earlier blocks, combined. The merge's own result
+        leaves out `initial`. `receive` may return a new state.
+        """
+        call, tell = with_block(value_of, self.grid, 1), with_block(receive, self.grid, 2)
+        return Merged(self.grid, self._plan.scan(
+            lambda state, lent: call(lent, state), initial, combine,
+            lambda state, before, lent: _new_or(state, tell(lent, state, before)),
+            _merging.hints(schedule)))
+
+    def merge_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
+                     combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
+                     finish: Callable[[np.ndarray], Any] = np.asarray, *,
+                     schedule: Sequence[int] = (), split: bool | None = None) -> Merged:
+        """A merge of large arrays, such as maps or histograms, which goes radix-k where that pays.
+
+        `value_of(state)` has the given shape. `combine` works element by element, as `np.add` does,
+        since it is given flat pieces. The result is `finish(merged array)`. `split` forces radix-k
+        on or off.
+        """
+        elements = _merging.Elements(shape, dtype)
+        return Merged(self.grid, self._merge_arrays(
+            elements, value_of, combine, lambda memory: finish(elements.whole(memory)), False,
+            _merging.hints(schedule, split)))
+
+    def spread_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
+                      combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
+                      keep: Callable[..., Any], *, schedule: Sequence[int] = (),
+                      split: bool | None = None) -> None:
+        """As `merge_arrays`, but the flattened result is left spread evenly over the blocks.
+
+        `keep(state, first, share)` gets a block's share and the index of its first element.
+        """
+        elements, call = _merging.Elements(shape, dtype), with_block(keep, self.grid, 3)
+
+        def keeper(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
+            return _new_or(state, call(lent, state, first, elements.piece(memory)))
+
+        self._merge_arrays(elements, value_of, combine, keeper, True,
+                           _merging.hints(schedule, split))
 
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
@@ -206,17 +260,26 @@ class Job:
         self._plan.run(run_options, identity, _forking.Hooks(), deliver)
         return results[0]
 
-    def _exchange(self, links: _engine.Links, send: Callable, receive: Callable,
-                  until_quiet: bool) -> None:
-        call_send = with_block(send, self.grid, 2)
-        call_receive = with_block(receive, self.grid, 2)
+    def _sender(self, send: Callable, box: type[Postbox]) -> Callable:
+        call = with_block(send, self.grid, 2)
+        return lambda state, lent_box, lent: call(lent, state, box(lent_box))
+
+    def _receiver(self, receive: Callable) -> Callable:
+        call = with_block(receive, self.grid, 2)
 
         def receiver(state: Any, messages: list, lent: Any) -> Any:
             inbox = [(sender, _pickling.unpack(parts)) for sender, parts in messages]
-            return _new_or(state, call_receive(lent, state, inbox))
+            return _new_or(state, call(lent, state, inbox))
 
-        self._plan.exchange(links, lambda state, out, lent: call_send(lent, state, Outbox(out)),
-                            receiver, until_quiet)
+        return receiver
+
+    def _merge_arrays(self, elements: _merging.Elements, value_of: Callable, combine: Callable,
+                      end: Callable, spread: bool, hints: Any) -> int:
+        call = with_block(value_of, self.grid, 1)
+        return self._plan.merge_arrays(
+            elements.count, elements.dtype.itemsize,
+            lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
+            end, spread, hints)
 
     @contextlib.contextmanager
     def _scope(self, close: Callable, *details: Any) -> Iterator[None]:

@@ -92,7 +92,8 @@ def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], l
     if keep_views and len(arrays) > 1:
         spans = {index: (low, high) for members, low, high in _overlapping(arrays)
                  for index in members}
-    table, pieces = [], []
+    table: list[tuple] = []
+    pieces: list[Any] = []
     piece_of_span: dict[int, int] = {}
     for index, array in enumerate(arrays):
         if index in spans:
@@ -102,11 +103,10 @@ def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], l
                 span: Any = (ctypes.c_char * (high - low)).from_address(low)
                 span.kept_alive = array
                 pieces.append(span)
-            place = piece_of_span[low], array.ctypes.data - low, array.strides, None
+            place: tuple = piece_of_span[low], array.ctypes.data - low, array.strides, False
         else:
-            order = "F" if array.flags.fnc else "C"
-            place = len(pieces), 0, None, order == "F"
-            pieces.append(array.ravel(order))
+            place = len(pieces), 0, None, array.flags.fnc
+            pieces.append(array.ravel("A"))
         table.append((_code_of(array.dtype), array.shape, *place))
     return table, pieces
 

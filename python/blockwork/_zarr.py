@@ -26,6 +26,7 @@ try:
     import numcodecs
     import xarray
     import zarr
+    import zarr.codecs
 except ImportError as error:
     raise BadInput(f'write_zarr needs {error.name}: pip install ".[xarray]"') from error
 

@@ -14,11 +14,13 @@ namespace engine {
 using State = Pickled<Views::kept>;
 using Value = Pickled<Views::copied>;
 using Job = bw::Job<State>;
+using Callback = const nb::callable&;
 
 void bind_grid(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);
+void bind_merges(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
-void swap_ghosts(Job& job, const nb::callable& arrays_of, bw::Neighbors neighbors);
+void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 
 // Rethrows a callback's exception as one that the engine reports, with the analyst's traceback.
 [[noreturn]] void rethrow_for_engine(const nb::python_error& error);

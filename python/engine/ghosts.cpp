@@ -49,7 +49,7 @@ class Arrays {
 
 }  // namespace
 
-void swap_ghosts(Job& job, const nb::callable& arrays_of, bw::Neighbors neighbors) {
+void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors) {
   const auto swap = std::make_shared<const bw::detail::GhostSwap>(job.decomposition(), neighbors);
   const auto send = [=](void* held, bw::detail::Drafts& drafts, const bw::Block& block) {
     const Arrays arrays(arrays_of, held, block);

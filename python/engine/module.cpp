@@ -36,5 +36,6 @@ NB_MODULE(_engine, module) {
   nanobind::register_exception_translator(engine::translate);
   engine::bind_grid(module);
   auto job = engine::bind_plan(module);
+  engine::bind_merges(module, job);
   engine::bind_launch(module, job);
 }

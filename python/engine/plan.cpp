@@ -1,46 +1,17 @@
-// The steps of a plan. Every Python callback here takes the engine's block as its last argument,
-// and those that may replace a block's state return it.
+// The steps of a plan, but for merges. Every Python callback here takes the engine's block as its
+// last argument, and those that may replace a block's state return it.
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
-#include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
-#include "engine.hpp"
+#include "loan.hpp"
 
 namespace engine {
 namespace {
 
-using Callback = const nb::callable&;
 using Outbox = bw::Outbox<Parts>;
-
-// Python's hold on something that lasts only as long as a callback.
-template <class T>
-struct Borrowed {
-  T* thing;
-
-  T& get() const {
-    if (thing != nullptr) return *thing;
-    throw std::logic_error("a block or an outbox was used after its callback had returned");
-  }
-};
-
-template <class T>
-class Loan {
- public:
-  explicit Loan(T& thing) : object_(nb::cast(Borrowed<T>{&thing})) {}
-  Loan(const Loan&) = delete;
-  ~Loan() { nb::inst_ptr<Borrowed<T>>(object_)->thing = nullptr; }
-
-  nb::handle object() const { return object_; }
-
- private:
-  nb::object object_;
-};
-
-nb::object call_for(const bw::Block& block, nb::handle callback, const auto&... arguments) {
-  return call_back(callback, arguments..., Loan(block).object());
-}
+using Postbox = bw::Postbox<Parts>;
 
 template <class T>
 nb::class_<Borrowed<const T>> bind_moment(nb::module_& module, const char* name) {
@@ -52,22 +23,26 @@ nb::class_<Borrowed<const T>> bind_moment(nb::module_& module, const char* name)
       });
 }
 
+template <class Box>
+nb::class_<Borrowed<Box>> bind_box(nb::module_& module, const char* name) {
+  return nb::class_<Borrowed<Box>>(module, name)
+      .def("send", [](const Borrowed<Box>& self, std::uint32_t to, const nb::list& parts) {
+        self.get().send(bw::BlockId(to), parts_from(parts));
+      });
+}
+
 void bind_loans(nb::module_& module) {
   using Block = Borrowed<const bw::Block>;
   bind_moment<bw::Moment>(module, "Moment");
   bind_moment<bw::Block>(module, "Block")
       .def("id", [](const Block& self) { return self.get().id().value; })
       .def("round", [](const Block& self) { return self.get().round().value; });
-  nb::class_<Borrowed<Outbox>>(module, "Outbox")
-      .def("links",
-           [](const Borrowed<Outbox>& self) {
-             nb::list links;
-             for (const bw::BlockId to : self.get().links()) links.append(to.value);
-             return links;
-           })
-      .def("send", [](const Borrowed<Outbox>& self, std::uint32_t to, const nb::list& parts) {
-        self.get().send(bw::BlockId(to), parts_from(parts));
-      });
+  bind_box<Postbox>(module, "Postbox");
+  bind_box<Outbox>(module, "Outbox").def("links", [](const Borrowed<Outbox>& self) {
+    nb::list links;
+    for (const bw::BlockId to : self.get().links()) links.append(to.value);
+    return links;
+  });
 }
 
 void load(Job& job, Callback make, const std::optional<std::vector<std::string>>& files) {
@@ -81,29 +56,33 @@ void each(Job& job, Callback work) {
   });
 }
 
-void exchange(Job& job, const bw::Links& links, Callback send, Callback receive, bool until_quiet) {
-  const auto sender = [send](State& state, Outbox& outbox, const bw::Block& block) {
-    call_for(block, send, state.object, Loan(outbox).object());
+template <class Box>
+auto sender(Callback send) {
+  return [send](State& state, Box& box, const bw::Block& block) {
+    call_for(block, send, state.object, Loan(box).object());
   };
-  const auto receiver = [receive](State& state, bw::Inbox<Parts>& inbox, const bw::Block& block) {
+}
+
+auto receiver(Callback receive) {
+  return [receive](State& state, bw::Inbox<Parts>& inbox, const bw::Block& block) {
     nb::list messages;
     for (const auto [from, parts] : inbox) {
       messages.append(nb::make_tuple(from.value, owners_of(parts)));
     }
     state.object = call_for(block, receive, state.object, messages);
   };
-  until_quiet ? job.exchange_until_quiet<Parts>(links, sender, receiver)
-              : job.exchange<Parts>(links, sender, receiver);
 }
 
-std::uint32_t merge(Job& job, Callback value_of, Callback combine) {
-  const auto value = [value_of](State& state, const bw::Block& block) {
-    return Value{call_for(block, value_of, state.object)};
-  };
-  const auto both = [combine](const Value& earlier, const Value& later) {
-    return Value{call_back(combine, earlier.object, later.object)};
-  };
-  return job.merge(value, both).index;
+void exchange(Job& job, const bw::Links& links, Callback send, Callback receive) {
+  job.exchange<Parts>(links, sender<Outbox>(send), receiver(receive));
+}
+
+void exchange_until_quiet(Job& job, const bw::Links& links, Callback send, Callback receive) {
+  job.exchange_until_quiet<Parts>(links, sender<Outbox>(send), receiver(receive));
+}
+
+void redistribute(Job& job, Callback send, Callback receive, std::uint32_t ways) {
+  job.redistribute<Parts>(sender<Postbox>(send), receiver(receive), ways);
 }
 
 // A `with` statement opens a loop or a condition, and closes it when its steps are declared.
@@ -150,8 +129,9 @@ nb::class_<Job> bind_plan(nb::module_& module) {
       .def("load", load, "make"_a, "files"_a.none())
       .def("each", each)
       .def("exchange", exchange)
+      .def("exchange_until_quiet", exchange_until_quiet)
       .def("swap_ghosts", swap_ghosts)
-      .def("merge", merge)
+      .def("redistribute", redistribute)
       .def("open_scope", open_scope)
       .def("close_loop", close_loop, "begin"_a, "again"_a, "count"_a.none())
       .def("close_when", close_when);

@@ -69,6 +69,7 @@ def swap_after(change):
     (swap_after(lambda tile, block: tile.astype(["i8", "f8"][block.id])), "another dtype"),
     (lambda job: job.merge(lambda tile: lambda: 0, operator.add), "pickle|local object"),
     (lambda job: job.merge(len, lambda earlier, later: earlier[0]), "not subscriptable"),
+    (lambda job: job.merge_arrays(4, float, lambda tile: tile, np.add), r"\(4,\), not \(6,\)"),
     (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
     (lambda job: job.exchange(job.grid.adjacent(), lambda tile, outbox: outbox.send(7, 0), print),
      "block 7, which is not one of its links"),

@@ -1,5 +1,6 @@
 """Each kind of step, against the same work done on the whole array."""
 
+import functools
 import operator
 import os
 import threading
@@ -91,6 +92,50 @@ def test_a_quiet_loop_runs_until_the_news_has_reached_the_end(run):
                              lambda hops, inbox: inbox[0][1])
     hops = gather(job)
     assert run(job).get(hops) == list(range(11))
+
+
+def test_a_redistribution_reaches_any_block(run):
+    def send(state, postbox):
+        for number in range(state, 100, 10):
+            postbox.send(number // 10, number)
+
+    job = numbered(10)
+    job.redistribute(send, lambda state, inbox: [number for _, number in inbox], ways=3)
+    numbers = job.merge(list, operator.add)
+    assert run(job).get(numbers) == list(range(100))
+
+
+def test_a_scan_tells_each_block_what_came_before(run):
+    job = numbered(6)
+    whole = job.scan(str, "<", operator.add, lambda state, before: before, schedule=(2, 3))
+    befores = gather(job)
+    result = run(job)
+    assert result.get(whole) == "012345"
+    assert result.get(befores) == ["<012345"[:count] for count in range(1, 7)]
+
+
+@pytest.mark.parametrize("split", [None, False, True])
+def test_arrays_are_merged_in_order_whether_split_or_not(run, split):
+    def maps_of(block):  # each element is x -> a x + b
+        return np.random.default_rng(block).integers(1, 9, (5, 7, 2))
+
+    def compose(first, then):
+        return first * then[..., :1] + then * [0, 1]
+
+    job = numbered(12)
+    whole = job.merge_arrays((5, 7), "2i8", maps_of, compose, split=split)
+    largest = job.merge_arrays((5, 7, 2), "f4", maps_of, np.add, np.max, split=split)
+    job.spread_arrays((5, 7), "2i8", maps_of, compose, lambda state, first, share: (first, share),
+                      split=split)
+    shares = gather(job)
+    result = run(job, machines=3, kill="m2@1")
+
+    expected = functools.reduce(compose, map(maps_of, range(12)))
+    assert np.array_equal(result.get(whole), expected)
+    assert result.get(largest) == sum(map(maps_of, range(12))).max()
+    assert sum(len(share) for _, share in result.get(shares)) == 35
+    for first, share in result.get(shares):
+        assert np.array_equal(share, expected.reshape(35, 2)[first:first + len(share)])
 
 
 def test_loops_and_conditions_nest_and_read_merged_values(run):

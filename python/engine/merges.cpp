@@ -1,0 +1,90 @@
+// Merges of pickled values, and of bare arrays, whose pieces Python sees as bytearrays.
+
+#include <nanobind/stl/vector.h>
+
+#include "loan.hpp"
+
+namespace engine {
+namespace {
+
+auto valuer(Callback value_of) {
+  return [value_of](State& state, const bw::Block& block) {
+    return Value{call_for(block, value_of, state.object)};
+  };
+}
+
+auto combiner(Callback combine) {
+  return [combine](const Value& earlier, const Value& later) {
+    return Value{call_back(combine, earlier.object, later.object)};
+  };
+}
+
+std::uint32_t merge(Job& job, Callback value_of, Callback combine, const bw::MergeHints& hints) {
+  return job.merge(valuer(value_of), combiner(combine), hints).index;
+}
+
+std::uint32_t scan(Job& job, Callback value_of, nb::object initial, Callback combine,
+                   Callback receive, const bw::MergeHints& hints) {
+  const auto receiver = [receive](State& state, const Value& before, const bw::Block& block) {
+    state.object = call_for(block, receive, state.object, before.object);
+  };
+  return job.scan(valuer(value_of), Value{initial}, combiner(combine), receiver, hints).index;
+}
+
+nb::object to_python(const bw::Bytes& bytes) { return nb::bytearray(bytes.data(), bytes.size()); }
+
+bw::Bytes from_python(nb::handle array) {
+  const Part part(array);
+  return bw::Bytes::copy_of({reinterpret_cast<const char*>(part.data()), part.size()});
+}
+
+nb::object fold_pieces(std::span<const bw::Bytes> pieces, nb::handle combine) {
+  if (pieces.size() == 1) return to_python(pieces[0]);
+  const std::size_t half = bw::detail::left_branch(pieces.size());
+  return call_back(combine, fold_pieces(pieces.first(half), combine),
+                   fold_pieces(pieces.subspan(half), combine));
+}
+
+// `end` is called with the whole array, or with each block's share if the array is `spread`.
+std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_bytes,
+                           Callback value_of, Callback combine, Callback end, bool spread,
+                           const bw::MergeHints& hints) {
+  bw::detail::ArrayMerge array{count, element_bytes};
+  if (spread) {
+    array.result_bytes = 0;
+    array.keep = [end](void* held, std::uint64_t first, const bw::Bytes& share,
+                       const bw::Block& block) {
+      nb::object& state = Job::state(held).object;
+      state = call_for(block, end, state, first, to_python(share));
+    };
+  } else {
+    array.finish = [end](const bw::Bytes& whole) {
+      return bw::to_bytes(Value{call_back(end, to_python(whole))});
+    };
+  }
+  const auto make = [value_of](void* held, const bw::Block& block) {
+    return from_python(call_for(block, value_of, Job::state(held).object));
+  };
+  const auto fold = [combine](auto pieces) { return from_python(fold_pieces(pieces, combine)); };
+  const std::uint32_t index = job.plan().merge_count++;
+  job.plan().steps.emplace_back(bw::detail::Merge{
+      .index = index, .value_of = make, .fold = fold, .hints = hints, .array = array});
+  return index;
+}
+
+}  // namespace
+
+void bind_merges(nb::module_& module, nb::class_<Job>& job) {
+  using namespace nb::literals;
+  nb::enum_<bw::Split>(module, "Split")
+      .value("when_it_pays", bw::Split::when_it_pays)
+      .value("never", bw::Split::never)
+      .value("always", bw::Split::always);
+  nb::class_<bw::MergeHints>(module, "MergeHints")
+      .def(nb::init<std::vector<std::uint32_t>, bw::Split>());
+  job.def("merge", merge)
+      .def("scan", scan, "value_of"_a, "initial"_a.none(), "combine"_a, "receive"_a, "hints"_a)
+      .def("merge_arrays", merge_arrays);
+}
+
+}  // namespace engine
