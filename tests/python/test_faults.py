@@ -24,6 +24,7 @@ DIFFUSION = """
 
     def step(tile, block):
         while block.round >= 30 and not os.path.exists("go"):
+            open("standing", "w").close()
             time.sleep(0.01)
         tile.inner[...] = diffuse(tile.heat)
 
@@ -73,7 +74,10 @@ def go(diffusion):
 def test_a_machine_is_destroyed(jobs, diffusion, recovery, commit):
     job = jobs.start(diffusion, "--machines 3 --recovery", recovery, "--commit", commit,
                      program=sys.executable)
-    job.wait_for_commit(8) if commit == "8" else job.wait_for_round(10)
+    # Not by the round in the status, which a worker cannot update from inside a callback.
+    job.wait_for(lambda status: diffusion.with_name("standing").exists() and status["machines"])
+    if commit == "8":
+        job.wait_for_commit(8)
     job.destroy_machine("m1")
     go(diffusion)
     outcome = job.outcome()
