@@ -71,7 +71,7 @@ def as_job(answers):
 
 def main():
     SCRATCH.mkdir(parents=True, exist_ok=True)
-    # Workers keep freed memory for the next temporary, so the bare loop gets that advantage too.
+    # For both sides: page faults on temporaries would otherwise swamp the cost of the library.
     ctypes.CDLL(None).mallopt(M_MMAP_THRESHOLD, 32 << 20)
     ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, 1 << 30)
     answers = []
