@@ -22,6 +22,7 @@ constexpr int most_doublings = 10;
 }  // namespace
 
 bool Coordinator::move_pays(const Progress& total) const {
+  if (std::getenv("BW_TRY_NO_MOVES") != nullptr) return false;
   if (!total.load || total.recovering) return false;
   double workers = 0;
   bool has_idle_machine = false;

@@ -68,6 +68,14 @@ Resident* Residents::find(BlockId block) {
 
 void Residents::wake(Resident& block, bool first) {
   if (std::exchange(block.queued, true)) return;
+  static const bool sweeps = std::getenv("BW_TRY_SWEEP") != nullptr;
+  if (sweeps && block.loaded() && !first) {
+    const std::size_t index = &block - blocks_.data();
+    sweep_.resize(blocks_.size() / 64 + 1);
+    sweep_[index / 64] |= std::uint64_t{1} << (index % 64);
+    ++sweep_count_;
+    return;
+  }
   auto& queue = block.loaded() ? runnable_ : loadable_;
   first ? queue.push_front(&block) : queue.push_back(&block);
 }
@@ -87,6 +95,16 @@ bool Residents::take_turn(Resident& block, std::uint32_t rank) {
 Resident* Residents::next() {
   has_turn_ = nullptr;
   if (idle()) return nullptr;
+  if (runnable_.empty() && sweep_count_ > 0) {
+    std::size_t word = sweep_at_ / 64;
+    std::uint64_t bits = sweep_[word] & (~std::uint64_t{0} << (sweep_at_ % 64));
+    while (bits == 0) bits = sweep_[word = (word + 1) % sweep_.size()];
+    const std::size_t index = word * 64 + std::countr_zero(bits);
+    sweep_[word] &= ~(std::uint64_t{1} << (index % 64));
+    --sweep_count_;
+    sweep_at_ = index + 1;
+    runnable_.push_back(&blocks_[index]);
+  }
   if (runnable_.empty() && loadable_.empty()) {
     runnable_.push_back(in_line_.extract(in_line_.begin()).value().second);
     has_turn_ = runnable_.back();
@@ -95,6 +113,28 @@ Resident* Residents::next() {
   Resident* block = queue.front();
   queue.pop_front();
   block->queued = false;
+  static const char* mode = std::getenv("BW_TRY_PREFETCH");
+  if (mode != nullptr) {
+    const auto bodies = [](Resident& b) {
+      for (const Letter& letter : b.mailbox.current()) {
+        const std::size_t size = std::min<std::size_t>(letter.body.size(), 512);
+        for (std::size_t at = 0; at < size + 16 + 63; at += 64) __builtin_prefetch(letter.body.data() + at - 16);
+      }
+      __builtin_prefetch(b.data.state.get());
+    };
+    if (*mode == '0') bodies(*block);
+    if (*mode == '2' && block + 2 < blocks_.data() + blocks_.size()) {
+      bodies(block[1]);
+      auto& v = block[2].mailbox.current();
+      for (std::size_t i = 0; i < 4; ++i) __builtin_prefetch((char*)v.data() + 64 * i);
+    }
+    if (*mode == '1' && runnable_.size() > 2) {
+      bodies(*runnable_[0]);
+      auto& v = runnable_[1]->mailbox.current();
+      for (std::size_t i = 0; i < 4; ++i) __builtin_prefetch((char*)v.data() + 64 * i);
+      for (std::size_t i = 0; i < 3; ++i) __builtin_prefetch((char*)runnable_[2] + 64 * i);
+    }
+  }
   return block;
 }
 

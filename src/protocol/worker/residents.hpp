@@ -67,7 +67,7 @@ class Residents {
   void wake(Resident& block, bool first = false);
   void wake_first(Resident& block);
   Resident* next();
-  bool idle() const { return runnable_.empty() && loadable_.empty() && in_line_.empty(); }
+  bool idle() const { return sweep_count_ == 0 && runnable_.empty() && loadable_.empty() && in_line_.empty(); }
 
   // Queues a block behind all other work, and by `rank` among its like. True once its turn has
   // come.
@@ -90,6 +90,8 @@ class Residents {
   std::vector<Stretch> stretches_;
   std::deque<Resident*> runnable_;
   std::deque<Resident*> loadable_;
+  std::vector<std::uint64_t> sweep_;
+  std::size_t sweep_count_ = 0, sweep_at_ = 0;
   std::set<std::pair<std::uint32_t, Resident*>> in_line_;
   const Resident* has_turn_ = nullptr;
   std::vector<Resident*> parked_;
