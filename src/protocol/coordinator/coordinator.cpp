@@ -17,6 +17,7 @@ constexpr std::size_t most_machines_for_instant_decisions = 32;
 constexpr Duration between_ledger_reads = 500ms;
 constexpr Duration resend_record_after = 500ms;
 constexpr int fatal_crashes = 3;
+constexpr Round last_noted_round(64);  // shows where a census spends its time, and bounds the log
 
 std::optional<std::string> find_fatal_crash(const std::vector<Crash>& crashes) {
   for (const Crash& crash : crashes) {
@@ -220,6 +221,9 @@ void Coordinator::beat() {
   pulsed_at_ = context_.now;
   ++pulse_.beat;
   pulse_.epoch = view().epoch;
+  if (total.slowest && total.slowest != pulse_.round && *total.slowest <= last_noted_round) {
+    context_.host.note("round", fmt::format("every block is past {}", total.slowest->value));
+  }
   pulse_.round = total.slowest.value_or(pulse_.round);
   if (!recovering && total.slowest) pulse_.progress = total.fraction;
   pulse_.saving = cut_.stage != Cut::Stage::never;

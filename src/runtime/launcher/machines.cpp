@@ -66,7 +66,13 @@ Machines::~Machines() {
 void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   const SharedArray<std::atomic<bool>> done(faults.size());
   for (std::size_t i = 0; i < faults.size(); ++i) {
-    job.tripwires.push_back({Round(faults[i].round), [&, i] { inflict(faults[i], done[i]); }});
+    // Of separate machines, each is given every fault and inflicts only its own.
+    const auto victim = std::ranges::find(machines_, fmt::format("m{}", faults[i].machine),
+                                          [](const Machine& one) { return one.setup.name; });
+    if (victim == machines_.end()) continue;
+    Fault fault = faults[i];
+    fault.machine = static_cast<int>(victim - machines_.begin());
+    job.tripwires.push_back({Round(fault.round), [&, i, fault] { inflict(fault, done[i]); }});
   }
   std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
 

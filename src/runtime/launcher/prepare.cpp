@@ -33,8 +33,8 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
     file.processes = std::max(1, usable_cores() / (node ? 1 : file.machines));
   }
   for (const Fault& fault : options.faults) {
-    if (node || fault.machine < 0 || fault.machine >= file.machines) {
-      throw BadInput(fmt::format("there is no stand-in machine m{} to fail", fault.machine));
+    if (fault.machine < 0 || fault.machine >= file.machines) {
+      throw BadInput(fmt::format("there is no machine m{} to fail", fault.machine));
     }
   }
   return file;
