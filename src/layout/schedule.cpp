@@ -59,7 +59,7 @@ std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count) 
 }
 
 std::string describe(const Schedule& schedule, std::uint32_t split_levels) {
-  const std::string sizes = schedule.empty() ? "1" : fmt::to_string(fmt::join(schedule, ","));
+  std::string sizes = schedule.empty() ? "1" : fmt::to_string(fmt::join(schedule, ","));
   if (split_levels == 0) return sizes;
   if (split_levels == schedule.size()) return sizes + " split";
   return fmt::format("{} with the last {} split", sizes, split_levels);

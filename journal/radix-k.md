@@ -1,0 +1,68 @@
+# Radix-k, scans and redistribution
+
+## The problem
+A tree that sends whole values keeps most machines idle: at the last level one of them takes in
+everything. Plain sockets had shown that splitting a 4 MiB value is 3.4 times as fast. It had to work
+for any block count and order, give the bits of the one fixed binary tree, and add nothing to the
+protocol, so that commits and replay cover it as they are.
+
+## What can be split
+Two interfaces were weighed, on paper: any type with `split` and `join` callbacks, or arrays of plain
+elements with a length that the plan declares. We took arrays. A piece is then a slice of a buffer, so
+splitting copies nothing; a fold reads letters where they arrived; and since every block knows every
+piece's bounds, it knows which letters to wait for. The price: a sparse or compressed image cannot go
+radix-k.
+
+## One rule for every round
+In the textbook form, member j of a group takes piece j of what the group holds. That needs every
+member to exist, but `auto` pads 4,093 blocks with 3 absent ones, whose pieces someone must hold.
+
+So we say only *where values are* between rounds (`Stage`): each run of blocks shares its partial value
+evenly, and in order, among every `stride`-th of its blocks. A round sends each element from its holder
+in one stage to its holder in the next. A short last run just has fewer holders. The same rule
+gathers (a longer stride), spreads (a shorter one), and lets the first levels stay whole, which matters
+with many blocks on a worker: splitting there would only make more letters.
+
+The price, by counting: after the first split level a holder seldom keeps part of its piece, so it
+sends 1.5 values in all with groups of 2 where the textbook sends 1, and 1.02 with groups of 8.
+
+A spread result is dealt out in a last round, so block p of N always gets the p-th N-th of it. Without
+that round the shares would depend on the schedule, and so on the weather. Even a spread merge ends by
+handing back an empty value: otherwise a block with an empty share could run any number of merges ahead.
+
+## The scan and the redistribution
+A scan goes up the merge's own tree, each leader keeping its group's values, and then down. A prefix
+takes in one left branch of the fixed tree after another, so it too has the same bits for every
+power-of-two schedule.
+
+A redistribution cuts the block ids into k even runs, takes each message to the run that its receiver is
+in, and repeats inside each run. Routing by the digits of the distance would also suit any count, but
+takes a message for the previous block all the way round. A round's memory is bounded by what is in
+transit; a permutation that happens to funnel through few blocks is not smoothed out.
+
+## Large values on one worker
+At first a worker made all of its blocks' values before it folded any. The drill with 1,024 blocks, four
+merges of 2 MiB, and 2 machines of 2 workers, on a busy shared host (three runs each, whole process):
+
+| | seconds | largest process |
+| --- | --- | --- |
+| all values first, decoded and encoded at each level | 3.8 to 4.0 | 570 MB |
+| arrays folded in place, in pairs, a block with a partial value running first (4d8d5be) | 1.4 to 1.7 | 150 MB |
+| and large values made in the declared order (5f87837) | 1.6 to 1.7 | 35 MB |
+| the same, but `--schedule 64,16` | 1.9 to 2.2 | 180 MB |
+| `reference/drill_mpi.cpp` over TCP, of which 0.6 to 0.9 s is computing | 1.1 to 1.5 | 20 MB |
+
+We expected the second row to hold a few values at a time. It held seventy, and with no exchange between
+merges 130: blocks woke from one merge in the order in which they had fallen idle, all the odd ones first.
+The third row's gain is in memory; any in time was lost in the noise. MPI computes in about half our
+time, as it never stores a block's value: it folds each pair as it makes it. The drill also hands back
+only its digest now, where MPI hands back the array.
+
+Ordinary merges get the same ordering, but still encode each value and decode it again: 256 vectors of
+2 MiB on one worker took 530 to 620 ms by any schedule, against 185 ms as arrays. Keeping them decoded
+would need letters that are not bytes, and was not built.
+
+`tests/soak/huge_merge.sh` merges two values of 2.25 GiB, in 72 s on the busy host. Its first run was right
+but took 120 s and two needless recoveries. A commit had been priced without the merged values, so it
+looked free, and the nodes lost touch while they copied it. The price is mended. A node still takes a
+blob in one piece, so one of gigabytes may cost a recovery.
