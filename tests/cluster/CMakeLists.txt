@@ -9,4 +9,5 @@ target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
 
 add_library(shim MODULE shim.cpp)
 target_compile_options(shim PRIVATE -fno-sanitize=all)
+target_link_options(shim PRIVATE -fno-sanitize=all)
 set_target_properties(shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>)

@@ -95,6 +95,8 @@ class Network:
         table = f"cut{next(self._cut_numbers)}"
         # Two rules: nft 1.0.6 would merge two inequalities into one, which matches nearly all.
         spared = f"tcp sport {NODE_PORT} accept; tcp dport {NODE_PORT} accept" if workers_only else ""
+        if verdict != "drop":
+            spared += "\ntcp flags rst accept"  # or the resets would be lost too
         deaf = [(host, these) for host in those] + [(host, those) for host in these if not one_way]
         for host, senders in deaf:
             addresses = ", ".join(sender.address for sender in senders)

@@ -19,7 +19,8 @@ class Shim(ctypes.Structure):
         path.write_bytes(bytes(ctypes.sizeof(cls)))
         with path.open("r+b") as file:
             shim = cls.from_buffer(mmap.mmap(file.fileno(), 0))
-        shim.prefix = ["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libshim.so'}", f"SHIM_DIALS={path}"]
+        shim.prefix = ["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libshim.so'}", f"SHIM_DIALS={path}",
+                       "ASAN_OPTIONS=verify_asan_link_order=0"]
         return shim
 
     def allow(self, sends):

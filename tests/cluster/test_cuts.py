@@ -1,6 +1,7 @@
 """Cuts between separate machines, and between them and the ledger. Most are never healed."""
 
 import signal
+import time
 
 import pytest
 from cluster import Cluster, alive
@@ -38,6 +39,15 @@ def test_only_the_workers_of_two_machines_are_cut(cluster, load, how):
     cluster.network.cut([m0.host], [m1.host], workers_only=True, **how)
     assert cluster.finish()["recoveries"] > 0
     assert any("cut off" in note["detail"] for note in cluster.events("replay", "rollback"))
+
+
+def test_a_cut_is_noticed_by_letters_that_were_queued_before_it(cluster, load):
+    m0, m1, m2 = cluster.build(load).start()
+    cluster.wait_for_commit()
+    cluster.wait_for_commit()
+    time.sleep(1)  # for every connection to be seen idle, while letters wait in their workers
+    cluster.network.cut([m0.host], [m1.host, m2.host], workers_only=True)
+    assert cluster.finish()["recoveries"] > 0
 
 
 def test_two_followers_lose_each_other(cluster, load):

@@ -127,7 +127,8 @@ void Dialer::look() {
   if (unanswered_ >= (stage_ == Stage::connecting ? target_.connect_patience : target_.patience)) {
     return give_up("no answer");
   }
-  if (!open || path != Path::idle) watch();
+  // What is still queued here will be written with no further call of `send`.
+  if (!open || path != Path::idle || queued_bytes() > 0) watch();
 }
 
 }  // namespace bw
