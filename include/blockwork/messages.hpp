@@ -18,6 +18,7 @@ struct Letter {
   BlockId from;
   BlockId to;
   Bytes body;
+  std::uint32_t step = 0;  // of the plan, which decides what the body holds
 };
 
 // The same in a redistribution, where it may pass through other blocks on its way.

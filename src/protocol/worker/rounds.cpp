@@ -119,7 +119,10 @@ bool Worker::send(Resident& block, const Leg& leg) {
     case Leg::Kind::letters:
       drafted_.clear();
       leg.pattern->send(block.data, context(block, leg, leg.cursor.iteration()), drafted_);
-      for (Letter& letter : drafted_) post(std::move(letter));
+      for (Letter& letter : drafted_) {
+        letter.step = leg.cursor.step;
+        post(std::move(letter));
+      }
       block.expected = leg.pattern->expects(block.id);
       break;
     case Leg::Kind::hand_back:
@@ -154,6 +157,7 @@ bool Worker::receive(Resident& block, const Leg& leg) {
   std::vector<Letter>& letters = block.mailbox.current();
   if (letters.size() < block.expected) return false;
   check_letters(letters.size() == block.expected);
+  check_letters(std::ranges::count(letters, leg.cursor.step, &Letter::step) == std::ssize(letters));
 
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
