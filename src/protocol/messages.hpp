@@ -90,7 +90,7 @@ struct Progress {
   bool doubt = false;             // replay cannot be trusted: roll back
   std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
   double read_seconds = 0;
-  std::optional<Load> load;                      // once it has been steady for some laps
+  std::optional<Load> load;  // once it has been steady for some laps
   MergeTimes merge_times;
   std::set<Life> unreachable;                    // letters to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
@@ -166,6 +166,7 @@ struct Report {
   std::set<Life> unreachable;  // by its workers, or for copies
   bool checking = false;       // it is still going through the copies that it found on its disk
   bool store_failing = false;
+  bool takes_copies = true;  // it may, though a damaged blob has spoiled its own part
   bool save_soon = false;
   std::vector<Crash> crashes;
 };

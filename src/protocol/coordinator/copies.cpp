@@ -11,7 +11,7 @@ Copies::Copies(const Roll& roll, const View& view, Generation generation)
     present_.emplace(i, &contact);
     for (const Hash manifest : report.holds) holders_[manifest].emplace_back(i);
     up_to_date_[i] = report.progress.generation == generation;
-    if (!view.members[i].alive || report.store_failing || roll.hopeless(contact)) continue;
+    if (!view.members[i].alive || !report.takes_copies || roll.hopeless(contact)) continue;
     keepers_.emplace_back(i);
     if (!roll.shunned(contact)) preferred_.emplace_back(i);
   }

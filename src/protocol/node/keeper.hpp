@@ -28,6 +28,7 @@ class Keeper {
 
   std::set<Hash> holds() const;
   bool checking() const;
+  bool writable() const { return writable_; }
   bool failing() const { return spoiled_ || !writable_ || store_.stalled(); }
 
  private:

@@ -230,6 +230,7 @@ Report Node::make_report() const {
   }
   report.checking = keeper_.checking();
   report.store_failing = keeper_.failing();
+  report.takes_copies = keeper_.writable();
   report.save_soon = save_after_commits_ == record().tally.commits;
   report.crashes = crashes_;
   return report;

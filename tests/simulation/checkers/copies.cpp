@@ -17,8 +17,7 @@ class Copies : public Checker {
       adopt(after.commit->parts, *after.view, after.commit->replicated ? 2 : 1);
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
-      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk") ||
-                         truth_.faults.has_struck("disk-rot");
+      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk");
       adopt({after.ending->result}, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
