@@ -24,6 +24,8 @@ constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
 constexpr double split_crowding = 1.5;
+// A wire carries both ways at once, and a processor does not. Anything slower than this is a wire.
+constexpr double slowest_processor_bytes_per_second = 300e6;
 
 // Below this, splitting could save less than a noisy measurement can promise.
 constexpr std::uint64_t least_split_bytes = 16 << 10;
@@ -33,7 +35,7 @@ constexpr std::uint32_t widest_fan_out = 64;
 struct Traffic {
   double sources = 0;
   double targets = 0;
-  double bytes = 0;
+  double bytes = 0;  // each way, if there are both sources and targets
 };
 
 double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
@@ -42,8 +44,12 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
                                network.intake_bytes_per_second);
   const double further_messages = std::max(traffic.sources - 1, 0.0) * (1 - sending_excess) +
                                   std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
-  return std::min(peers, 1.0) * (network.latency_seconds + waking_seconds) +
-         further_messages * network.message_seconds + traffic.bytes / rate;
+  const double overhead = std::min(peers, 1.0) * (network.latency_seconds + waking_seconds) +
+                          further_messages * network.message_seconds;
+  const double on_wire = traffic.bytes / rate;
+  if (traffic.sources == 0 || traffic.targets == 0) return overhead + on_wire;
+  const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
+  return split_crowding * overhead + std::max(on_wire, split_crowding * handling);
 }
 
 // The cost of holding `bytes` at once, beyond the two values that any fold needs.
@@ -140,12 +146,11 @@ double CostModel::round_seconds(Stage from, Stage to) {
     };
     const auto [sources, bytes_in] = flow(to.stride, letters_in, runs * bytes / receivers);
     const auto [targets, bytes_out] = flow(from.stride, letters_out, bytes / senders);
-    if (runs > 1 && receivers > 1) return Traffic{sources, targets, bytes_in + bytes_out};
+    if (runs > 1 && receivers > 1) return Traffic{sources, targets, std::max(bytes_in, bytes_out)};
     return receivers > senders ? Traffic{0, targets, bytes_out} : Traffic{sources, 0, bytes_in};
   };
   const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
-                                 seconds_for(crossing(&Shape::workers), inside_machine)) *
-                        (runs > 1 && receivers > 1 ? split_crowding : 1);
+                                 seconds_for(crossing(&Shape::workers), inside_machine));
   // A worker's share of one group's values is all there before any of it is folded.
   const double together = std::max(1.0, receivers / shape(reach).workers.per_run);
   const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers) +
