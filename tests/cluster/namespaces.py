@@ -52,7 +52,7 @@ class Host(Namespace):
 
     def __init__(self, hub, number, mount_point, disk_size):
         super().__init__(uptime_days=number * 7 % 10)
-        self.address = f"10.77.0.{number}"
+        self.address = f"10.91.0.{number}"
         self.disk = Path(f"/proc/{self.pid}/root{mount_point}")
         hub.run("ip -batch -", input=f"link add name v{number} type veth peer name eth0 netns "
                 f"{self.pid}\nlink set v{number} master hub up\n")
