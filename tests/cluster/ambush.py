@@ -34,6 +34,7 @@ class Ambush:
             time.sleep(choice([0, 0.02, 0.1, 0.4, 2]) * self.random.random())
             self.strike(job, choice(victims))
         wait_until(lambda: self.is_over(job), lambda: f"the end of {job.status()}")
+        job.check_nothing_crashed()
         self.check(job, load)
 
     def strike(self, job, victim):

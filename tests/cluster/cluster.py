@@ -179,7 +179,13 @@ class Cluster:
         self.release()
         status = self.wait_for(lambda status: status["state"] == "done")
         assert self.answers([machine for machine in self if machine not in without]), status
+        self.check_nothing_crashed()
         return status
+
+    def check_nothing_crashed(self):
+        for machine in self:
+            for run in machine.runs:
+                run.check_nothing_crashed()
 
     def answers(self, machines):
         """Those of them that gave the answer. All must end well, unless they were killed."""

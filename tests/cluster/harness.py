@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -134,6 +135,12 @@ class Job:
         """Every note in the job's logs, by time."""
         lines = (line for log in self.dir.glob("logs/*.jsonl") for line in log.open())
         return sorted(map(json.loads, lines), key=lambda note: note["time"])
+
+    def check_nothing_crashed(self):
+        """The job would recover from a bug that ends one of its processes, and so hide it."""
+        assert not re.search(r"Sanitizer|runtime error|terminate called|\.[ch]pp:\d+", self.stderr), self.stderr
+        for note in self.events():
+            assert note["event"] != "worker-ended" or re.search("Killed|has stopped", note["detail"]), note
 
     def wait(self):
         """The exit status, once it is checked that nothing was left running."""

@@ -116,6 +116,7 @@ class Storm:
         self.cluster.wait_for(self.is_over)
         for machine in self.cluster:
             machine.node.wait()
+        self.cluster.check_nothing_crashed()
         # A run that was killed later may have given the answer, and so may several.
         answers = 0
         for machine in self.cluster:

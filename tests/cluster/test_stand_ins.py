@@ -39,6 +39,7 @@ class Paced:
         self.release()
         outcome = (job or self.job).outcome()
         assert self.load.check(outcome, self.jobs.folder)
+        (job or self.job).check_nothing_crashed()
         return outcome
 
 
