@@ -122,3 +122,12 @@ def test_a_callback_that_is_not_deterministic_makes_recovery_roll_back(jobs, com
     assert sum(words_held) % 2**64 == sum(range(BLOCKS))
     events = [note["event"] for note in job.events()]
     assert "rollback" in events[events.index("letter-differs"):]
+
+
+def test_status_takes_no_commit_back_when_etcd_dies_with_the_launcher(jobs, drill):
+    paced = Paced(jobs, drill, "middle", "--ledger etcd")
+    paced.job.process.send_signal(signal.SIGSTOP)  # its own copy of the record falls behind
+    before = paced.job.status()["commits"]
+    paced.advance_until(lambda status: status["commits"] > before + 1)
+    paced.job.kill()
+    assert paced.job.status()["committed_round"] >= paced.status["committed_round"]

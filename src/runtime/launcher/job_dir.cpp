@@ -51,7 +51,8 @@ struct flock whole_file() {
 
 // Using these names could destroy what is not ours. Any other file is left alone.
 bool is_ours(const std::string& name) {
-  static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record"};
+  static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record",
+                                              "shown-record"};
   return names.contains(name) || (name.size() > 1 && name[0] == 'm' &&
                                   name.find_first_not_of("0123456789", 1) == name.npos);
 }

@@ -7,6 +7,7 @@
 //   lock          held by its launcher
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record, for status when the ledger does not answer
+//   shown-record  likewise, the last that status itself read
 //   logs/         m0.jsonl and so on
 //   m0/, m1/      the machines' stores
 
@@ -61,6 +62,7 @@ class JobDir {
   fs::path ledger() const { return path_ / "ledger"; }
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
+  fs::path shown_record() const { return path_ / "shown-record"; }
 
   // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has
   // it.

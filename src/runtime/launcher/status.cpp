@@ -32,11 +32,24 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   }
 }
 
+// The later of the launcher's copy and ours: the launcher may lag, and a commit that status has
+// shown once must not seem to be taken back.
 Snapshot last_known(const JobDir& dir) {
+  Snapshot known;
+  for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
+    try {
+      Record record = decode_record(Bytes::copy_of(read_file(copy).value_or("")));
+      if (!known.record || record.version > known.record->version) known.record = std::move(record);
+    } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): absent, or torn
+    }
+  }
+  return known;
+}
+
+void remember_shown(const JobDir& dir, const Record& record) {
   try {
-    return {decode_record(Bytes::copy_of(read_file(dir.last_record()).value_or("")))};
-  } catch (const Malformed&) {
-    return {};
+    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no);
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
   }
 }
 
@@ -88,6 +101,7 @@ Status look_up_status(const JobDir& dir) {
     running = pulse_moves(ledger, deadline);
   }
 
+  if (answers && running && ledger.latest().record) remember_shown(dir, *ledger.latest().record);
   Status status = status_of(answers ? ledger.latest() : last_known(dir));
   status.running = running;
   status.ledger_answers = answers;
