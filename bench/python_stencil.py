@@ -5,10 +5,13 @@ The job's time is all of `run`: launch, load, ghost swaps, commits and the merge
 """
 import ctypes
 import importlib.util
+import operator
 import os
+import statistics
 import sys
 import tempfile
 import time
+from types import SimpleNamespace
 
 import numpy as np
 
@@ -54,19 +57,29 @@ def bare_loop(answers):
     return time.monotonic() - start
 
 
-def as_job(answers):
+def timed_stencil(state):
+    start = time.monotonic()
+    stencil(state.tile)
+    state.seconds += time.monotonic() - start
+
+
+def as_job(answers, extras):
     import blockwork as bw
 
     job = bw.Job([BLOCKS * SIDE] * 2, [BLOCKS] * 2, ghost=1, periodic=[True, True])
-    job.load(lambda block: make_tile(block.id), rereadable=True)
+    job.load(lambda block: SimpleNamespace(tile=make_tile(block.id), seconds=0), rereadable=True)
     with job.repeat(ROUNDS):
-        job.swap_ghosts(neighbors="faces")
-        job.each(stencil)
-    sums = job.merge(summary, list.__add__)
+        job.swap_ghosts("tile", neighbors="faces")
+        job.each(timed_stencil)
+    sums = job.merge(lambda state: summary(state.tile), operator.add)
+    in_stencil = job.merge(lambda state: state.seconds, operator.add)
     with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
         start = time.monotonic()
-        answers.append(job.run(processes=1, dir=folder).get(sums))
-        return time.monotonic() - start
+        result = job.run(processes=1, dir=folder)
+        seconds = time.monotonic() - start
+    answers.append(result.get(sums))
+    extras.append(seconds / result.get(in_stencil) - 1)
+    return seconds
 
 
 def main():
@@ -74,12 +87,15 @@ def main():
     # For both sides: page faults on temporaries would otherwise swamp the cost of the library.
     ctypes.CDLL(None).mallopt(M_MMAP_THRESHOLD, 32 << 20)
     ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, 1 << 30)
-    answers = []
-    job, bare = alternate(lambda: as_job(answers), lambda: bare_loop(answers))
+    answers, extras = [], []
+    job, bare = alternate(lambda: as_job(answers, extras), lambda: bare_loop(answers))
     expect(all(answer == answers[0] for answer in answers), "the job and the bare loop disagree")
     extra = job.median / bare.median - 1
     row(f"NumPy stencil, {BLOCKS**2} blocks of 1 MB, {ROUNDS} rounds",
         f"{job}; bare loop {bare}: {extra:+.1%}", "at most +10%", extra <= 0.10)
+    # A busy host moves this one less, since both of its times come from the same run.
+    row("that job's time outside the stencil's calls, over the time inside them",
+        f"{statistics.median(extras):+.1%} (worst {max(extras):+.1%})")
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import io
 import os
 import stat
 import sys
+from collections.abc import Callable, Iterator
 
 import threadpoolctl
 
@@ -30,37 +31,33 @@ def _files_open_for_reading() -> list[tuple[int, int]]:
     return found
 
 
-class Hooks:
-    """Called by python/engine/launch.cpp. Made before the launcher has opened any file itself."""
+def _unshare_offsets(files: list[tuple[int, int]]) -> None:
+    """Forked processes share a file's offset, so one's seek would misdirect another's read."""
+    for fd, offset in files:
+        with contextlib.suppress(FileNotFoundError):  # another thread has closed it since
+            own = os.open(f"/proc/self/fd/{fd}", os.O_RDONLY)
+            os.lseek(own, offset, os.SEEK_SET)
+            os.dup2(own, fd, inheritable=False)
+            os.close(own)
 
-    def __init__(self) -> None:
-        self._files = _files_open_for_reading()
-        self._undo = contextlib.ExitStack()
 
-    def before_forks(self) -> None:
-        flush_streams()
-        # There is a worker for each core already. Set here, the limit starts no threads in them.
-        if not any(name in os.environ for name in _THREAD_COUNTS):
-            self._undo.enter_context(threadpoolctl.threadpool_limits(1))
+@contextlib.contextmanager
+def ready_to_fork() -> Iterator[Callable[[], None]]:
+    """For the length of a run. Gives the function that each worker is to call first."""
+    files = _files_open_for_reading()
+    one_thread = not any(name in os.environ for name in _THREAD_COUNTS)
 
-    def after_forks(self) -> None:
-        self._undo.close()
-
-    def in_worker(self) -> None:
+    def start_worker() -> None:
         gc.freeze()  # a collection would write to, and so copy, every inherited page
-        self._unshare_offsets()
-        if not any(name in os.environ for name in _THREAD_COUNTS):
+        _unshare_offsets(files)
+        if one_thread:
             os.environ["OMP_NUM_THREADS"] = "1"  # for libraries that a callback imports
         if "dask" in sys.modules:  # its pools and clients did not survive the fork
             sys.modules["dask"].config.set(scheduler="synchronous")
         if isinstance(sys.stdout, io.TextIOWrapper):  # a worker is ended without warning
             sys.stdout.reconfigure(line_buffering=True, write_through=False)
 
-    def _unshare_offsets(self) -> None:
-        """Forked processes share a file's offset, so one's seek would misdirect another's read."""
-        for fd, offset in self._files:
-            with contextlib.suppress(FileNotFoundError):  # another thread has closed it since
-                own = os.open(f"/proc/self/fd/{fd}", os.O_RDONLY)
-                os.lseek(own, offset, os.SEEK_SET)
-                os.dup2(own, fd, inheritable=False)
-                os.close(own)
+    flush_streams()
+    # There is a worker for each core already. Set in a worker, the limit would start a pool there.
+    with threadpoolctl.threadpool_limits(1 if one_thread else None):
+        yield start_worker

@@ -256,8 +256,8 @@ class Job:
             _forking.flush_streams()
             return {name: np.asarray(note).item() for name, note in result.notes.items()}
 
-        _forking.flush_streams()
-        self._plan.run(run_options, identity, _forking.Hooks(), deliver)
+        with _forking.ready_to_fork() as start_worker:
+            self._plan.run(run_options, identity, start_worker, deliver)
         return results[0]
 
     def _sender(self, send: Callable, box: type[Postbox]) -> Callable:

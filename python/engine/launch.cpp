@@ -28,24 +28,20 @@ struct ReadyToFork {
   ~ReadyToFork() { PyOS_AfterFork_Parent(); }
 };
 
-// `hooks` is a blockwork._forking.Hooks. `finish` keeps the result that it is given, so that
-// whatever Python decodes from it is freed under the GIL, and returns the notes for --json.
-void run(Job& job, const bw::RunOptions& options, const std::string& identity, nb::handle hooks,
-         nb::handle finish) {
+// `finish` returns the notes for --json. It keeps the result that it is given, so that whatever
+// Python decodes from it is freed under the GIL.
+void run(Job& job, const bw::RunOptions& options, const std::string& identity,
+         nb::handle start_worker, nb::handle finish) {
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;
-  plan.around_forks = [hooks](const std::function<void()>& fork_nodes) {
+  plan.around_forks = [](const std::function<void()>& fork_nodes) {
     const nb::gil_scoped_acquire gil;
-    hooks.attr("before_forks")();
-    {
-      const ReadyToFork ready;
-      fork_nodes();
-    }
-    hooks.attr("after_forks")();
+    const ReadyToFork ready;
+    fork_nodes();
   };
-  plan.on_worker_start = [hooks] {
+  plan.on_worker_start = [start_worker] {
     PyOS_AfterFork_Child();
-    call_back(nb::object(hooks.attr("in_worker")));
+    call_back(start_worker);
   };
   const nb::gil_scoped_release waiting;
   bw::detail::launch(plan, options, [finish](bw::Result& result) {
