@@ -1,0 +1,58 @@
+# Making the census fast
+
+All figures are from a shared host whose 32 cores had a load of 25 to 60, so differences under a tenth
+mean little. Versions were run in turn, with `--smooth 8`.
+
+## Whole jobs
+Launch to exit, as least, median and worst of five. "First" is the census of 822bab4, "Add the eddy
+census, its synthetic ocean and its catalog writers", on the same engine as c593ed4 beside it. It
+already had the single ghost swap, the fused sweep and run-length labels.
+
+| input | machines x workers | first, s | c593ed4, s |
+| --- | --- | --- | --- |
+| 4 x 8 x 1024 x 2048, contiguous float32, 537 MB | 2 x 1 | 0.49, 0.59, 0.64 | 0.50, 0.53, 0.67 |
+| the same shape in uncompressed chunks | 2 x 1 | 0.64, 0.82, 0.96 | 0.47, 0.54, 0.61 |
+| as int16 in classic records | 2 x 1 | 0.45, 0.49, 0.65 | 0.42, 0.46, 0.52 |
+| deflated, with noise, 318 MB | 2 x 1 | 2.08, 2.32, 2.42 | 1.22, 1.45, 1.54 |
+| desk size from a file, 16,1,8,8 | 4 x 4 | 1.70, 1.93, 2.01 | 1.21, 1.33, 1.48 |
+| desk size, synthetic | 4 x 4 | 1.10, 1.20, 1.44 | 0.70, 0.90, 0.99 |
+
+The reference took 40.5 s to check the first of these (one run; 25.9 s of it in user code).
+
+## Step by step
+The 537 MB file in one process that runs each step for all blocks in turn, without the engine. Medians
+of seven. The gains are larger than above, probably because the engine lets a block finish, and free
+its memory, while others still load.
+
+| step | default cut, s | 4,1,8,8, s |
+| --- | --- | --- |
+| first version | 1.42 | 1.80 |
+| no copy of the input (ec75dd9; see census-memory.md) | 0.94 | 1.25 |
+| prefetching, and `vfixupimm` (06cdc02) | 0.86 | 1.03 |
+| rows of land skipped, cores picked without branches (ade3681) | 0.85 | 0.92 |
+
+## The sweep
+All passes advance together, a row at a time, each writing over the row that it no longer needs. So
+there are no tiles, no work is done twice, and 19 rows of each component are live. Land is NaN and is
+tested on every pass. A mask made once would be wrong: smoothing 3e38 overflows to NaN, and the
+definition then treats that cell as land. Eight passes of u and v alone, in ns for each cell:
+
+| | rows of 272 | rows of 2,064 |
+| --- | --- | --- |
+| no test for land (the floor; wrong) | 1.50 | 2.60 |
+| compare and blend, as the compiler writes it | 2.68 | 2.71 |
+| **`vfixupimm`**, where there is AVX-512 | 1.92 | 2.55 |
+| the same, two passes in one loop | 2.16 | 2.55 |
+
+Long rows are bound by the second-level cache, not by arithmetic. In the whole census `vfixupimm` gave
+4 to 6% (least of 15 runs, on three inputs), and stayed. Fusing two passes gave nothing, and did not go in.
+
+Our first prefetching did nothing: GCC saw a function with no effect and dropped the calls. The profile
+showed unpacking stalled as before, and the disassembly had no prefetch in it.
+
+The field and the catalog are the same to the byte with SSE, AVX2 (both under QEMU) and AVX-512.
+
+## Where the time goes now
+For the first job above: smoothing 29%; W, moments and keeping candidates 12%; labels 14%; copies and
+unpacking 10%; the rest is mostly page faults, mapping, and comparing snapshots. Start-up is 55 ms.
+A deflated file spends nearly two thirds of its time loading, which is mostly inflating.
