@@ -44,10 +44,15 @@ seen to fail with its fix taken out.
 | 7 | The only two working disks were cut off from each other: the two machines were evicted in turn for ever, waiting for a commit | 1 in 300,000 | f0a7f94 | `TheOnlyTwoDisksThatWork...` |
 | 8 | A worker that relayed a merged value from beyond a cut, and was then given the same orders again, raised its limit and **ran past the cut**. An invariant stopped it | 1 in 40,000 | 577fb24 | `AWorkerKeepsToItsLimit...` |
 | 9 | A lasting cut between a machine and the one that backs it up evicted them in turn, a recovery each time | 1 in 150,000 | 6772b81 | `CopiesGoAroundACut...` |
+| 10 | Bug 4 again, deeper: the letters came from the right senders but from another step, and a callback **read them as its own type** and crashed. Letters now name their step | 3 in a million | 9c328c1 | none |
+| 11 | A damaged blob that spoiled a machine's own part also kept it from taking the result's second copy | 1 in a million | db0b15e | none |
 
 None of them gave a wrong answer. For bug 9 the first guess was wrong: shunning a machine for longer
 (0b3c1de, since undone) only slowed the turns down, and the same seed failed again. The coordinator
 now remembers which pairs were cut, and sends their copies elsewhere.
+
+The first million seeds, run after fix 9, took 10 minutes on 11 cores and had four failures: bugs 10
+and 11. After those fixes the four passed, and so did 130,000 seeds, 100,000 of them new.
 
 ## Where the simulator was wrong
 - It wanted an ending under two lasting one-way cuts that left no two machines able to talk both
