@@ -19,6 +19,8 @@ if(BLOCKWORK_SANITIZE)
   string(REPLACE address address,undefined sanitizers -fsanitize=${BLOCKWORK_SANITIZE})
   add_compile_options(${sanitizers} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which it ignores
+  # Clang knows neither GCC's pragmas nor that its library may use what it has deprecated.
+  add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-unknown-pragmas;-Wno-deprecated-declarations>")
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(${sanitizers})
 endif()

@@ -54,10 +54,11 @@ venv:
 test-python: everything venv
 	$(subst $(PYTHON),$(VENV)/bin/python,$(PYTEST)) tests/python
 
+# With Clang 19, because older sanitizers can deadlock a child forked from a process with threads.
 test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
 test-address:
-	$(call need,build python etcd test)
-	$(call configure,build-address,-DBLOCKWORK_SANITIZE=address)
+	$(call need,build python etcd test clang)
+	$(call configure,build-address,-DBLOCKWORK_SANITIZE=address -DCMAKE_CXX_COMPILER=clang++-19)
 	ninja -C build-address -j $(JOBS)
 	$(CTEST) --test-dir build-address -E Simulation.Seeds
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)

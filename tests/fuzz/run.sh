@@ -5,8 +5,8 @@ set -euo pipefail
 seconds=${1:?usage: tests/fuzz/run.sh SECONDS}
 cd "$(dirname "$0")/../.."
 
-tools/install_packages.sh build test fuzz
-cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-16 \
+tools/install_packages.sh build test clang
+cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
   -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DBLOCKWORK_SANITIZE=address \
   -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
 ninja -C build-fuzz -j "${JOBS:-$(nproc)}" fuzzers

@@ -138,12 +138,16 @@ void Keeper::check(Hash manifest) {
 
 void Keeper::sync(Hash manifest) {
   Holding& holding = holdings_.at(manifest);
-  const auto on_synced = holding.lifeline.guard([this, manifest, &holding](bool ok) {
-    if (!ok) return give_up(manifest);
-    holding.held = true;
-    changed_();
-  });
+  const auto on_synced =
+      holding.lifeline.guard([this, manifest, &holding, failures = failed_syncs_](bool ok) {
+        if (!ok) return give_up(manifest);
+        // One that failed since the check may have taken these blobs with it.
+        if (failed_syncs_ != failures) return check(manifest);
+        holding.held = true;
+        changed_();
+      });
   store_.sync([this, on_synced](bool ok) {
+    failed_syncs_ += ok ? 0 : 1;
     on_synced(ok);
     if (!ok) on_write_failed();
   });
@@ -227,6 +231,7 @@ void Keeper::probe() {
   const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
   store_.put(hash_of(blob), blob, [this](bool written) {
     store_.sync([this, written](bool synced) {
+      failed_syncs_ += synced ? 0 : 1;
       writable_ = written && synced;
       if (!writable_) probe_at_ = context_.now + between_probes;
       // Copies that a failure made it drop may be whole after all.

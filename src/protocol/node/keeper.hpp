@@ -67,6 +67,7 @@ class Keeper {
   bool has_garbage_ = true;
   bool spoiled_ = false;  // this generation's own parts cannot be completed
   bool writable_ = true;
+  std::uint64_t failed_syncs_ = 0;
   std::optional<Time> probe_at_;
 };
 
