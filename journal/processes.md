@@ -26,3 +26,8 @@ and a generation has only one. The coordinator now drops such a cut with a new g
   changed hands once without cause, the directory ledger often missed its deadline, and 1,621 transfers timed out. Replay
   logs outgrew their 4 MB each, so recovery fell back to rollback. The kernel took 11 of the 18 minutes of processor time.
 - Two messages of 4.4 GB between two machines gave the reference's answer.
+
+**Forking under a sanitizer.** A node has threads for its store and ledger, and forks workers. The C library locks its
+allocator around a fork, but the address sanitizer of GCC 12 does not: about 2% of sanitized jobs hung, with a worker
+waiting for a lock that a thread of its parent had held. Waiting for those threads to sleep before forking only narrowed
+the race. The sanitized tree is now built with Clang 19, whose runtime does lock around a fork.

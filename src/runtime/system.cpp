@@ -25,23 +25,6 @@ const Clock::time_point process_start = Clock::now();
 
 std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
 
-// Unlike the C library's allocator, the address sanitizer's is not locked around a fork. If another
-// thread is inside it, the child waits for that thread for ever. One that sleeps is not inside.
-void let_threads_settle() {
-#ifdef __SANITIZE_ADDRESS__
-  const auto busy = [](const fs::directory_entry& task) {
-    const pid_t thread = std::stoi(task.path().filename());
-    const char state = thread_state(getpid(), thread);
-    return thread != gettid() && (state == 'R' || state == 'D');
-  };
-  const Clock::time_point deadline = Clock::now() + std::chrono::milliseconds(500);
-  while (std::ranges::any_of(fs::directory_iterator("/proc/self/task"), busy) &&
-         Clock::now() < deadline) {
-    usleep(1000);
-  }
-#endif
-}
-
 void close_all_but(std::vector<int> keep) {
   std::ranges::sort(keep);
   const auto close_span = [](unsigned first, unsigned last) {
@@ -103,7 +86,6 @@ void note_inherited_files() {
 
 pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) {
   flush_streams();
-  let_threads_settle();
   const pid_t parent = getpid();
   const pid_t child = checked(fork(), "start a process");
   if (child != 0) return child;
