@@ -1,7 +1,16 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(blockwork_command main.cpp job_commands.cpp node_commands.cpp plan_command.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(blockwork_command ${sources})
 set_target_properties(blockwork_command PROPERTIES OUTPUT_NAME blockwork)
 target_link_libraries(blockwork_command
   PRIVATE blockwork_census blockwork_drill blockwork_runtime CLI11::CLI11)
 install(TARGETS blockwork_command RUNTIME DESTINATION bin)
+
+# The report's page becomes one string in the program.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/page.html report/page.js)
+file(READ report/page.html page)
+file(READ report/page.js script)
+string(REPLACE @script@ "${script}" page "${page}")
+file(CONFIGURE OUTPUT page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
+target_include_directories(blockwork_command PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -15,10 +15,12 @@ namespace command {
 using Words = std::vector<std::string>;
 
 int status(const Words& words);
+int report(const Words& words);
 int resume(const Words& words);
 int restart(const Words& words);
 int plan(const Words& words);
 int node(const Words& words);
+int slurm(const Words& words);
 int secret(const Words& words);
 
 // Prints help and exits if that is what the words ask for.

@@ -16,10 +16,12 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
   synth     write a made-up field of currents
   drill     a self-checking load, to prove and measure a cluster
   status    how a job is going
+  report    what a job did, as a page with a timeline and maps
   resume    continue a job from its last commit, after everything has stopped
   restart   have a paused job load its input again
   plan      how a merge would be scheduled, and its rivals, without running it
   node      run one machine's share of a job
+  slurm     run a job on every node of a Slurm allocation
   secret    make the secret that a job's nodes share
 )";
 
@@ -41,10 +43,12 @@ int dispatch(int argc, char** argv) {
       {"drill", [&](auto&) { return run_job(argc, argv, drill::main, drill::help); }},
       {"synth", census::synth_main},
       {"status", command::status},
+      {"report", command::report},
       {"resume", command::resume},
       {"restart", command::restart},
       {"plan", command::plan},
       {"node", command::node},
+      {"slurm", command::slurm},
       {"secret", command::secret},
   };
   if (argc < 2) {

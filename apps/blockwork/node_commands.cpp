@@ -12,7 +12,7 @@ namespace {
 
 // The options that need more reading than CLI11 gives them.
 struct Texts {
-  std::string listen, advertise, ports, ledger, job, ca, certificate, private_key;
+  std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key;
 };
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
@@ -23,6 +23,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--advertise", texts.advertise, "the host that others dial, if it differs");
   app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
   app.add_option("--store", node.dir, "a directory on this machine's own disk")->required();
+  app.add_option("--logs", texts.logs, "a directory for the logs of all machines (in --store)");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
   app.add_option("--job", texts.job, "its name in etcd (one that follows from the secret)");
@@ -91,6 +92,14 @@ void check_name(const std::string& name) {
   }
 }
 
+// Logs are not worth staying away for, so errors are ignored.
+void link_logs(const bw::fs::path& store, const std::string& logs) {
+  std::error_code ignored;
+  bw::fs::create_directories(store, ignored);
+  bw::fs::create_directories(logs, ignored);
+  bw::fs::create_directory_symlink(whole_path(logs), store / "logs", ignored);
+}
+
 }  // namespace
 
 int node(const Words& words) {
@@ -107,7 +116,13 @@ int node(const Words& words) {
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
-  bw::Handover{.node = node}.put_in_environment();
+  if (!texts.logs.empty()) link_logs(node.dir, texts.logs);
+  // A resume of `blockwork slurm` is one of each machine that still has its store.
+  bw::Handover handover = bw::Handover::from_environment();
+  const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();
+  handover.resume_dir = resumes ? node.dir : "";
+  handover.node = node;
+  handover.put_in_environment();
   become(dashes[1], Words(dashes + 1, words.end()));
 }
 

@@ -28,6 +28,11 @@ class MergedValues {
     return *static_cast<const T*>(value.decoded.get());
   }
 
+  // Empty if that merge has not run.
+  Bytes bytes(std::uint32_t index) const {
+    return index < values_.size() && values_[index] ? values_[index]->bytes : Bytes();
+  }
+
   void set(std::uint32_t index, Bytes bytes) {
     if (index >= values_.size()) values_.resize(index + 1);
     values_[index] = std::make_shared<const Value>(Value{std::move(bytes), nullptr});

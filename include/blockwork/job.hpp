@@ -167,12 +167,16 @@ class Job {
           awake(held) = !Inbox<Message>(letters).empty();
           if (awake(held)) receive(held, letters, block);
         }};
-    add(detail::Work{[](void* held, const Block&) { awake(held) = true; }});
+    add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
     const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
+    const detail::Merge count{.value_of = is_awake,
+                              .fold = detail::folder<bool>(std::logical_or()),
+                              .internal = true,
+                              .dissect = detail::dissect_bytes<bool>};
     repeat_while(
         [&] {
           repeat(rounds_between_counts, [&] { add(step); });
-          return add_merge<bool>({0, is_awake, detail::folder<bool>(std::logical_or()), true}, {});
+          return add_merge<bool>(count, {});
         },
         std::identity());
   }
@@ -240,7 +244,9 @@ class Job {
     const auto encode = [value_of](void* held, const Block& block) {
       return to_bytes(detail::call(value_of, block, state(held)));
     };
-    return {.value_of = encode, .fold = detail::folder<T>(combine)};
+    return {.value_of = encode,
+            .fold = detail::folder<T>(combine),
+            .dissect = detail::dissect_bytes<T>};
   }
 
   template <class Element>
@@ -252,7 +258,10 @@ class Job {
       return bytes;
     };
     const auto fold = [combine](auto all) { return detail::fold_arrays<Element>(all, combine); };
-    return {.value_of = make, .fold = fold, .array = {{count, sizeof(Element)}}};
+    return {.value_of = make,
+            .fold = fold,
+            .array = {{count, sizeof(Element)}},
+            .dissect = detail::dissect_array<Element>};
   }
 
   template <class T>

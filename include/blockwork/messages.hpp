@@ -36,6 +36,7 @@ class Drafts {
       : targets_(targets), bodies_(bodies) {}
 
   std::span<const BlockId> targets() const { return targets_; }
+  std::span<const Bytes> bodies() const { return bodies_; }
 
   // Room for one more message. Throws if `to` is not a link.
   std::byte* append(BlockId to, std::uint64_t size);

@@ -33,6 +33,7 @@ struct RunOptions {
   std::string ledger_ca, ledger_cert, ledger_key;  // files, for an etcd cluster behind https
   Recovery recovery = Recovery::replay;
   bool json = false;
+  bool check = false;  // look for flaws in the job, under layouts that the library chooses
   std::vector<Fault> faults;
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats

@@ -74,6 +74,12 @@ constexpr std::size_t padding_after(std::size_t size) { return -size % alignment
 
 }  // namespace detail
 
+// The floating-point numbers of a value, in order.
+struct Reals {
+  std::vector<float> singles;
+  std::vector<double> doubles;
+};
+
 class Writer {
  public:
   // Large Bytes that were left out of the output, and the offset at which each belongs.
@@ -82,6 +88,11 @@ class Writer {
   // Without `out`, only measures. With `splices`, refers to large Bytes instead of copying them.
   explicit Writer(std::byte* out = nullptr, Splices* splices = nullptr)
       : out_(out), splices_(splices) {}
+
+  // For comparing values, not for reading back: it sets floating-point numbers aside, and sorts
+  // unordered containers.
+  Writer(std::byte* out, Reals& reals) : Writer(out) { reals_ = &reals; }
+  bool dissects() const { return reals_ != nullptr; }
 
   void operator()(const auto&... values) { (write(values), ...); }
   std::size_t size() const { return size_; }
@@ -93,6 +104,46 @@ class Writer {
   void raw(const void* data, std::size_t size) {
     if (out_ != nullptr && size > 0) std::memcpy(out_ + size_, data, size);
     size_ += size;
+  }
+
+  template <class T>
+  void packed(const T* values, std::size_t count) {
+    if constexpr (std::is_floating_point_v<T> || std::is_class_v<T>) {
+      if (dissects()) [[unlikely]] {
+        for (const T& value : std::span(values, count)) set_aside(value);
+        return;
+      }
+    }
+    raw(values, count * sizeof(T));
+  }
+
+  template <class T>
+  void set_aside(const T& value) {
+    if constexpr (std::is_same_v<T, float>) {
+      reals_->singles.push_back(value);
+    } else if constexpr (std::is_floating_point_v<T>) {
+      reals_->doubles.push_back(static_cast<double>(value));
+    } else if constexpr (detail::is_a<T, std::complex>) {
+      (*this)(value.real(), value.imag());
+    } else if constexpr (detail::is_a<T, std::chrono::duration>) {
+      write(value.count());
+    } else if constexpr (std::ranges::range<T>) {
+      for (const auto& element : value) write(element);
+    } else {
+      std::apply(*this, detail::fields_of(value));
+    }
+  }
+
+  template <class T>
+  void write_sorted(const T& container) {
+    std::vector<std::pair<Bytes, const typename T::value_type*>> elements;
+    for (const auto& element : container) {
+      Writer measure;
+      measure(element);
+      Writer(elements.emplace_back(Bytes(measure.size()), &element).first.data())(element);
+    }
+    std::ranges::sort(elements, {}, [](const auto& entry) { return entry.first.text(); });
+    for (const auto& entry : elements) write(*entry.second);
   }
 
   void length(std::uint64_t number) {
@@ -118,7 +169,7 @@ class Writer {
     if constexpr (detail::SerializesItself<T>) {
       const_cast<T&>(value).serialize(*this);
     } else if constexpr (std::is_same_v<T, bool> || detail::is_packed<T>()) {
-      raw(&value, sizeof value);
+      packed(&value, 1);
     } else if constexpr (detail::Nullable<T>) {
       write(static_cast<bool>(value));
       if (value) write(*value);
@@ -129,10 +180,13 @@ class Writer {
       std::apply(*this, value);
     } else if constexpr (detail::PackedRange<T>) {
       length(value.size());
-      raw(value.data(), value.size() * sizeof *value.data());
+      packed(value.data(), value.size());
     } else if constexpr (std::ranges::sized_range<T>) {
       static_assert(!std::is_empty_v<typename T::value_type>, "send a count instead");
       length(value.size());
+      if constexpr (requires { typename T::hasher; }) {
+        if (dissects()) return write_sorted(value);
+      }
       for (const auto& element : value) write(element);
     } else {
       static_assert(std::is_aggregate_v<T>, "give this class a serialize(archive) member");
@@ -142,6 +196,7 @@ class Writer {
 
   std::byte* out_;
   Splices* splices_;
+  Reals* reals_ = nullptr;
   std::size_t size_ = 0;
   std::size_t spliced_ = 0;
 };

@@ -135,3 +135,46 @@ def as_if_restored(state: Any) -> Any:
     """A copy of `state` that shares nothing with the rest of the process."""
     return unpack([bytearray(part.view(np.uint8) if isinstance(part, np.ndarray) else part)
                    for part in pack(state, keep_views=True)])
+
+
+class _Dissector(pickle.Pickler):
+    """Gives equal bytes for equal values, however they came about, and sets real numbers aside."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, protocol=5)
+        self.fast = True  # no memo, which would show what is one object and what is two equal ones
+        self.singles: list[np.ndarray] = [np.empty(0, "f4")]
+        self.doubles: list[np.ndarray] = [np.empty(0, "f8")]
+
+    def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, (set, frozenset)):
+            return "set", sorted(value, key=_as_text)
+        if isinstance(value, dict):
+            return type(value).__name__, sorted(value.items(), key=lambda item: _as_text(item[0]))
+        if not isinstance(value, (float, complex, np.inexact)) and type(value) is not np.ndarray:
+            return None
+        array = np.asarray(value)
+        if array.dtype.names:
+            return [(name, array[name]) for name in array.dtype.names]
+        if array.dtype.kind == "c":
+            return array.real, array.imag
+        if array.dtype.kind != "f":
+            return array.dtype.str, array.shape, array.tolist() if array.dtype.hasobject else array.tobytes()
+        reals = self.singles if array.itemsize <= 4 else self.doubles
+        reals.append(array.astype(reals[0].dtype).ravel())
+        return array.dtype.str, array.shape
+
+
+def _as_text(value: Any) -> bytes:
+    return b"".join(map(bytes, dissect(value)))
+
+
+def dissect(value: Any) -> list[Any]:
+    """For --check: all but the floating-point numbers of `value`, its singles, and its doubles."""
+    file = io.BytesIO()
+    dissector = _Dissector(file)
+    try:
+        dissector.dump(value)
+    except (RecursionError, ValueError):  # it contains itself, which takes a memo
+        return [b"".join(map(bytes, pack(value))), dissector.singles[0], dissector.doubles[0]]
+    return [file.getvalue(), np.concatenate(dissector.singles), np.concatenate(dissector.doubles)]

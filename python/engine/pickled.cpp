@@ -10,6 +10,17 @@ nb::handle pickling(const char* function) {
   return nb::object(nb::module_::import_("blockwork._pickling").attr(function)).release();
 }
 
+template <class Real>
+std::span<const Real> reals_in(const Part& part) {
+  return {reinterpret_cast<const Real*>(part.data()), part.size() / sizeof(Real)};
+}
+
+void write_dissected(nb::handle object, bw::Writer& out) {
+  static const nb::handle dissect = pickling("dissect");
+  const Parts parts = parts_from(call_back(dissect, object));
+  out(parts.at(0), reals_in<float>(parts.at(1)), reals_in<double>(parts.at(2)));
+}
+
 }  // namespace
 
 Part::Part(nb::handle owner, int flags)
@@ -41,6 +52,7 @@ nb::list owners_of(const Parts& parts) {
 
 // A value is measured and then at once written. Both must see the same pickle, and one is enough.
 void write_pickle(nb::handle object, Views views, bw::Writer& out) {
+  if (out.dissects()) return write_dissected(object, out);
   static const nb::handle pack = pickling("pack");
   static PyObject* measured = nullptr;
   static Parts& parts = *new Parts();

@@ -31,6 +31,12 @@ class Worker {
   // Sends what has gathered. Returns when to call it again if nothing else happens.
   std::optional<Time> flush();
 
+  // For the host's records: the last round that every block here has finished, whether nothing more
+  // will run in this epoch, and the time that each block has used since the last such call.
+  std::optional<Round> slowest() const;
+  bool has_stopped() const { return halted() || finished_ == residents_.size(); }
+  void take_costs(const std::function<void(BlockId, float seconds)>& take);
+
  private:
   // All that is thrown away when no block here survives an epoch.
   struct Journey {

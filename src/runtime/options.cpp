@@ -101,6 +101,8 @@ RunOptions RunOptions::parse(int argc, const char* const* argv) {
     const auto setter = setters().find(word.substr(0, equals));
     if (word == "--json") {
       options.json = true;
+    } else if (word == "--check") {
+      options.check = true;
     } else if (setter == setters().end()) {
       options.arguments.push_back(word);
     } else if (equals != std::string::npos) {
@@ -125,6 +127,7 @@ std::string RunOptions::help() {
   --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
   --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
   --json                      the outcome as one JSON object on standard output
+  --check                     run it several ways on this host, and look for flaws in its callbacks
   --kill mN@ROUND             a rehearsal: destroy that machine and its store in that round
   --freeze mN@ROUND           a rehearsal: stop that machine silently in that round
 )";

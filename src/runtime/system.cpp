@@ -24,6 +24,7 @@ namespace {
 const Clock::time_point process_start = Clock::now();
 
 std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+int hushes = 0;
 
 void close_all_but(std::vector<int> keep) {
   std::ranges::sort(keep);
@@ -165,7 +166,11 @@ double seconds_since_process_start() {
   return std::chrono::duration<double>(Clock::now() - process_start).count();
 }
 
+Hush::Hush() { ++hushes; }
+Hush::~Hush() { --hushes; }
+
 void say(std::string_view line) {
+  if (hushes > 0) return;
   std::fputs(fmt::format("blockwork: {}\n", line).c_str(), stderr);
 }
 

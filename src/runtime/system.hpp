@@ -92,4 +92,11 @@ double seconds_since_process_start();
 // One line on standard error.
 void say(std::string_view line);
 
+// Silences say() for as long as it lives.
+struct Hush {
+  Hush();
+  Hush(const Hush&) = delete;
+  ~Hush();
+};
+
 }  // namespace bw

@@ -1,6 +1,12 @@
 add_executable(probe_job probe_job.cpp)
 target_link_libraries(probe_job PRIVATE Blockwork::blockwork)
 
+add_executable(gated_job gated_job.cpp)
+target_link_libraries(gated_job PRIVATE Blockwork::blockwork)
+
+add_executable(flawed_job flawed_job.cpp)
+target_link_libraries(flawed_job PRIVATE Blockwork::blockwork)
+
 add_executable(merge_job merge_job.cpp)
 target_link_libraries(merge_job PRIVATE Blockwork::blockwork)
 

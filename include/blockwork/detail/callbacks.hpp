@@ -89,6 +89,16 @@ Bytes fold_arrays(std::span<const Bytes> values, const auto& combine) {
 }
 
 template <class T>
+Dissected dissect_bytes(const Bytes& value) {
+  return dissect(from_bytes<T>(value));
+}
+
+template <class Element>
+Dissected dissect_array(const Bytes& value) {
+  return dissect(elements_in<const Element>(value));
+}
+
+template <class T>
 T or_exit(const auto& make) {
   try {
     return make();

@@ -3,6 +3,7 @@
 // A job with its types erased: what Job<State> builds and the engine runs.
 
 #include <blockwork/block.hpp>
+#include <blockwork/detail/dissect.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 #include <blockwork/options.hpp>
@@ -31,6 +32,7 @@ using Condition = std::function<bool(const Moment&)>;
 
 struct Work {
   std::function<void(void* state, const Block&)> run;
+  bool internal = false;  // the library's own
 };
 
 struct Exchange {
@@ -64,6 +66,7 @@ struct Merge {
   MergeHints hints{};
   std::optional<ArrayMerge> array{};
   std::optional<Scan> scan{};
+  std::function<Dissected(const Bytes& value)> dissect{};
 };
 
 // Takes messages from any block to any other, in rounds of `ways` - 1 partners.

@@ -25,6 +25,7 @@ class SteadyCost {
 struct BlockHeat {
   std::optional<float> lap_seconds;  // so far, once the block has begun a lap here
   SteadyCost cost;
+  Duration untaken{};  // see Worker::take_costs
 };
 
 // A worker's cost is not the sum of its blocks': whatever slows the whole worker strikes a
@@ -32,6 +33,7 @@ struct BlockHeat {
 class WorkerHeat {
  public:
   static void charge(BlockHeat& block, Duration spent) {
+    block.untaken += spent;
     if (!block.lap_seconds) return;
     *block.lap_seconds += std::chrono::duration<float>(spent).count();
   }

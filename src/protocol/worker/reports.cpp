@@ -26,7 +26,7 @@ std::optional<Time> Worker::report() {
   if (running && residents_.idle()) sample_merge();
 
   progress_.generation = generation_;
-  progress_.slowest = journey_ ? std::optional(residents_.slowest() - 1) : std::nullopt;
+  progress_.slowest = slowest();
   progress_.limit = cut_.stage == Cut::Stage::asking ? limit_ : std::nullopt;
   progress_.recovering = !settled;
   progress_.finished = settled && finished_ == residents_.size();
@@ -47,6 +47,16 @@ std::optional<Time> Worker::report() {
   host_.tell_node(progress_);
   // Measuring runs callbacks, and one that failed is news.
   return running && halted() ? std::optional(now) : std::nullopt;
+}
+
+std::optional<Round> Worker::slowest() const {
+  return journey_ ? std::optional(residents_.slowest() - 1) : std::nullopt;
+}
+
+void Worker::take_costs(const std::function<void(BlockId, float)>& take) {
+  for (Resident& block : residents_.all()) {
+    take(block.id, std::chrono::duration<float>(std::exchange(block.heat.untaken, {})).count());
+  }
 }
 
 std::optional<Load> Worker::measure_load() {

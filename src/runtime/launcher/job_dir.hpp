@@ -8,7 +8,7 @@
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record, for status when the ledger does not answer
 //   shown-record  likewise, the last that status itself read
-//   logs/         m0.jsonl and so on
+//   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores
 
 #include "runtime/machine/setup.hpp"
@@ -57,7 +57,8 @@ class JobDir {
 
   const fs::path& path() const { return path_; }
   fs::path store(const std::string& machine) const { return path_ / machine; }
-  fs::path log(const std::string& machine) const { return path_ / "logs" / (machine + ".jsonl"); }
+  fs::path logs() const { return path_ / "logs"; }
+  fs::path log(const std::string& machine) const { return logs() / (machine + ".jsonl"); }
   fs::path secret() const { return path_ / "secret"; }
   fs::path ledger() const { return path_ / "ledger"; }
   fs::path etcd() const { return path_ / "etcd"; }

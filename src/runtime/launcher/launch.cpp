@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "protocol/outcome.hpp"
+#include "runtime/check/check.hpp"
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/machines.hpp"
 #include "runtime/launcher/prepare.hpp"
@@ -11,6 +12,8 @@ namespace bw {
 namespace {
 
 using Finish = std::function<void(Result&)>;
+
+constexpr Clock::duration between_profiles = 5s;
 
 [[noreturn]] void fail(Verdict verdict, const std::string& reason) {
   if (verdict == Verdict::bad_input) throw BadInput(reason);
@@ -30,12 +33,13 @@ class Launcher {
     if (job_.dir_is_new) say("the job's directory is " + job_.dir.path().string());
     log_.write(job_.resumed ? "resumed" : "launched", "");
     const bool ended_before = (job_.resumed || job_.file.node) && take_up_ledger();
-    Machines machines(job_.dir, job_.file);
+    Machines machines(job_.dir, job_.file, job_.setup.plan);
     if (!ended_before)
       machines.start(job_.setup, job_.resumed ? std::vector<Fault>() : options_.faults);
     LedgerClient ledger(job_.setup.ledger);
     watch(machines, ledger, ended_before);
-    if (!job_.file.node) machines.kill_all();  // a real node may still be telling others
+    if (job_.file.node) machines.write_profile();  // Slurm ends it once another has delivered
+    if (!job_.file.node) machines.kill_all();      // a real node may still be telling others
 
     const Record record = *ledger.latest().record;
     log_.write("ended", record.ending->reason);
@@ -84,6 +88,7 @@ class Launcher {
     ProgressDisplay display(job_.setup.plan.decomposition, job_.dir);
     // A node says when the job ends. Hundreds of launchers must not keep one ledger busy.
     const auto pause = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
+    Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines.any_running();
       if (const auto refusal = machines.wait(any_running ? pause : 0ms)) {
@@ -93,6 +98,10 @@ class Launcher {
       const Status status = look(ledger);
       display.show(status);
       if (ledger.latest().ended()) return;
+      if (Clock::now() >= next_profile) {
+        machines.write_profile();
+        next_profile = Clock::now() + between_profiles;
+      }
       if (!any_running && !ended_before) {
         stop(job_.file.node ? "this machine's node has died" : "every machine has died");
       }
@@ -125,7 +134,7 @@ class Launcher {
   void wind_down(Machines& machines, const Status& status, ProgressDisplay& display) {
     if (!stopping_) {
       stopping_ = {Clock::now() + grace_to_save - 2s, status.tally.commits};
-      display.announce("saving before it stops; signal again to quit at once");
+      display.announce("saving before it stops; Ctrl-C to quit at once");
       machines.ask_to_save();
     }
     const bool saved = status.tally.commits > stopping_->commits;
@@ -181,12 +190,21 @@ class Launcher {
   std::optional<Stopping> stopping_;
 };
 
+Result check_and_deliver(const detail::Plan& plan, const RunOptions& options,
+                         const Finish& finish) {
+  Result result = check_job(plan, options);
+  if (finish) finish(result);
+  if (options.json) print_outcome(result);
+  return result;
+}
+
 }  // namespace
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
   note_inherited_files();
   std::optional<Result> result;
   try {
+    if (options.check) return check_and_deliver(plan, options, finish);
     Launcher launcher(plan, options);
     result = launcher.run(finish);
     launcher.tidy();

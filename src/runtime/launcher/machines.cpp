@@ -17,12 +17,23 @@ void wait_for(pid_t pid) {
   while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
+std::vector<std::uint32_t> declared_merges(const detail::Plan& plan) {
+  std::vector<std::uint32_t> indices;
+  for (const detail::Step& step : plan.steps) {
+    const auto* merge = std::get_if<detail::Merge>(&step);
+    if (merge != nullptr && !merge->internal) indices.push_back(merge->index);
+  }
+  return indices;
+}
+
 }  // namespace
 
 StopSignals::StopSignals() {
   stop_count = 0;
   struct sigaction action {};
-  action.sa_handler = [](int) { ++stop_count; };
+  action.sa_handler = [](int signal) {
+    if (signal == SIGINT || stop_count == 0) ++stop_count;
+  };
   action.sa_flags = SA_RESTART;
   for (std::size_t i = 0; i < before_.size(); ++i) sigaction(stop_signals[i], &action, &before_[i]);
 }
@@ -33,10 +44,14 @@ StopSignals::~StopSignals() {
 
 int StopSignals::count() { return stop_count; }
 
-Machines::Machines(const JobDir& dir, const JobFile& file)
+Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& plan)
     : machines_(file.node ? 1 : file.machines),
       pids_(machines_.size() * (1 + file.processes)),
-      destroyed_(machines_.size()) {
+      destroyed_(machines_.size()),
+      meters_(plan.decomposition.block_count(), machines_.size() * file.processes),
+      profile_{file.fingerprint, plan.decomposition.grid(), declared_merges(plan),
+               meters_.launched_at()},
+      logs_(dir.logs()) {
   const std::size_t each = 1 + file.processes;
   for (std::size_t i = 0; i < machines_.size(); ++i) {
     const std::string name = file.node ? file.node->name : fmt::format("m{}", i);
@@ -45,7 +60,9 @@ Machines::Machines(const JobDir& dir, const JobFile& file)
                           .network = file.node ? file.node->network : Network(),
                           .store = dir.store(name),
                           .log = dir.log(name),
-                          .pids = pids_.all().subspan(i * each, each)};
+                          .pids = pids_.all().subspan(i * each, each),
+                          .meters = &meters_,
+                          .marks = meters_.marks().subspan(i * file.processes, file.processes)};
   }
   // The workers of a dead node become our children, so that we can see them out.
   prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
@@ -54,6 +71,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file)
 
 Machines::~Machines() {
   kill_all();
+  write_profile();
   for (std::size_t i = 0; i < machines_.size(); ++i) {
     if (machines_[i].node == 0) continue;
     wait_for(machines_[i].node);
@@ -109,6 +127,21 @@ std::optional<Failure> Machines::wait(std::chrono::milliseconds timeout) {
     if (auto notice = from_bytes<Notice>(datagram.slice(0, size))) return notice;
   }
   return std::nullopt;
+}
+
+void Machines::write_profile() {
+  if (!notices_) return;  // they were never started
+  profile_.seconds = meters_.seconds();
+  profile_.machines.clear();
+  for (const Machine& machine : machines_) {
+    profile_.machines.push_back({machine.setup.name, slowest_of(machine.setup.marks)});
+  }
+  profile_.costs.clear();
+  for (std::uint32_t block = 0; block < meters_.block_seconds().size(); ++block) {
+    const float seconds = meters_.block_seconds()[block].load(std::memory_order_relaxed);
+    if (seconds > 0) profile_.costs.push_back({block, seconds});
+  }
+  profile_.write(logs_);
 }
 
 bool Machines::any_running() {

@@ -2,12 +2,13 @@
 
 #include <csignal>
 
-#include "runtime/launcher/job_dir.hpp"
+#include "runtime/launcher/profile.hpp"
 #include "runtime/machine/node_process.hpp"
 
 namespace bw {
 
 // Counts SIGINT and SIGTERM for as long as it lives, then puts the caller's handlers back.
+// Only a person's impatience counts twice: a scheduler may send SIGTERM by several routes at once.
 class StopSignals {
  public:
   StopSignals();
@@ -23,7 +24,7 @@ class StopSignals {
 // The machines that a launcher runs on this host. None of their processes outlives this object.
 class Machines {
  public:
-  Machines(const JobDir& dir, const JobFile& file);  // starts nothing
+  Machines(const JobDir& dir, const JobFile& file, const detail::Plan& plan);  // starts nothing
   Machines(const Machines&) = delete;
   ~Machines();
 
@@ -32,6 +33,9 @@ class Machines {
 
   // Returns early on a signal or a notice, and gives the notice if it is a refusal.
   std::optional<Failure> wait(std::chrono::milliseconds timeout);
+
+  // What the workers have measured so far, into the logs. The destructor does so too.
+  void write_profile();
 
   bool any_running();
   void ask_to_save();
@@ -49,6 +53,9 @@ class Machines {
   std::vector<Machine> machines_;
   SharedArray<std::atomic<pid_t>> pids_;
   SharedArray<std::atomic<bool>> destroyed_;  // by machine
+  Meters meters_;
+  Profile profile_;
+  fs::path logs_;
   std::vector<pid_t> orphans_;
   Fd notices_;
   int was_reaper_ = 0;

@@ -74,6 +74,7 @@ Status status_of(const Snapshot& snapshot) {
   const Record& record = *snapshot.record;
   status.coordinator = record.view->coordinator.name;
   status.tally = record.tally;
+  status.record = record;
   for (const Member& member : record.view->members) {
     std::vector<std::int32_t> pids = {member.node.pid};
     pids.insert(pids.end(), member.crew.pids.begin(), member.crew.pids.end());

@@ -27,6 +27,7 @@ struct Status {
   std::vector<Machine> machines;
   Tally tally;
   std::string reason;  // if it failed
+  std::optional<Record> record;
 };
 
 Status status_of(const Snapshot& snapshot);

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/settings.hpp"
+#include "runtime/machine/meter.hpp"
 #include "runtime/net/secret.hpp"
 #include "runtime/system.hpp"
 #include "storage/storage.hpp"
@@ -46,6 +47,8 @@ struct MachineSetup {
   fs::path log;
   // Shared with the launcher: the node's pid, then those of its present workers.
   std::span<std::atomic<pid_t>> pids;
+  const Meters* meters = nullptr;
+  std::span<Marks> marks;  // by slot
 };
 
 }  // namespace bw

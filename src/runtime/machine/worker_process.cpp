@@ -33,6 +33,7 @@ class WorkerProcess final : public WorkerHost {
         vitals_(vitals),
         tripwires_(job.tripwires),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
+        meter_(*machine.meters, machine.marks[slot]),
         node_(std::make_shared<Channel>(io_, job.secret.job())),
         remote_(io_, job.secret, worker_name(life, slot), std::move(sockets.remote), from_peer()),
         local_(io_, job.secret, worker_name(life, slot), std::move(sockets.local), from_peer()),
@@ -45,6 +46,7 @@ class WorkerProcess final : public WorkerHost {
   void run() {
     while (!io_.stopped()) {
       const bool more = run_slice();
+      meter_.read(worker_);
       const std::optional<Time> wake = worker_.flush();
       if (!more) await_event(wake);
       io_.poll();
@@ -132,6 +134,7 @@ class WorkerProcess final : public WorkerHost {
   Vitals& vitals_;
   std::span<const Tripwire> tripwires_;
   EventLog log_;
+  Meter meter_;
   std::uint64_t stream_ = random_number();
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;

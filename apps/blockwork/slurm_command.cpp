@@ -1,0 +1,281 @@
+// Runs `blockwork node` on every node of a Slurm allocation. Each is a step of its own, since srun
+// can abort a step that spans nodes when one of them dies.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "commands.hpp"
+#include "runtime/launcher/delivery.hpp"
+#include "runtime/launcher/machines.hpp"
+#include "runtime/launcher/status.hpp"
+#include "runtime/words.hpp"
+
+namespace command {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = bw::fs;
+
+struct Request {
+  std::string dir;
+  std::string store;  // empty to keep the stores in `dir`
+  int processes = 0;
+  bool json = false;
+  Words program;
+};
+
+// One node of the allocation, and the srun that runs a machine on it.
+struct Step {
+  std::string node;
+  std::string address;
+  int cores = 1;
+  std::string machine;
+  pid_t srun = 0;
+  std::optional<int> exit_status;
+};
+
+std::string variable(const char* name) {
+  if (const char* value = std::getenv(name)) return value;
+  throw bw::BadInput(fmt::format("{} is not set: run this inside sbatch or salloc", name));
+}
+
+std::string output_of(const std::string& command) {
+  FILE* pipe = popen(command.c_str(), "r");
+  if (pipe == nullptr) bw::throw_errno("run " + command);
+  std::string text;
+  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) text += static_cast<char>(letter);
+  if (pclose(pipe) != 0) throw bw::JobFailed("this failed: " + command);
+  return text;
+}
+
+// Slurm writes "64(x3),32" for three nodes of 64 cores and one of 32.
+std::vector<int> cores_by_node() {
+  std::vector<int> cores;
+  for (const std::string& run : bw::split(variable("SLURM_JOB_CPUS_PER_NODE"), ',')) {
+    const std::size_t times = run.find("(x");
+    cores.insert(cores.end(), times == run.npos ? 1 : std::stoi(run.substr(times + 2)),
+                 std::stoi(run));
+  }
+  return cores;
+}
+
+// A machine's name follows its store. Stores in the job's directory can go to any nodes.
+std::vector<Step> steps_for(const Request& request) {
+  const std::vector<int> cores = cores_by_node();
+  std::map<std::string, std::string> addresses;
+  std::istringstream table(output_of(R"(sinfo -ahN -n "$SLURM_JOB_NODELIST" -o '%N %o')"));
+  for (std::string node; table >> node;) table >> addresses[node];
+
+  std::vector<Step> steps;
+  std::istringstream nodes(output_of(R"(scontrol show hostnames "$SLURM_JOB_NODELIST")"));
+  for (std::string node; nodes >> node;) {
+    steps.push_back({node, addresses.at(node), cores.at(steps.size()),
+                     request.store.empty() ? fmt::format("m{}", steps.size()) : node});
+  }
+  return steps;
+}
+
+class Allocation {
+ public:
+  Allocation(const Request& request, const Words& words)
+      : request_(request), steps_(steps_for(request)), dir_(request.dir) {
+    dir_.lock();
+    if (!dir_.holds_job()) {
+      dir_.check_unused();
+      bw::Secret::create(dir_.secret());
+      dir_.write(describe_job(words));
+    }
+    const bw::JobFile job = dir_.read();
+    if (!job.node) throw bw::BadInput(request.dir + " holds a job that Slurm did not start");
+    if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
+      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
+    }
+  }
+
+  int run() {
+    const bw::StopSignals signals;
+    bw::say("the job's directory is " + dir_.path().string());
+    for (Step& step : steps_) start(step);
+    bw::LedgerClient ledger({.dir = dir_.ledger()});
+    bool stopping = false;
+    while (true) {
+      std::this_thread::sleep_for(100ms);
+      reap();
+      ledger.refresh();
+      const bw::Status status = bw::status_of(ledger.latest());
+      if (const Step* last = step_that_ends_it(ledger.latest())) {
+        const bool stopped = bw::StopSignals::count() > 0 && !ledger.latest().ended();
+        if (!stopped) return relay(*last, status);
+        stop(status);
+      }
+      show(status);
+      if (bw::StopSignals::count() > 1) stop(status);
+      if (bw::StopSignals::count() > 0 && !std::exchange(stopping, true)) ask_to_save();
+    }
+  }
+
+  // SIGTERM makes srun cancel its step.
+  ~Allocation() {
+    for (const Step& step : steps_) {
+      if (step.srun != 0 && !step.exit_status) kill(step.srun, SIGTERM);
+    }
+    const auto deadline = bw::Clock::now() + 2s;  // a dead node never answers
+    for (; reap() > 0 && bw::Clock::now() < deadline;) std::this_thread::sleep_for(10ms);
+  }
+
+ private:
+  // So that status, report and resume work on the shared directory.
+  bw::JobFile describe_job(const Words& words) const {
+    Words again = {self_, "slurm"};
+    again.insert(again.end(), words.begin(), words.end());
+    return {.executable = self_,
+            .command = again,
+            .cwd = fs::current_path(),
+            .machines = static_cast<int>(steps_.size()),
+            .ledger = {.dir = dir_.ledger()},
+            .node = bw::NodeOptions()};
+  }
+
+  fs::path output(const Step& step, std::string_view stream) const {
+    return dir_.logs() / fmt::format("{}.{}", step.machine, stream);
+  }
+
+  Words command_for(const Step& step) const {
+    const fs::path stores =
+        request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
+    const int processes = request_.processes > 0 ? request_.processes : step.cores;
+    Words words = bw::split(
+        fmt::format("srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 "
+                    "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
+                    step.node),
+        ' ');
+    words.insert(words.end(),
+                 {self_, "node", "--name", step.machine, "--listen", step.address, "--machines",
+                  std::to_string(steps_.size()), "--processes", std::to_string(processes),
+                  "--store", stores / step.machine, "--logs", dir_.logs(), "--secret",
+                  dir_.secret(), "--ledger", dir_.ledger(), "--"});
+    words.insert(words.end(), request_.program.begin(), request_.program.end());
+    if (request_.json) words.emplace_back("--json");
+    return words;
+  }
+
+  void start(Step& step) const {
+    step.srun = bw::spawn({}, [&] {
+      setpgid(0, 0);  // or Ctrl-C would reach srun, which kills its step
+      for (const auto& [stream, number] : {std::pair("out", 1), std::pair("err", 2)}) {
+        const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
+        dup2(bw::checked(open(output(step, stream).c_str(), flags, 0644), "write a log"), number);
+      }
+      become("srun", command_for(step));
+    });
+  }
+
+  // Returns how many are still running.
+  int reap() {
+    int running = 0;
+    for (Step& step : steps_) {
+      int status = 0;
+      if (step.srun == 0 || step.exit_status) continue;
+      if (waitpid(step.srun, &status, WNOHANG) == 0) {
+        ++running;
+        continue;
+      }
+      step.exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : 1;
+      last_to_exit_ = &step;
+    }
+    return running;
+  }
+
+  // The step whose output is the job's, once it has exited. That of a dead node may never do so.
+  const Step* step_that_ends_it(const bw::Snapshot& ledger) const {
+    Words awaited;
+    if (ledger.ended()) {
+      const bw::Record& record = *ledger.record;
+      if (record.ending->verdict != bw::Verdict::done) return last_to_exit_;
+      awaited = record.delivered_by.empty() ? result_holders(record) : Words{record.delivered_by};
+    }
+    const Step* last = last_to_exit_;
+    for (const Step& step : steps_) {
+      if (!awaited.empty() && std::ranges::count(awaited, step.machine) == 0) continue;
+      if (!step.exit_status) return nullptr;
+      if (!awaited.empty()) last = &step;
+    }
+    return last;
+  }
+
+  int relay(const Step& step, const bw::Status& status) const {
+    std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
+    std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
+    if (*step.exit_status == 0 && status.state == bw::JobState::done) return 0;
+    bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node,
+                        dir_.logs().string()));
+    return *step.exit_status == 2 ? 2 : 1;
+  }
+
+  void show(const bw::Status& status) {
+    std::string line = fmt::format(
+        "{}, {} of {} machines", name_of(status.state),
+        std::ranges::count(status.machines, true, &bw::Status::Machine::alive), steps_.size());
+    if (!status.missing.empty()) line += ", no live copy of blocks " + bw::describe(status.missing);
+    if (line == shown_ && bw::Clock::now() < shown_at_ + 10s) return;
+    bw::say(fmt::format("{}, round {}", line, status.round.value));
+    shown_ = line;
+    shown_at_ = bw::Clock::now();
+  }
+
+  // This fails once Slurm is ending the job, and then Slurm has signalled the steps itself.
+  static void ask_to_save() {
+    bw::say("saving before it stops");
+    std::ignore = std::system(R"(scancel --quiet --signal=TERM "$SLURM_JOB_ID" 2>/dev/null)");
+  }
+
+  [[noreturn]] void stop(const bw::Status& status) const {
+    const std::string why = fmt::format(
+        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: "
+        "blockwork resume {}",
+        status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
+        request_.store.empty() ? std::to_string(steps_.size()) : "the same", dir_.path().string());
+    if (request_.json) bw::print_failure(why);
+    throw bw::JobFailed(why);
+  }
+
+  const std::string self_ = fs::read_symlink("/proc/self/exe");
+  const Request& request_;
+  std::vector<Step> steps_;
+  bw::JobDir dir_;
+  const Step* last_to_exit_ = nullptr;
+  std::string shown_;
+  bw::Clock::time_point shown_at_;
+};
+
+}  // namespace
+
+int slurm(const Words& words) {
+  Request request;
+  CLI::App app("Runs a job on every node of this Slurm allocation.", "blockwork slurm");
+  app.footer("Then: -- PROGRAM ARGS");
+  app.add_option("--dir", request.dir,
+                 "that all nodes share; a job in it is continued "
+                 "(blockwork-JOBID)");
+  app.add_option("--store", request.store, "keep copies on each node's own disk (in --dir)");
+  app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
+      ->check(CLI::Range(1, 4096));
+  app.add_flag("--json", request.json, "the outcome as one JSON object");
+  const auto dashes = std::ranges::find(words, "--");
+  parse(app, Words(words.begin(), dashes));
+  if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
+  request.program.assign(dashes + 1, words.end());
+  request.json |= std::erase(request.program, "--json") > 0;
+
+  const std::string resumed = bw::Handover::from_environment().resume_dir;
+  if (!resumed.empty()) request.dir = resumed;
+  if (request.dir.empty()) request.dir = "blockwork-" + variable("SLURM_JOB_ID");
+  return Allocation(request, words).run();
+}
+
+}  // namespace command

@@ -1,0 +1,173 @@
+#include "runtime/check/algebra.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "protocol/worker/pattern.hpp"
+
+namespace bw::check {
+namespace {
+
+using detail::Dissected;
+
+// Relative to the numbers involved, so many units in the last place still count as rounding.
+template <class Real>
+constexpr double tolerance = std::numeric_limits<Real>::epsilon() * (sizeof(Real) == 4 ? 1e3 : 1e6);
+
+// The value of a run of blocks in the declared order.
+struct Partial {
+  BlockId first;
+  BlockId last;
+  Bytes value;
+
+  std::string name() const {
+    return first == last ? fmt::format("block {}", first.value)
+                         : fmt::format("blocks {} to {}", first.value, last.value);
+  }
+};
+
+// The worst difference between two results.
+struct Gap {
+  double relative = 0;
+  double over_tolerance = 0;
+  double left = 0;
+  double right = 0;
+};
+
+// A sum that cancels is small beside its error, so the operands set the scale too.
+template <class Real>
+void widen(Gap& gap, std::vector<Real> Reals::*kind, const Dissected& left, const Dissected& right,
+           std::span<const Dissected> operands) {
+  const std::vector<Real>& lefts = left.reals.*kind;
+  for (std::size_t i = 0; i < lefts.size(); ++i) {
+    const double x = lefts[i];
+    const double y = (right.reals.*kind)[i];
+    if (x == y || (std::isnan(x) && std::isnan(y))) continue;
+    double scale = std::max(std::abs(x), std::abs(y));
+    for (const Dissected& operand : operands) {
+      const std::vector<Real>& reals = operand.reals.*kind;
+      if (reals.size() != lefts.size() || !std::isfinite(reals[i])) continue;
+      scale = std::max<double>(scale, std::abs(reals[i]));
+    }
+    const double relative = std::isfinite(x - y) ? std::abs(x - y) / scale : 1;
+    if (relative / tolerance<Real> <= gap.over_tolerance) continue;
+    gap = {relative, relative / tolerance<Real>, x, y};
+  }
+}
+
+class Examiner {
+ public:
+  explicit Examiner(const detail::Merge& merge) : merge_(merge) {}
+
+  // What is wrong, for any three neighbors at any level of the tree. The top ones come last.
+  std::optional<std::string> flaw_in(std::vector<Partial> level) {
+    while (level.size() > 1) {
+      std::vector<Partial> above;
+      for (std::size_t i = 0; i < level.size(); ++i) {
+        const auto rest = std::span(level).subspan(i);
+        if (auto flaw = rest.size() >= 2 ? flaw_in_pair(rest[0], rest[1]) : std::nullopt)
+          return flaw;
+        if (auto flaw = rest.size() >= 3 ? flaw_in_three(rest[0], rest[1], rest[2]) : std::nullopt)
+          return flaw;
+        if (i % 2 == 1) continue;
+        above.push_back(rest.size() == 1 ? rest[0]
+                                         : Partial{rest[0].first, rest[1].last,
+                                                   fold({rest[0].value, rest[1].value})});
+      }
+      level = std::move(above);
+    }
+    return std::nullopt;
+  }
+
+  double rounding() const { return rounding_; }
+
+ private:
+  // The list shares each value, so none is written over.
+  Bytes fold(std::initializer_list<Bytes> values) const { return merge_.fold(values); }
+  bool same(const Bytes& a, const Bytes& b) const {
+    return a == b || to_bytes(merge_.dissect(a)) == to_bytes(merge_.dissect(b));
+  }
+
+  std::optional<std::string> flaw_in_pair(const Partial& a, const Partial& b) const {
+    if (same(fold({a.value, b.value}), fold({a.value, b.value}))) return std::nullopt;
+    return fmt::format("is not deterministic: combining {} with {} twice gave two results",
+                       a.name(), b.name());
+  }
+
+  std::optional<std::string> flaw_in_three(const Partial& a, const Partial& b, const Partial& c) {
+    const auto operands = [&] {
+      return fmt::format("with a of {}, b of {} and c of {}", a.name(), b.name(), c.name());
+    };
+    const Bytes left_first = fold({fold({a.value, b.value}), c.value});
+    if (!same(left_first, fold({a.value, b.value, c.value}))) {
+      return fmt::format(
+          "has a value that does not survive saving: {}, (a+b)+c depends on whether "
+          "a+b is saved on the way",
+          operands());
+    }
+    const Dissected left = merge_.dissect(left_first);
+    const Dissected right = merge_.dissect(fold({a.value, fold({b.value, c.value})}));
+    if (left.rest != right.rest || left.reals.singles.size() != right.reals.singles.size() ||
+        left.reals.doubles.size() != right.reals.doubles.size()) {
+      return fmt::format(
+          "is not associative, and not in its floating-point numbers alone: {}, "
+          "(a+b)+c differs from a+(b+c)",
+          operands());
+    }
+    const std::array parts{merge_.dissect(a.value), merge_.dissect(b.value),
+                           merge_.dissect(c.value)};
+    Gap gap;
+    widen(gap, &Reals::singles, left, right, parts);
+    widen(gap, &Reals::doubles, left, right, parts);
+    rounding_ = std::max(rounding_, gap.relative);
+    if (gap.over_tolerance <= 1) return std::nullopt;
+    return fmt::format(
+        "is not associative, beyond rounding: {}, (a+b)+c has {} where a+(b+c) has {}", operands(),
+        gap.left, gap.right);
+  }
+
+  const detail::Merge& merge_;
+  double rounding_ = 0;
+};
+
+}  // namespace
+
+std::vector<Remark> examine_merges(const detail::Plan& plan,
+                                   const std::map<std::uint64_t, MergeInput>& inputs) {
+  const BlockOrder order(plan);
+  std::map<std::uint32_t, Remark> by_step;
+  for (const auto& [serial, input] : inputs) {
+    if (by_step.contains(input.step) && by_step[input.step].is_flaw) continue;
+    std::vector<Partial> values;
+    for (std::uint32_t position = 0; position < order.size(); ++position) {
+      const BlockId block = order.at(position);
+      values.push_back({block, block, input.values.at(block)});
+    }
+    const std::string name =
+        name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
+    Examiner examiner(std::get<detail::Merge>(plan.steps[input.step]));
+    std::optional<std::string> flaw;
+    try {
+      flaw = examiner.flaw_in(std::move(values));
+    } catch (const std::exception& error) {
+      flaw = fmt::format("fails when neighboring values are grouped another way: {}", error.what());
+    }
+    if (flaw) {
+      by_step[input.step] = {true, fmt::format("{} {}", name, *flaw)};
+    } else if (examiner.rounding() > 0) {
+      by_step.try_emplace(
+          input.step,
+          Remark{false,
+                 fmt::format("{} is associative only up to floating-point rounding ({:.0e} of the "
+                             "value). That "
+                             "is no flaw: auto and every power-of-two schedule give the same bits",
+                             name, examiner.rounding())});
+    }
+  }
+  std::vector<Remark> remarks;
+  for (auto& [step, remark] : by_step) remarks.push_back(std::move(remark));
+  return remarks;
+}
+
+}  // namespace bw::check

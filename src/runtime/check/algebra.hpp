@@ -1,0 +1,19 @@
+#pragma once
+
+// Puts a merge's `combine` to the test, on the values that the job really gave it. Running the job
+// under other schedules would not do: the usual ones all bracket along the same tree.
+
+#include "runtime/check/trace.hpp"
+
+namespace bw::check {
+
+struct Remark {
+  bool is_flaw = false;  // or else only rounding
+  std::string text;
+};
+
+// At most one for each merge. Calls the job's callbacks, so it must run in a worker.
+std::vector<Remark> examine_merges(const detail::Plan& plan,
+                                   const std::map<std::uint64_t, MergeInput>& inputs);
+
+}  // namespace bw::check

@@ -1,0 +1,124 @@
+"""`blockwork report`, as a real browser draws it."""
+
+import html
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import BLOCKWORK, PATIENCE_SECONDS, blockwork, wait_until
+
+CHROMIUM = """chromium --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+    --disable-component-update --disable-sync --hide-scrollbars --window-size=1200,2000""".split()
+GATED_JOB = BLOCKWORK.parent / "gated_job"
+
+# Added to the page: reads the maps back from their pixels, and points at the middle of one.
+PROBE = """<script>
+const colors = (id) => {
+  const pixels = $(id).getContext("2d").getImageData(0, 0, $(id).width, $(id).height).data;
+  return new Set(new Uint32Array(pixels.buffer).filter((pixel) => pixel)).size;
+};
+const box = $("by-machine").getBoundingClientRect();
+$("by-machine").dispatchEvent(new MouseEvent("mousemove", {clientX: box.left + 1, clientY: box.bottom - 1}));
+const cells = (row) => [...row.cells].map((cell) => cell.textContent);
+add(document.body, "output", JSON.stringify({
+  drawn: document.body.dataset.drawn, state: $("state").textContent, notices: $("notices").textContent,
+  tip: $("tip").textContent, mapWidth: box.width, pageHeight: document.body.scrollHeight,
+  machineColors: colors("by-machine"), costColors: colors("by-cost"),
+  marks: [...$("timeline").querySelectorAll("[class]")].map((mark) => mark.getAttribute("class")),
+  ...Object.fromEntries(["slowest", "merges", "machines"].map((id) => [id, [...$(id).rows].slice(1).map(cells)])),
+}));
+</script>"""
+
+
+@pytest.fixture
+def look(tmp_path):
+    """What the page of those directories shows."""
+    if not shutil.which("chromium"):
+        pytest.skip("chromium is not installed")
+
+    def look(*dirs):
+        page = tmp_path / "report.html"
+        done = blockwork("report", *dirs, "-o", page, "--trace", tmp_path / "trace.json")
+        assert done.returncode == 0, done.stderr
+        assert not re.search(r"\b(src|href)=|@import|url\(", page.read_text())
+        page.write_text(page.read_text().replace("</body>", PROBE))
+        command = [*CHROMIUM, f"--user-data-dir={tmp_path}/browser", "--dump-dom", page.as_uri()]
+        dom = subprocess.run(command + ["--no-sandbox"] * (os.geteuid() == 0), capture_output=True, text=True,
+                             timeout=PATIENCE_SECONDS, check=True).stdout
+        seen = json.loads(html.unescape(re.search("<output>(.*)</output>", dom)[1]))
+        assert seen["drawn"] == "yes"
+        return seen
+
+    return look
+
+
+def test_65536_blocks_and_a_death(jobs, look):
+    job = jobs.start("drill --blocks 64,32,32 --rounds 6 --state-bytes 64 --ghost-bytes 8 --commit 2",
+                     "--machines 4 --processes 2 --schedule 256,256 --kill m1@5")
+    outcome = job.outcome()
+    seen = look(job.dir)
+    assert (seen["state"], seen["notices"]) == ("done", "")
+    assert seen["marks"].count("rounds") == 4
+    assert seen["marks"].count("commit") >= outcome["commits"] > 0
+    assert {"replay", "rollback"} & set(seen["marks"])
+    assert seen["machineColors"] == 3 and seen["costColors"] > 10
+    assert seen["mapWidth"] >= 2 * 8 * 32 and seen["pageHeight"] < 3000  # two pixels across a block
+    assert re.match(r"block 58336 on m\d\ncells \[56:57, 31:32, 0:1\]\n\d", seen["tip"])
+    assert sum(int(row[2].replace(",", "")) for row in seen["machines"]) == 65536
+    assert [row[:3] for row in seen["merges"]] == [["1", "256 × 256", "the job"]]
+
+    trace = json.loads((jobs.folder / "trace.json").read_text())["traceEvents"]
+    assert [event["args"]["name"] for event in trace if event["ph"] == "M"] == ["job", "m0", "m1", "m2", "m3"]
+    slices = [event for event in trace if event["ph"] == "X"]
+    assert slices and all(event["dur"] >= 0 and event["ts"] >= 0 for event in slices)
+
+
+def test_the_slowest_block_and_the_time_of_a_merge(jobs, look):
+    job = jobs.start("slow-block --machines 2 --processes 1", program=BLOCKWORK.parent / "flawed_job")
+    assert job.outcome()["merges"][0]["measured_ms"] > 0
+    seen = look(job.dir)
+    assert seen["slowest"][0][:2] == ["5", "[5:6]"] and seen["slowest"][0][3].endswith(" s")
+    assert re.fullmatch(r"[\d.,]+ .?s", seen["merges"][0][-1])
+
+
+def test_a_job_that_runs_is_stopped_and_is_resumed(jobs, look):
+    gate = jobs.folder / "gate"
+    job = jobs.start(gate, "--machines 2 --processes 1", program=GATED_JOB)
+    job.wait_for_round(5)
+    wait_until(lambda: list(job.dir.glob("logs/*.profile")), "a profile")
+    seen = look(job.dir)
+    assert seen["state"] == "running" and seen["marks"].count("rounds") == 2
+
+    job.process.send_signal(signal.SIGTERM)
+    job.wait()
+    assert look(job.dir)["state"] == "stopped"
+    gate.touch()
+    jobs.resume(job).outcome()
+    seen = look(job.dir)
+    assert seen["marks"].count("rounds") == 4 and {"stopped", "resumed"} <= set(seen["marks"])
+
+
+def test_a_failure_is_shown_as_text(jobs, look):
+    job = jobs.start("throws --machines 2 --processes 1", program=BLOCKWORK.parent / "flawed_job")
+    job.outcome(1)
+    seen = look(job.dir)
+    assert seen["state"] == "failed" and "</script><b>no</b>" in seen["notices"]
+
+
+def test_logs_on_other_machines(jobs, look):
+    secret, stores = jobs.folder / "secret", [jobs.folder / "a", jobs.folder / "b"]
+    blockwork("secret", secret)
+    nodes = [jobs.spawn([BLOCKWORK, "node", "--name", store.name, "--store", store, "--secret", secret,
+                         "--ledger", jobs.folder / "ledger", *"--listen 127.0.0.1 --machines 2 --processes 1".split(),
+                         "--", BLOCKWORK, "drill", "--rounds", "3"], store) for store in stores]
+    assert [node.wait() for node in nodes] == [0, 0]
+    alone = look(stores[0])
+    assert "logs of 1 of 2 machines are not here (b)" in alone["notices"]
+    assert alone["machineColors"] == 2 and alone["marks"].count("rounds") == 1
+    both = look(stores[0], stores[1] / "logs")
+    assert both["notices"] == "" and both["marks"].count("rounds") == 2

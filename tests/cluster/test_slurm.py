@@ -1,0 +1,99 @@
+"""`blockwork slurm` and examples/job.sbatch, on a real Slurm."""
+
+import json
+import re
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import BLOCKWORK, ROOT, blockwork, wait_until
+from slurm import Slurm, why_unavailable
+
+SCRIPT = ROOT / "examples/job.sbatch"
+
+
+@pytest.fixture
+def slurm(request):
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    failures = request.session.testsfailed
+    made = Slurm(tempfile.mkdtemp(prefix="slurm"), nodes=3)  # a socket's path must be short
+    try:
+        made.start()
+        yield made
+    finally:
+        made.close()
+    if request.session.testsfailed == failures:
+        shutil.rmtree(made.dir)
+
+
+def gated_job(slurm):
+    """It counts laps for as long as the gate is shut, and then checks that every block has them all."""
+    return BLOCKWORK.parent / "gated_job", slurm.dir / "gate", "--json"
+
+
+def wait_for(batch, condition):
+    def met():
+        assert batch.state() in ("PENDING", "RUNNING"), batch.output("err")
+        status = json.loads(blockwork("status --json", batch.dir).stdout or "null")
+        return status and condition(status) and status
+
+    return wait_until(met, lambda: batch.output("err"))
+
+
+def outcome(batch):
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    return json.loads(batch.output("out"))
+
+
+def test_a_job_survives_the_death_of_a_node(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
+    status = wait_for(batch, lambda status: status["committed_round"])
+    assert [len(machine["pids"]) for machine in status["machines"]] == [3, 3, 3]
+
+    victim = next(machine for machine in status["machines"] if machine["name"] == "m1")
+    slurm.kill_node("n1", victim["pids"][0])
+    shutil.rmtree(victim["store"])
+    slurm.run("scontrol update nodename=n1 state=down reason=dead")  # as after SlurmdTimeout
+    recovered = wait_for(batch, lambda status: status["recoveries"] > 0)
+    wait_for(batch, lambda status: status["round"] > recovered["round"])
+    (slurm.dir / "gate").touch()
+    assert outcome(batch)["recoveries"] >= 1
+
+    page = slurm.dir / "report.html"
+    assert blockwork("report", batch.dir, "-o", page).returncode == 0
+    assert '"unheard":[]' in page.read_text()
+
+
+@pytest.mark.parametrize("warned", [True, False], ids=["warned", "at-the-limit"])
+def test_the_time_limit_saves_the_job_and_the_printed_command_resumes_it(slurm, warned):
+    script = SCRIPT
+    if not warned:
+        script = slurm.dir / "unwarned.sbatch"
+        script.write_text(re.sub("#SBATCH --signal.*", "", SCRIPT.read_text()))
+    batch = slurm.submit(script, *gated_job(slurm), "--commit 100000000")
+    seen = wait_for(batch, lambda status: status["round"] > 10)
+    assert seen["committed_round"] is None
+    slurm.run("scontrol update", f"jobid={batch.id}", f"endtime=now+{100 if warned else 2}")
+    assert batch.wait() == ("FAILED" if warned else "TIMEOUT")
+
+    told = re.search(r"with round (\d+) committed; .* with: (blockwork resume \S+)", batch.output("err"))
+    assert told and int(told[1]) >= seen["round"], batch.output("err")
+    (slurm.dir / "gate").touch()
+    resumed = outcome(slurm.submit("--no-kill --wrap", Path(told[2] + " --json")))
+    assert resumed["laps"] > 1  # from the start, with the gate open, it would take one
+
+
+def test_bad_usage_is_passed_on(slurm):
+    batch = slurm.submit(SCRIPT, "blockwork drill --no-such-option")
+    assert batch.wait() == "FAILED"
+    assert batch.output("err").count("--no-such-option") == 1
+    assert "ExitCode=2:0" in slurm.run("scontrol show job", batch.id)
+
+
+def test_outside_an_allocation_it_says_so(monkeypatch):
+    monkeypatch.delenv("SLURM_JOB_ID", raising=False)
+    done = blockwork("slurm -- true")
+    assert done.returncode == 2 and "inside sbatch or salloc" in done.stderr
