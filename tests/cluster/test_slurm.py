@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BLOCKWORK, ROOT, blockwork, wait_until
+from harness import BLOCKWORK, ROOT, blockwork, wait_until, words
 from slurm import Slurm, why_unavailable
 
 SCRIPT = ROOT / "examples/job.sbatch"
@@ -84,6 +84,29 @@ def test_the_time_limit_saves_the_job_and_the_printed_command_resumes_it(slurm, 
     (slurm.dir / "gate").touch()
     resumed = outcome(slurm.submit("--no-kill --wrap", Path(told[2] + " --json")))
     assert resumed["laps"] > 1  # from the start, with the gate open, it would take one
+
+
+def test_a_requeued_job_continues_from_its_commit(slurm):
+    """As when the node that runs the script dies."""
+    batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scontrol requeue", batch.id)
+    wait_until(lambda: batch.state() == "PENDING", "the job to be queued again")
+    (slurm.dir / "gate").touch()
+    slurm.run("scontrol update", f"jobid={batch.id}", "starttime=now")
+    wait_until(lambda: '"laps"' in batch.output("out"), lambda: batch.output("err"))
+    assert json.loads(batch.output("out").splitlines()[-1])["laps"] > 1
+
+
+def test_an_interrupt_with_stores_on_the_nodes(slurm):
+    batch = slurm.submit("--no-kill --wrap", Path(" ".join(words(
+        "exec blockwork slurm --store", slurm.dir / "local", "--", *gated_job(slurm), "--commit 100000000"))))
+    status = wait_for(batch, lambda status: status["round"] > 10)
+    assert sorted(machine["store"] for machine in status["machines"]) == [
+        f"{slurm.dir}/local/n{i}/n{i}" for i in range(3)]
+    slurm.run("scancel --batch --signal INT", batch.id)
+    assert batch.wait() == "FAILED"
+    assert re.search(r"with round \d+ committed; .* the same nodes", batch.output("err"))
 
 
 def test_bad_usage_is_passed_on(slurm):

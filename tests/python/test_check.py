@@ -17,7 +17,7 @@ EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 
 class Forgetful:
     def __init__(self):
-        self.total, self.step = 0, 1
+        self.total, self.step = 0, 0
 
     def __getstate__(self):
         return {"total": self.total, "step": 0}
@@ -37,6 +37,7 @@ def add_noise(state, block):
 
 
 def count(state):
+    state.step += 1
     state.total += state.step
 
 
