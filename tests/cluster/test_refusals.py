@@ -57,8 +57,18 @@ def test_input_that_changes_under_the_job_is_not_mixed_in(cluster, jobs):
     m1.kill()
     cluster.release()
     for machine in [m0, m2]:
-        assert "input file has changed" in machine.node.outcome(exit_status=2)["reason"]
+        reason = machine.node.outcome(exit_status=2)["reason"]  # the census or the library sees it first
+        assert "changed while it was being read" in reason or "input file has changed" in reason
         assert not (machine.home / "catalog.csv").exists()
+
+
+def test_input_that_changes_is_noticed_for_a_job_that_does_not_look_itself(jobs):
+    probe = Probe(jobs).set("slow")
+    job = probe.start("--machines 2 --processes 1 --commit 100000")
+    job.wait_for_round(2)
+    probe.input.write_text("another sea")
+    job.destroy_machine("m1")
+    assert "input file has changed" in job.outcome(exit_status=2)["reason"]
 
 
 def test_the_secret_is_private_and_on_no_command_line(cluster, drill):
