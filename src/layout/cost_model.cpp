@@ -24,6 +24,7 @@ constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
 constexpr double split_crowding = 1.5;
+constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
 // A wire carries both ways at once, and a processor does not. Anything slower than this is a wire.
 constexpr double slowest_processor_bytes_per_second = 300e6;
 
@@ -49,7 +50,8 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
   const double on_wire = traffic.bytes / rate;
   if (traffic.sources == 0 || traffic.targets == 0) return overhead + on_wire;
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
-  return split_crowding * overhead + std::max(on_wire, split_crowding * handling);
+  const double collisions = 1 + collision_share * traffic.sources;
+  return split_crowding * overhead + std::max(on_wire, split_crowding * handling) * collisions;
 }
 
 // The cost of holding `bytes` at once, beyond the two values that any fold needs.
