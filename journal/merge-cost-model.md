@@ -43,7 +43,7 @@ machine, arrays gathered:
 | | 2 MiB | 512 (4,8 split) | 381 (8,4 split) | **1.34** | 941 (pairs) | 924 | 924 | 5,542 |
 
 The target of 10% is missed in three rows. How much of that is noise is not known: one schedule under two
-names differed by up to 21% within a run, the 2 MiB stand-in row gave 0.95, 1.10 and 1.15 in earlier runs
+names differed by up to 27% within a run, the 2 MiB stand-in row gave 0.95, 1.10 and 1.15 in earlier runs
 (of earlier versions of the model), and in the quietest run 4,8 split took 11.2 ms for 64 KiB against a
 best of 11.0.
 
