@@ -56,6 +56,7 @@ Findings 1 to 5 and 7 were guessed from the code, and each was seen to fail befo
 | at 89b111e, other seeds | 1,012 | 78 | 0 |
 | likewise, with sanitizers | 328 | 19 | 0 |
 | **at c8d12c7, as `make soak` runs it, but 8 jobs at a time: 4 minutes** | **676** | **60** | **0** |
+| at about 7f26aa3, other seeds | 635 | 51 | 0 |
 | stand-ins, at 3afecf7 | 402 | 392 | 0 |
 | stand-ins, at c8d12c7, with sanitizers | 121 | 109 | 0 |
 
