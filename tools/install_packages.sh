@@ -34,6 +34,8 @@ if [ "$(id -u)" != 0 ]; then
   as_root=(sudo)
 fi
 echo "Installing" $missing >&2
-apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+# SYSTEMD_OFFLINE keeps etcd, munge and Slurm from starting their services: tests run their own.
+apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive SYSTEMD_OFFLINE=1
+  apt-get -qq -o DPkg::Lock::Timeout=300)
 "${apt_get[@]}" update
 "${apt_get[@]}" install --yes --no-install-recommends $missing

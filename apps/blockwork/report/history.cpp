@@ -18,6 +18,7 @@ constexpr std::size_t most_events = 2000;
 struct Logs {
   std::vector<bw::Profile> profiles;  // the oldest first
   std::vector<Json> events;           // likewise
+  std::set<std::string> authors;      // one that died at once has a log, but no profile
 };
 
 void read_events(const fs::path& file, std::vector<Json>& events) {
@@ -39,7 +40,10 @@ Logs read_logs(const std::vector<std::string>& dirs, const bw::Status& status) {
   for (const fs::path& folder : folders) {
     for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
       const fs::path& file = entry.path();
-      if (file.extension() == ".jsonl") read_events(file, logs.events);
+      if (file.extension() == ".jsonl") {
+        read_events(file, logs.events);
+        logs.authors.insert(file.stem());
+      }
       if (file.extension() != bw::Profile::extension) continue;
       std::optional<bw::Profile> profile = bw::Profile::read(file);
       if (!profile) continue;
@@ -86,7 +90,7 @@ void add_machines(Json& history, const bw::Status& status, const Logs& logs, dou
   if (!status.record) return;
   for (const bw::Member& member : status.record->view->members) {
     const std::string& name = member.node.name;
-    if (!launches.contains(name)) history["unheard"].push_back(name);
+    if (!logs.authors.contains(name)) history["unheard"].push_back(name);
     history["machines"].push_back(
         {{"name", name},
          {"alive", member.alive},

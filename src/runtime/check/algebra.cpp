@@ -10,6 +10,7 @@ namespace bw::check {
 namespace {
 
 using detail::Dissected;
+using enum Remark::Kind;
 
 // Relative to the numbers involved, so many units in the last place still count as rounding.
 template <class Real>
@@ -60,8 +61,8 @@ class Examiner {
  public:
   explicit Examiner(const detail::Merge& merge) : merge_(merge) {}
 
-  // What is wrong, for any three neighbors at any level of the tree. The top ones come last.
-  std::optional<std::string> flaw_in(std::vector<Partial> level) {
+  // What is wrong, for any three neighbors at any level of the tree.
+  std::optional<Remark> flaw_in(std::vector<Partial> level) {
     while (level.size() > 1) {
       std::vector<Partial> above;
       for (std::size_t i = 0; i < level.size(); ++i) {
@@ -80,7 +81,7 @@ class Examiner {
     return std::nullopt;
   }
 
-  double rounding() const { return rounding_; }
+  double worst_rounding() const { return rounding_; }
 
  private:
   // The list shares each value, so none is written over.
@@ -89,31 +90,34 @@ class Examiner {
     return a == b || to_bytes(merge_.dissect(a)) == to_bytes(merge_.dissect(b));
   }
 
-  std::optional<std::string> flaw_in_pair(const Partial& a, const Partial& b) const {
+  std::optional<Remark> flaw_in_pair(const Partial& a, const Partial& b) const {
     if (same(fold({a.value, b.value}), fold({a.value, b.value}))) return std::nullopt;
-    return fmt::format("is not deterministic: combining {} with {} twice gave two results",
-                       a.name(), b.name());
+    return Remark{unreliable,
+                  fmt::format("is not deterministic: combining {} with {} twice gave two results",
+                              a.name(), b.name())};
   }
 
-  std::optional<std::string> flaw_in_three(const Partial& a, const Partial& b, const Partial& c) {
+  std::optional<Remark> flaw_in_three(const Partial& a, const Partial& b, const Partial& c) {
     const auto operands = [&] {
       return fmt::format("with a of {}, b of {} and c of {}", a.name(), b.name(), c.name());
     };
     const Bytes left_first = fold({fold({a.value, b.value}), c.value});
     if (!same(left_first, fold({a.value, b.value, c.value}))) {
-      return fmt::format(
-          "has a value that does not survive saving: {}, (a+b)+c depends on whether "
-          "a+b is saved on the way",
-          operands());
+      return Remark{
+          unreliable,
+          fmt::format("has a value that does not survive saving: {}, (a+b)+c depends on whether "
+                      "a+b is saved on the way",
+                      operands())};
     }
     const Dissected left = merge_.dissect(left_first);
     const Dissected right = merge_.dissect(fold({a.value, fold({b.value, c.value})}));
     if (left.rest != right.rest || left.reals.singles.size() != right.reals.singles.size() ||
         left.reals.doubles.size() != right.reals.doubles.size()) {
-      return fmt::format(
-          "is not associative, and not in its floating-point numbers alone: {}, "
-          "(a+b)+c differs from a+(b+c)",
-          operands());
+      return Remark{
+          grouping,
+          fmt::format("is not associative, and not in its floating-point numbers alone: {}, "
+                      "(a+b)+c differs from a+(b+c), if perhaps only in the order of a list",
+                      operands())};
     }
     const std::array parts{merge_.dissect(a.value), merge_.dissect(b.value),
                            merge_.dissect(c.value)};
@@ -122,9 +126,10 @@ class Examiner {
     widen(gap, &Reals::doubles, left, right, parts);
     rounding_ = std::max(rounding_, gap.relative);
     if (gap.over_tolerance <= 1) return std::nullopt;
-    return fmt::format(
-        "is not associative, beyond rounding: {}, (a+b)+c has {} where a+(b+c) has {}", operands(),
-        gap.left, gap.right);
+    return Remark{
+        grouping,
+        fmt::format("is not associative, beyond rounding: {}, (a+b)+c has {} where a+(b+c) has {}",
+                    operands(), gap.left, gap.right)};
   }
 
   const detail::Merge& merge_;
@@ -138,7 +143,7 @@ std::vector<Remark> examine_merges(const detail::Plan& plan,
   const BlockOrder order(plan);
   std::map<std::uint32_t, Remark> by_step;
   for (const auto& [serial, input] : inputs) {
-    if (by_step.contains(input.step) && by_step[input.step].is_flaw) continue;
+    if (by_step.contains(input.step) && by_step[input.step].kind != rounding) continue;
     std::vector<Partial> values;
     for (std::uint32_t position = 0; position < order.size(); ++position) {
       const BlockId block = order.at(position);
@@ -147,22 +152,23 @@ std::vector<Remark> examine_merges(const detail::Plan& plan,
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
     Examiner examiner(std::get<detail::Merge>(plan.steps[input.step]));
-    std::optional<std::string> flaw;
+    std::optional<Remark> flaw;
     try {
       flaw = examiner.flaw_in(std::move(values));
     } catch (const std::exception& error) {
-      flaw = fmt::format("fails when neighboring values are grouped another way: {}", error.what());
+      flaw = {grouping, fmt::format("fails when neighboring values are grouped another way: {}",
+                                    error.what())};
     }
     if (flaw) {
-      by_step[input.step] = {true, fmt::format("{} {}", name, *flaw)};
-    } else if (examiner.rounding() > 0) {
+      by_step[input.step] = {flaw->kind, fmt::format("{} {}", name, flaw->text)};
+    } else if (examiner.worst_rounding() > 0) {
       by_step.try_emplace(
           input.step,
-          Remark{false,
+          Remark{rounding,
                  fmt::format("{} is associative only up to floating-point rounding ({:.0e} of the "
                              "value). That "
                              "is no flaw: auto and every power-of-two schedule give the same bits",
-                             name, examiner.rounding())});
+                             name, examiner.worst_rounding())});
     }
   }
   std::vector<Remark> remarks;

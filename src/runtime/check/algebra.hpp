@@ -8,7 +8,12 @@
 namespace bw::check {
 
 struct Remark {
-  bool is_flaw = false;  // or else only rounding
+  enum class Kind : std::uint8_t {
+    rounding,
+    grouping,    // it is not associative, but gives one result along the fixed tree
+    unreliable,  // not even that, so there is no point in comparing runs
+  };
+  Kind kind = Kind::rounding;
   std::string text;
 };
 

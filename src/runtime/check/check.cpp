@@ -86,6 +86,7 @@ class Checker {
     if (compare(with_a_death(spread, last)).result->recoveries == 0) {
       say("check: no machine was lost in time, so recovery was not tried");
     }
+    if (!findings_.empty()) fail("nothing else was found");
     say("check passed: nothing was found on this input");
     return std::move(*reference_.result);
   }
@@ -147,12 +148,12 @@ class Checker {
   void check_merges() {
     if (reference_.trace.merges.empty()) return;
     say("check: combining the values of each merge in other groups");
-    std::vector<std::string> flaws;
     for (const Remark& remark : in_a_worker<std::vector<Remark>>(
              [&] { return examine_merges(plan_, reference_.trace.merges); })) {
-      remark.is_flaw ? flaws.push_back(remark.text) : say("check: " + remark.text);
+      if (remark.kind == Remark::Kind::unreliable) fail(remark.text);
+      remark.kind == Remark::Kind::rounding ? say("check: " + remark.text)
+                                            : findings_.push_back(remark.text);
     }
-    if (!flaws.empty()) fail(fmt::format("{}", fmt::join(flaws, "; and ")));
   }
 
   // Stops at the first flaw, since it would show again in later trials, under the wrong name.
@@ -197,14 +198,16 @@ class Checker {
     }
   }
 
-  [[noreturn]] static void fail(const std::string& finding) {
-    throw JobFailed("check failed: " + finding);
+  [[noreturn]] void fail(const std::string& finding) {
+    findings_.push_back(finding);
+    throw JobFailed(fmt::format("check failed: {}", fmt::join(findings_, "; ")));
   }
 
   const detail::Plan& plan_;
   const RunOptions& options_;
   fs::path dir_;
   Run reference_;
+  std::vector<std::string> findings_;
 };
 
 }  // namespace

@@ -65,7 +65,7 @@ struct Tracer {
   auto plain(Callback kind, auto callback) const {
     return [*this, kind, callback](void* held, const auto&... rest) {
       const Block& block = std::get<sizeof...(rest) - 1>(std::tie(rest...));
-      trace(held, block, kind, [&](void* state) {
+      this->trace(held, block, kind, [&](void* state) {
         callback(state, rest...);
         return 0;
       });

@@ -24,7 +24,9 @@ Meters::Meters(std::uint32_t blocks, std::size_t workers)
 void Meter::read(Worker& worker) {
   const double now = meters_.seconds();
   const bool stopped = worker.has_stopped();
-  const bool just_stopped = stopped && !was_stopped_;
+  const std::uint64_t round = worker.slowest().value_or(Round(Mark::no_blocks)).value;
+  const bool moved = std::exchange(round_, round) != round;
+  const bool just_stopped = stopped && (moved || !was_stopped_);
   was_stopped_ = stopped;
 
   if (just_stopped || now >= next_costs_seconds_) {
@@ -34,8 +36,7 @@ void Meter::read(Worker& worker) {
     });
   }
 
-  const std::uint64_t round = worker.slowest().value_or(Round(Mark::no_blocks)).value;
-  if (std::exchange(round_, round) == round) return;
+  if (!moved) return;
   // The last mark is kept up to date until it is time for another.
   std::size_t count = marks_.count.load(std::memory_order_relaxed);
   if (count < marks_.all.size() && now >= next_mark_seconds_) {
