@@ -1,0 +1,142 @@
+"""Checks the record of one job against each promise. It shares no code with the system or its other checkers."""
+
+import argparse
+import bisect
+import itertools
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import histories
+from record import Record
+
+REFERENCE = Path(__file__).resolve().parents[2] / "reference/census.py"
+RUINS = ["destroy_one", "empty_disk", "old_disk", "corrupt_disk", "ruin_live_store", "hide_every_disk"]
+
+
+def committed(status):
+    return -1 if status["committed_round"] is None else status["committed_round"]
+
+
+class Commits:
+    """What status had shown as committed, by any time."""
+
+    def __init__(self, record):
+        self.firsts = []
+        for status in record.statuses():
+            if committed(status) > (committed(self.firsts[-1]) if self.firsts else -1):
+                self.firsts.append(status)
+        self._times = [status["time"] for status in self.firsts]
+
+    def shown_by(self, time):
+        return self.firsts[:bisect.bisect_left(self._times, time)]
+
+
+def check_commits_stand(record, skew):
+    """Whichever machine is asked, and whatever is on its disk."""
+    commits = Commits(record)
+    for status in record.statuses():
+        if (shown := commits.shown_by(status["asked"] - skew)) and committed(status) < committed(shown[-1]):
+            yield f"round {committed(shown[-1])} was committed, and then status showed {status}"
+
+
+def check_nothing_saved_runs_again(record, skew):
+    """A worker that was evicted may run on for a while. Its work is excused, unless status shows it alive again."""
+    commits, last_alive = Commits(record), {}
+    names = {machine["name"] for status in record.statuses() for machine in status["machines"]}
+    for status in record.statuses():
+        for machine in (machine for machine in status["machines"] if machine["alive"]):
+            last_alive.update({(name, pid): status["time"] for pid in machine["pids"]
+                               for name in [machine["name"], None]})
+    rounds = [committed(status) for status in commits.firsts]
+    for entry in record.entries:
+        index, worker = bisect.bisect_left(rounds, entry["round"]), entry["worker"]
+        if index < len(rounds) and entry["time"] > (shown := commits.firsts[index]["time"]) + skew:
+            alive_at = last_alive.get((worker["host"] if worker["host"] in names else None, worker["pid"]), 0)
+            if worker["born"] > shown + skew or alive_at >= shown:
+                yield f"round {rounds[index]} was shown as committed at {shown}, and then this ran: {entry}"
+
+
+def check_one_failure_never_pauses(record):
+    commits, faults = Commits(record), record.faults()
+    for status in (status for status in record.statuses() if status["missing_blocks"]):
+        # The copies of a commit were made after the one before it, which was not there yet at this time.
+        earlier = [first for first in commits.firsts if committed(first) < committed(status)]
+        since = earlier[-2]["asked"] if len(earlier) > 1 else 0
+        harmed = {machine for fault in faults if fault["time"] < status["time"] and fault["until"] > since
+                  for machine in fault["machines"]}
+        if len(harmed & set(status["missing_held_by"])) < 2:
+            yield f"blocks were missing though only {sorted(harmed)} had been harmed: {status}"
+    for fault in (fault for fault in faults if fault["name"] == "destroy_one"):
+        during = [status for status in record.statuses() if fault["time"] < status["asked"] < fault["until"]]
+        if any(status["missing_blocks"] for status in during):
+            yield f"the job paused for want of one machine: {fault}"
+        if not during or not (during[-1]["state"] == "done" or committed(during[-1]) > committed(during[0])):
+            yield f"the job did not go on without one machine: {fault}"
+
+
+def check_pauses(record):
+    for status in record.statuses():
+        if status["missing_blocks"] and status["state"] != "paused":
+            yield f"blocks were missing, but the job was not paused: {status}"
+        if status["state"] == "paused" and status["running"] and not status["missing_blocks"]:
+            yield f"the job paused, and named no blocks: {status}"
+    for fault in (fault for fault in record.faults() if fault["name"] == "hide_every_disk"):
+        last = [status for status in record.statuses() if status["time"] < fault["until"]][-1]
+        blocks = int(record.job["arguments"][0]) if record.job["program"] == "census" else histories.BLOCKS
+        if last["state"] != "done" and last["missing_blocks"] != [[0, blocks - 1]]:
+            yield f"no disk had any copy, but status showed {last}"
+
+
+def check_launchers(record):
+    succeeded = [run for run, _ in record.outcomes()]
+    ruined = {machine for fault in record.faults() if fault["name"] in RUINS for machine in fault["machines"]}
+    for run in record.of("launcher"):
+        if run["exit_status"] == 0 and run not in succeeded:
+            yield f"exit status 0 without an outcome: {run}"
+        if run["exit_status"] > 0 and not (run["machine"] in ruined and "no longer in a store" in run["stderr"]):
+            yield f"a fault made a launcher fail: {run}"
+    if not record.statuses() or record.statuses()[-1]["state"] != "done":
+        yield "the faults ended, but the job did not"
+    if not any("answer" in outcome or "eddies" in outcome for _, outcome in record.outcomes()):
+        yield "nobody gave the answer"
+
+
+def check_catalogs(record):
+    """Every one that was left on any machine, and one for each launcher that claimed to have written it."""
+    catalogs = {run["catalog"] for run in record.of("launcher")} - {None}
+    for catalog in catalogs | {run["catalog"] for run, outcome in record.outcomes() if "eddies" in outcome}:
+        with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+            print(catalog, end="", file=file, flush=True)
+            done = subprocess.run([sys.executable, REFERENCE, *record.job["arguments"][1:], "--check", file.name],
+                                  capture_output=True, text=True)
+        if done.returncode != 0:
+            yield f"a catalog differs from the reference: {done.stdout}{done.stderr}"
+
+
+def check(record, skew=0):
+    """The first few breaches of each promise that was broken, by its number."""
+    checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record)],
+              2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
+                  check_one_failure_never_pauses(record)]}
+    if record.job["program"] == "census":
+        checks[1].append(check_catalogs(record))
+    else:
+        surviving = histories.surviving(record)
+        checks[1].append(histories.check_merges(record, surviving))
+        checks[3].append(histories.check_exchanges(record, surviving))
+        checks[4].append(histories.check_complete(record, surviving))
+    found = {promise: [breach for one in its for breach in itertools.islice(one, 2)] for promise, its in checks.items()}
+    return {promise: breaches for promise, breaches in sorted(found.items()) if breaches}
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="a folder")
+    parser.add_argument("--skew-ms", type=float, default=0, help="by how much the machines' clocks may differ")
+    options = parser.parse_args()
+    broken = check(Record(options.record), options.skew_ms / 1000)
+    for promise in range(1, 5):
+        print(f"promise {promise}:", *broken.get(promise, ["kept"]), sep="\n  " if promise in broken else " ")
+    sys.exit(1 if broken else 0)

@@ -1,0 +1,259 @@
+"""Runs jobs under random faults on machines in network namespaces, records each, and checks the records."""
+
+import argparse
+import collections
+import concurrent.futures as futures
+import itertools
+import random
+import shutil
+import sys
+import tempfile
+import time
+import traceback
+import types
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+
+import disks  # noqa: E402
+import faults  # noqa: E402
+from check import check, committed  # noqa: E402
+from cluster import Cluster  # noqa: E402
+from harness import BLOCKWORK, PATIENCE_SECONDS, Jobs  # noqa: E402
+from loads import Census  # noqa: E402
+from namespaces import why_unavailable  # noqa: E402
+from record import Record, Recorder  # noqa: E402
+
+JOBS = list(itertools.product(["replay", "rollback"], ["steady", "fickle", "one-off", "census"]))
+JOBS += [("replay", "fickle"), ("replay", "one-off")]
+RUINS = [faults.empty_disk, faults.old_disk, faults.corrupt_disk]
+CUTS = [faults.cut_one_way, faults.cut_two_way, faults.cut_workers, faults.partition]
+ON_A_MACHINE = [faults.kill, faults.silent_death, faults.pause, faults.kill_worker, faults.stop_worker,
+                faults.cut_from_ledger, *CUTS, *CUTS[:2], *RUINS, *RUINS]
+ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
+MACHINES = 5
+FAULTS_IN_A_JOB = 20
+
+
+class Trial:
+    """One job. It stands in for the storm that faults.py expects."""
+
+    def __init__(self, jobs, seed):
+        self.cluster, self.random = Cluster(jobs), random.Random(seed)
+        self.recorder = Recorder(jobs.folder / "record")
+        self.recovery, self.variant = JOBS[seed % len(JOBS)]
+        self.tally = collections.Counter([f"jobs: {self.variant}, {self.recovery}"])
+        self.active, self.backups = [], {}  # (when to mend it, the fault, its name and victims, its targets)
+        self.status = {"state": "starting", "committed_round": None, "commits": 0, "blocks_moved": 0, "recoveries": 0}
+        self.may_ruin_at_commit = 0
+        self.just_moved = False
+
+    def run(self):
+        try:
+            self.begin()
+            probes = {self.random.randrange(4): self.destroy_one, self.random.randrange(4, 8): self.hide_every_disk,
+                      self.random.randrange(8, 16): self.destroy_one}
+            while self.tally["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
+                probes.pop(self.tally["faults"], self.strike)()
+            self.mend(float("inf"))
+            self.cluster.release()
+            self.watch(lambda: False)
+            self.come_back_late()
+        finally:
+            self.cluster.close()
+            for machine in self.cluster:
+                for run in machine.runs:
+                    self.recorder.launcher(machine.name, run.process.returncode, run.stdout, run.stderr, machine.home)
+        self.cluster.check_nothing_crashed()
+        notes = self.cluster.events("replay", "rollback", "move", "pause", "takeover")
+        self.tally.update(f"paths: {note['event']}" for note in notes)
+
+    def begin(self):
+        if self.variant == "census":
+            load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
+            self.recorder.job("census", 64, load.input, "--smooth", 8)
+        else:
+            load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, "120",
+                                                  self.variant],
+                                         commits=f"--commit {self.random.choice(['auto', 7, 40])}")
+            self.recorder.job("audit", 120)
+        self.cluster.build(load, MACHINES, f"--recovery {self.recovery}").start().status()
+        if self.variant != "census":
+            self.cluster.release()
+
+    def ask(self, host):
+        return self.recorder.status(*host.inside(BLOCKWORK, "status", self.cluster.dir, "--json"))
+
+    def watch(self, condition):
+        """Records status until `condition()`, the end of the job, or the end of our patience."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while self.status["state"] not in ["done", "failed"]:
+            assert time.monotonic() < deadline, f"the job hangs: {self.status}"
+            before, status = self.status, self.ask(self.cluster.desk)
+            if status["ledger_answers"]:
+                self.status = status
+            self.just_moved = (self.status["blocks_moved"] > before["blocks_moved"]
+                               and self.status["recoveries"] == before["recoveries"])
+            if self.variant == "census" and self.random.random() < 0.1:
+                self.pace_the_census()
+            self.mend(time.monotonic())
+            if condition():
+                return
+            time.sleep(0.03)
+
+    def pace_the_census(self):
+        for machine in self.cluster:
+            machine.shim.sends_allowed = max(machine.shim.sends_allowed, machine.shim.sends_made + Census.stride)
+
+    def may_ruin(self, machine):
+        """One disk at a time: then no commit can be lost, and the job must finish with no help."""
+        if self.status["commits"] < self.may_ruin_at_commit:
+            return False
+        self.may_ruin_at_commit = float("inf")
+        return True
+
+    def note_fault(self, name, *victims):
+        self.recorder.fault(name, *victims)
+        self.tally.update(["faults", f"faults: {name}",
+                           f"struck while: {'blocks were moving' if self.just_moved else self.status['state']}"])
+
+    def strike(self):
+        """After a random wait, or as soon as blocks begin to move."""
+        due = time.monotonic() + self.random.choice([0.2, 0.5, 1, 2, 5])
+        self.watch(lambda: len(self.active) < 3 and (self.just_moved or time.monotonic() > due))
+        machines = list(self.cluster)
+        busy = {target for *_, targets in self.active for target in targets}
+        idle = [machine for machine in machines if machine not in busy]
+        if not idle:
+            return
+        target = self.random.choice(idle + [one for one in idle if one.name == self.status.get("coordinator")])
+        if not self.active and self.random.random() < 0.3:
+            kind, targets = self.random.choice(ON_EVERYTHING), machines
+            fault, victims = kind(self), [] if kind is faults.lose_quorum else machines
+        else:
+            may_ruin = self.status["commits"] >= self.may_ruin_at_commit and target in self.backups
+            kind, targets = self.random.choice([one for one in ON_A_MACHINE if may_ruin or one not in RUINS]), [target]
+            fault, victims = kind(self, target), machines if kind in CUTS else targets
+        label = [kind.__name__, *(machine.name for machine in victims)]
+        self.note_fault(*label)
+        next(fault, None)
+        self.active.append((time.monotonic() + self.random.choice([0.2, 1, 2, 4]), fault, label, targets))
+        for machine in idle:
+            if machine not in self.backups or self.random.random() < 0.2:
+                self.backups[machine] = disks.back_up(machine.dir)
+
+    def mend(self, due_by):
+        for entry in [entry for entry in self.active if entry[0] <= due_by]:
+            self.active.remove(entry)
+            _, fault, label, targets = entry
+            next(fault, None)
+            self.recorder.mended(*label)
+            if label[0].endswith("_disk"):
+                self.ask(targets[0].host)  # it must not answer from what is on its disk
+                self.may_ruin_at_commit = (self.ask(self.cluster.desk) or self.status)["commits"] + 3
+
+    def wait_for_commits(self, count):
+        self.watch(lambda: True)
+        wanted = max(self.status["commits"] + count, self.may_ruin_at_commit)
+        self.watch(lambda: self.status["commits"] >= wanted)
+
+    def calm(self):
+        """Until status first shows a commit that was made wholly after the last fault. False if the job ended."""
+        self.watch(lambda: not self.active)
+        self.wait_for_commits(2)
+        return self.status["state"] != "done"
+
+    def destroy_one(self):
+        """Promise 2: the job must go on from the commit just shown, while any one machine and its disk stay gone."""
+        if self.calm():
+            machine = self.random.choice(list(self.cluster))
+            self.note_fault("destroy_one", machine.name)
+            plug_in = machine.lose_power()
+            disks.wipe(machine.dir)
+            self.watch(lambda: True)
+            before = self.status
+            self.watch(lambda: committed(self.status) > committed(before) and not any(
+                member["alive"] for member in self.status["machines"] if member["name"] == machine.name))
+            self.ask(self.cluster.desk)
+            self.recorder.mended("destroy_one", machine.name)
+            self.may_ruin_at_commit = self.status["commits"] + 2
+            plug_in()
+            machine.start()
+
+    def hide_every_disk(self):
+        """Promise 4: all come back with empty disks, and must name every block. Then they get their disks back."""
+        if self.calm():
+            self.note_fault("hide_every_disk", *self.cluster.machines)
+            self.kill_all()
+            copies = {machine: disks.back_up(machine.dir) for machine in self.cluster}
+            for machine in self.cluster:
+                disks.wipe(machine.dir)
+                machine.start()
+            self.watch(lambda: self.status["missing_blocks"] and self.status["running"])
+            self.recorder.mended("hide_every_disk", *self.cluster.machines)
+            self.kill_all()
+            self.recorder.fault("give_disks_back", *self.cluster.machines)
+            for machine, go_back in copies.items():
+                go_back(machine.dir)
+                machine.start()
+            self.recorder.mended("give_disks_back", *self.cluster.machines)
+
+    def kill_all(self):
+        for machine in self.cluster:
+            machine.kill()
+
+    def come_back_late(self):
+        """After the end, with an old disk: each must give the right answer or none."""
+        for machine in self.cluster:
+            machine.node.wait()
+        for machine, go_back in self.backups.items():
+            self.recorder.fault("old_disk", machine.name)
+            go_back(machine.dir)
+            self.ask(machine.host)
+            machine.start()
+        for machine in self.cluster:
+            machine.node.wait()
+
+
+def run_trial(seed, keep):
+    """Its tally, and what went wrong if anything did."""
+    jobs = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-audit-{seed}-")))
+    trial, trouble, began = Trial(jobs, seed), [], time.monotonic()
+    try:
+        trial.run()
+    except Exception:
+        trouble.append(traceback.format_exc())
+    record = Record(trial.recorder.folder)
+    trouble += [f"promise {promise}: {breach}" for promise, breaches in check(record).items() for breach in breaches]
+    trial.tally.update({"recorded: callbacks": len(record.entries), "recorded: statuses": len(record.of("status")),
+                        "recorded: launchers": len(record.of("launcher"))})
+    print(f"seed {seed} ({trial.variant}, {trial.recovery}): {trial.tally['faults']} faults in "
+          f"{time.monotonic() - began:.0f} s", *trouble, *[jobs.folder] * bool(trouble or keep), sep="\n  ", flush=True)
+    if not trouble and not keep:
+        shutil.rmtree(jobs.folder)
+    return trial.tally + collections.Counter({"failed": len(trouble) > 0})
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0, help="the first job's seed")
+    parser.add_argument("--count", type=int, default=len(JOBS), help="of jobs")
+    parser.add_argument("--jobs", type=int, default=5, help="at the same time")
+    parser.add_argument("--keep", action="store_true", help="the records of jobs that passed, too")
+    options = parser.parse_args()
+    if reason := why_unavailable():
+        sys.exit(f"The audit {reason}")
+    with futures.ProcessPoolExecutor(options.jobs) as pool:
+        seeds = range(options.first, options.first + options.count)
+        tally = sum(pool.map(run_trial, seeds, itertools.repeat(options.keep)), collections.Counter())
+    print(*(f"{count:8} {name}" for name, count in sorted(tally.items())), sep="\n")
+    least = {"faults": 100, "faults: destroy_one": 1, "faults: hide_every_disk": 1, "paths: replay": 1,
+             "paths: rollback": 1, "struck while: blocks were moving": 1}
+    thin = [name for name in least if tally[name] < least[name] and options.count >= len(JOBS)]
+    if tally["failed"] or thin:
+        sys.exit(f"{tally['failed']} jobs failed; too few of: {thin}")
+    print("every promise was kept")
+
+
+if __name__ == "__main__":
+    main()
