@@ -124,14 +124,22 @@ Action two_way_cut(World& world, Machine& victim) {
   return cut_between(world, side_of(world, victim), true, true);
 }
 
-// Without acknowledgements, TCP stops the other way too in the end. Here that takes very long.
+// Without acknowledgements, TCP stops the other way too in the end. A job must get past one cut
+// without that help; two can leave no machines that hear each other, yet none that seems dead.
+void block_both_ways_later(World& world, const std::vector<bool>& side,
+                           const std::shared_ptr<Action>& heal) {
+  world.timeline.after(20s, [&world, side, heal] {
+    if (!*heal) return;
+    if (world.network.count_cuts() == 1) return block_both_ways_later(world, side, heal);
+    *heal = both(*heal, cut_between(world, side, true, true));
+  });
+}
+
 Action one_way_cut(World& world, Machine& victim) {
   const bool outward = world.random.one_in(2);
   const std::vector<bool> side = side_of(world, victim);
   const auto heal = std::make_shared<Action>(cut_between(world, side, outward, !outward));
-  world.timeline.after(20s, [&world, side, heal] {
-    if (*heal) *heal = both(*heal, cut_between(world, side, true, true));
-  });
+  block_both_ways_later(world, side, heal);
   return [heal] { std::exchange(*heal, nullptr)(); };
 }
 

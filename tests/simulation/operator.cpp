@@ -9,13 +9,13 @@ bool can_finish(Machine& machine) {
          machine.disk.full == 0;
 }
 
-// An answer has to be written somewhere.
+// An answer has to be written somewhere. Only a cut excuses the job from using a machine with room.
 bool is_out_of_space(World& world) {
   const Record* record = world.ledger.record();
   const auto is_full = [&](const Member& member) {
     return !member.alive || world.machine_named(member.node.name).disk.full > 0;
   };
-  return record != nullptr && record->view->started() &&
+  return record != nullptr && record->view->started() && world.network.count_cuts() > 0 &&
          std::ranges::all_of(record->view->members, is_full);
 }
 

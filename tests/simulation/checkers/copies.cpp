@@ -17,11 +17,22 @@ class Copies : public Checker {
       adopt(after.commit->parts, *after.view, after.commit->replicated ? 2 : 1);
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
-      const bool alone = after.view->count_alive() == 1 || truth_.faults.has_struck("full-disk");
-      adopt({after.ending->result}, *after.view, alone ? 1 : 2);
+      const Part& result = after.ending->result;
+      const bool alone = result.holders.size() == 1 && !has_other_disk(*after.view, result);
+      adopt({result}, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
     }
+  }
+
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  bool has_other_disk(const View& view, const Part& result) const {
+    return std::ranges::any_of(view.members, [&](const Member& member) {
+      const auto refusal = world_.machine_named(member.node.name).disk.last_refusal();
+      const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
+      return member.alive && &member != &view.member(result.holders.front()) &&
+             (!refusal || world_.now() > *refusal + notice);
+    });
   }
 
   // A disk may have been destroyed since its node last spoke, but not before that node started.

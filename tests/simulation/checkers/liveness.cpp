@@ -17,8 +17,9 @@ class Liveness : public Checker {
     std::size_t workers = 0;
     for (const std::uint16_t crew : hardware.crews) workers += crew;
     const std::size_t blocks = truth_.history.front().states.size();
-    const bool slow = std::ranges::any_of(
-        world_.machines, [](const Machine& machine) { return machine.disk.slow > 0; });
+    const bool slow = std::ranges::any_of(world_.machines, [](const Machine& machine) {
+      return machine.up() && machine.disk.slow > 0;
+    });
     const Duration disk_latency = slow ? Disk::slowest : hardware.disk_latency;
     const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * pace::tick +
                            4 * blocks * disk_latency;

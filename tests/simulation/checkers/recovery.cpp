@@ -20,16 +20,18 @@ class Recoveries : public Checker {
       if (member.alive && !view.find_alive(member.crew.life)) evicted(member);
     }
     if (view.rolled_back != old.rolled_back) {
-      expect(may_roll_back(old), "a rollback where a replay would do");
+      expect(may_roll_back(*before), "a rollback where a replay would do");
       return;
     }
-    // Blocks on living workers move only at a commit, where that costs no replay.
-    if (view.epoch == old.epoch || after.tally.commits > before->tally.commits) return;
+    if (view.epoch == old.epoch) return;
     for (const Placement::Run& run : old.placement.runs) {
       if (!view.find_alive(old.member(run.worker.machine).crew.life)) continue;
       for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
         const Placement::Run& now = view.placement.find(block);
-        expect(now.since == run.since && now.worker == run.worker,
+        // It may move, but only at a commit that it has not run past: that costs no replay.
+        const bool moves_freely = now.worker != run.worker && is_new_commit(before, after) &&
+                                  furthest_[{run.since, block}] <= after.commit->round;
+        expect(moves_freely || (now.since == run.since && now.worker == run.worker),
                "block {} is restored although its worker lives", block.value);
       }
     }
@@ -62,7 +64,8 @@ class Recoveries : public Checker {
            "{} was evicted though nothing happened to it", member.node.name);
   }
 
-  bool may_roll_back(const View& old) const {
+  bool may_roll_back(const Record& before) const {
+    const View& old = *before.view;
     const Settings& settings = world_.settings;
     if (callback_crashes() || !only_deaths() || truth_.faults.struck().size() > 1) return true;
     if (truth_.faults.struck().empty()) return false;
@@ -70,7 +73,8 @@ class Recoveries : public Checker {
       const Machine& machine = world_.machine_named(old.member(run.worker.machine).node.name);
       return !truth_.faults.victims().contains(machine.index);
     };
-    return settings.recovery == Recovery::rollback || truth_.scenario.job.flaw != Flaw::none ||
+    const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
+    return settings.recovery == Recovery::rollback || replay_is_suspect ||
            settings.log_budget_bytes < Settings().log_budget_bytes ||
            std::ranges::none_of(old.placement.runs, survives);
   }
@@ -83,6 +87,7 @@ class Recoveries : public Checker {
                run.worker.slot == worker.slot,
            "{} runs block {}, which is not its own", worker.name, block.value);
 
+    furthest_[{run.since, block}] = call.block.round();
     if (call.kind == Call::Kind::work) return;  // a round may have many
     const Place place{run.since, call.block.round(), call.kind};
     const auto [last, first_time] = last_call_.try_emplace({&worker, block}, place);
@@ -104,6 +109,7 @@ class Recoveries : public Checker {
   }
 
   std::optional<Time> started_at_;
+  std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;
 };

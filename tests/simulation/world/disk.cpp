@@ -23,6 +23,7 @@ void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
   world_.blobs_written.emplace(hash, blob);
   enqueue([=, this] {
     const bool ok = full == 0 || blobs_.contains(hash);
+    if (!ok) last_refusal_ = world_.now();
     if (ok) use(blobs_.try_emplace(hash, Blob{blob}).first->second);
     answer([=] { done(ok); });
   });
@@ -66,6 +67,7 @@ void Disk::lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash
 void Disk::sync(std::function<void(bool)> done) {
   enqueue([=, this] {
     const bool ok = full == 0 || world_.random.one_in(2);
+    if (!ok) last_refusal_ = world_.now();
     if (!ok) std::erase_if(blobs_, [](const auto& entry) { return !entry.second.synced; });
     for (auto& [hash, blob] : blobs_) blob.synced = true;
     world_.event(ok ? "disk:synced" : "disk:sync-failed", &machine_);

@@ -40,6 +40,7 @@ class Disk : public Store {
 
   // ---- For checkers
   const Contents& contents() const { return blobs_; }
+  std::optional<Time> last_refusal() const { return last_refusal_; }  // of a write or a sync
   bool readable(Hash hash) const;
   // Good, synced and not discarded.
   bool keeps(Hash hash) const;
@@ -58,6 +59,7 @@ class Disk : public Store {
   Machine& machine_;
   Contents blobs_;
   std::map<Hash, Time> destroyed_at_;
+  std::optional<Time> last_refusal_;
   InOrder operations_;
 };
 

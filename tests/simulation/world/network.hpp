@@ -64,6 +64,7 @@ class Network {
 
   // Returns what heals it.
   Action cut(Cut cut);
+  std::size_t count_cuts() const { return cuts_.size(); }
   bool passes(const Process& from, const Machine& to, const Process* receiver) const;
 
   int congested = 0;
