@@ -12,7 +12,7 @@ import histories
 from record import Record
 
 REFERENCE = Path(__file__).resolve().parents[2] / "reference/census.py"
-RUINS = ["destroy_one", "empty_disk", "old_disk", "corrupt_disk", "ruin_live_store", "hide_every_disk"]
+RUINS = ["destroy_one", "empty_disk", "old_disk", "corrupt_disk", "hide_every_disk"]
 
 
 def committed(status):
@@ -76,6 +76,24 @@ def check_one_failure_never_pauses(record):
             yield f"the job did not go on without one machine: {fault}"
 
 
+def check_result_has_two_copies(record):
+    """Unless the job ended in the middle of a fault."""
+    again = record.of("asked-again")
+    before_end = [status for status in record.statuses() if status["state"] != "done"]
+    if not again or any(fault["until"] > before_end[-1]["asked"] - 10 and fault["time"] < again[0]["time"]
+                        for fault in record.faults()):
+        return
+    if sum('"delivered_by"' not in note["stdout"] and '"done"' in note["stdout"] for note in again) < 2:
+        yield f"fewer than two machines could give the result again: {again}"
+
+
+def check_input_is_saved_first(record, surviving, skew):
+    began = min((entry["time"] for entry in record.entries if entry["round"] > 0), default=float("inf"))
+    for history in surviving.values():
+        if record.job["arguments"][1] == "one-off" and history and history[0]["time"] > began + skew:
+            yield f"input that is not re-readable was loaded after round 1 had begun: {history[0]}"
+
+
 def check_pauses(record):
     for status in record.statuses():
         if status["missing_blocks"] and status["state"] != "paused":
@@ -119,12 +137,13 @@ def check(record, skew=0):
     """The first few breaches of each promise that was broken, by its number."""
     checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record)],
               2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
-                  check_one_failure_never_pauses(record)]}
+                  check_one_failure_never_pauses(record), check_result_has_two_copies(record)]}
     if record.job["program"] == "census":
         checks[1].append(check_catalogs(record))
     else:
         surviving = histories.surviving(record)
         checks[1].append(histories.check_merges(record, surviving))
+        checks[2].append(check_input_is_saved_first(record, surviving, skew))
         checks[3].append(histories.check_exchanges(record, surviving))
         checks[4].append(histories.check_complete(record, surviving))
     found = {promise: [breach for one in its for breach in itertools.islice(one, 2)] for promise, its in checks.items()}

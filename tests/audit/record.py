@@ -2,7 +2,7 @@
 
 It knows nothing of where the machines are. From a shell, on any of them:
 
-    record.py RECORD job audit 60                   or: job census BLOCKS INPUT --smooth 8
+    record.py RECORD job audit 60 steady            or: job census BLOCKS INPUT --smooth 8
     record.py RECORD watch blockwork status DIR --json
     record.py RECORD launch m3 blockwork node --name m3 ...
     record.py RECORD fault kill m3                  and later: mended kill m3
@@ -27,7 +27,7 @@ class Recorder:
             print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=notes)
 
     def job(self, program, *arguments):
-        """audit and its laps, or census, its count of blocks and the arguments of reference/census.py."""
+        """audit, its laps and its variant; or census, its count of blocks and the arguments of reference/census.py."""
         self.note("job", program=program, arguments=[str(word) for word in arguments])
 
     def status(self, *command):

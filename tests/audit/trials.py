@@ -31,15 +31,15 @@ CUTS = [faults.cut_one_way, faults.cut_two_way, faults.cut_workers, faults.parti
 ON_A_MACHINE = [faults.kill, faults.silent_death, faults.pause, faults.kill_worker, faults.stop_worker,
                 faults.cut_from_ledger, *CUTS, *CUTS[:2], *RUINS, *RUINS]
 ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
-MACHINES = 5
 FAULTS_IN_A_JOB = 20
 
 
 class Trial:
     """One job. It stands in for the storm that faults.py expects."""
 
-    def __init__(self, jobs, seed):
+    def __init__(self, jobs, seed, machines):
         self.cluster, self.random = Cluster(jobs), random.Random(seed)
+        self.machine_count = machines
         self.recorder = Recorder(jobs.folder / "record")
         self.recovery, self.variant = JOBS[seed % len(JOBS)]
         self.tally = collections.Counter([f"jobs: {self.variant}, {self.recovery}"])
@@ -71,13 +71,14 @@ class Trial:
     def begin(self):
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
-            self.recorder.job("census", 64, load.input, "--smooth", 8)
+            load.command[load.command.index("--smooth") + 1] = "30"  # for rounds enough to meet every fault
+            self.recorder.job("census", 64, load.input, "--smooth", 30)
         else:
             load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, "120",
                                                   self.variant],
                                          commits=f"--commit {self.random.choice(['auto', 7, 40])}")
-            self.recorder.job("audit", 120)
-        self.cluster.build(load, MACHINES, f"--recovery {self.recovery}").start().status()
+            self.recorder.job("audit", 120, self.variant)
+        self.cluster.build(load, self.machine_count, f"--recovery {self.recovery}").start().status()
         if self.variant != "census":
             self.cluster.release()
 
@@ -124,7 +125,7 @@ class Trial:
         machines = list(self.cluster)
         busy = {target for *_, targets in self.active for target in targets}
         idle = [machine for machine in machines if machine not in busy]
-        if not idle:
+        if not idle or self.status["state"] == "done":
             return
         target = self.random.choice(idle + [one for one in idle if one.name == self.status.get("coordinator")])
         if not self.active and self.random.random() < 0.3:
@@ -203,22 +204,29 @@ class Trial:
             machine.kill()
 
     def come_back_late(self):
-        """After the end, with an old disk: each must give the right answer or none."""
+        """After the end, two must still have the result. With an old disk, each gives the right answer or none."""
+        self.wait_for_launchers()
         for machine in self.cluster:
-            machine.node.wait()
+            machine.start()
+        self.wait_for_launchers()
+        for machine in self.cluster:
+            self.recorder.note("asked-again", machine=machine.name, stdout=machine.node.stdout)
         for machine, go_back in self.backups.items():
             self.recorder.fault("old_disk", machine.name)
             go_back(machine.dir)
             self.ask(machine.host)
             machine.start()
+        self.wait_for_launchers()
+
+    def wait_for_launchers(self):
         for machine in self.cluster:
             machine.node.wait()
 
 
-def run_trial(seed, keep):
+def run_trial(seed, options):
     """Its tally, and what went wrong if anything did."""
     jobs = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-audit-{seed}-")))
-    trial, trouble, began = Trial(jobs, seed), [], time.monotonic()
+    trial, trouble, began = Trial(jobs, seed, options.machines), [], time.monotonic()
     try:
         trial.run()
     except Exception:
@@ -227,9 +235,10 @@ def run_trial(seed, keep):
     trouble += [f"promise {promise}: {breach}" for promise, breaches in check(record).items() for breach in breaches]
     trial.tally.update({"recorded: callbacks": len(record.entries), "recorded: statuses": len(record.of("status")),
                         "recorded: launchers": len(record.of("launcher"))})
+    keep = bool(trouble or options.keep)
     print(f"seed {seed} ({trial.variant}, {trial.recovery}): {trial.tally['faults']} faults in "
-          f"{time.monotonic() - began:.0f} s", *trouble, *[jobs.folder] * bool(trouble or keep), sep="\n  ", flush=True)
-    if not trouble and not keep:
+          f"{time.monotonic() - began:.0f} s", *trouble, *[jobs.folder] * keep, sep="\n  ", flush=True)
+    if not keep:
         shutil.rmtree(jobs.folder)
     return trial.tally + collections.Counter({"failed": len(trouble) > 0})
 
@@ -239,13 +248,14 @@ def main():
     parser.add_argument("--first", type=int, default=0, help="the first job's seed")
     parser.add_argument("--count", type=int, default=len(JOBS), help="of jobs")
     parser.add_argument("--jobs", type=int, default=5, help="at the same time")
+    parser.add_argument("--machines", type=int, default=5, help="in each job")
     parser.add_argument("--keep", action="store_true", help="the records of jobs that passed, too")
     options = parser.parse_args()
     if reason := why_unavailable():
         sys.exit(f"The audit {reason}")
     with futures.ProcessPoolExecutor(options.jobs) as pool:
         seeds = range(options.first, options.first + options.count)
-        tally = sum(pool.map(run_trial, seeds, itertools.repeat(options.keep)), collections.Counter())
+        tally = sum(pool.map(run_trial, seeds, itertools.repeat(options)), collections.Counter())
     print(*(f"{count:8} {name}" for name, count in sorted(tally.items())), sep="\n")
     least = {"faults": 100, "faults: destroy_one": 1, "faults: hide_every_disk": 1, "paths: replay": 1,
              "paths: rollback": 1, "struck while: blocks were moving": 1}
