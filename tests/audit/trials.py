@@ -72,6 +72,7 @@ class Trial:
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
             load.command[load.command.index("--smooth") + 1] = "30"  # for rounds enough to meet every fault
+            load.commits = f"--commit {self.random.choice(['auto', 'every'])}"
             self.recorder.job("census", 64, load.input, "--smooth", 30)
         else:
             load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, "120",
@@ -85,8 +86,8 @@ class Trial:
     def ask(self, host):
         return self.recorder.status(*host.inside(BLOCKWORK, "status", self.cluster.dir, "--json"))
 
-    def watch(self, condition):
-        """Records status until `condition()`, the end of the job, or the end of our patience."""
+    def watch(self, condition, pace=0.1):
+        """Records status until `condition()` or the end of the job. The census is short, so it goes at `pace`."""
         deadline = time.monotonic() + PATIENCE_SECONDS
         while self.status["state"] not in ["done", "failed"]:
             assert time.monotonic() < deadline, f"the job hangs: {self.status}"
@@ -95,7 +96,7 @@ class Trial:
                 self.status = status
             self.just_moved = (self.status["blocks_moved"] > before["blocks_moved"]
                                and self.status["recoveries"] == before["recoveries"])
-            if self.variant == "census" and self.random.random() < 0.1:
+            if self.variant == "census" and self.random.random() < pace:
                 self.pace_the_census()
             self.mend(time.monotonic())
             if condition():
@@ -121,7 +122,7 @@ class Trial:
     def strike(self):
         """After a random wait, or as soon as blocks begin to move."""
         due = time.monotonic() + self.random.choice([0.2, 0.5, 1, 2, 5])
-        self.watch(lambda: len(self.active) < 3 and (self.just_moved or time.monotonic() > due))
+        self.watch(lambda: len(self.active) < 3 and (self.just_moved or time.monotonic() > due), pace=0.02)
         machines = list(self.cluster)
         busy = {target for *_, targets in self.active for target in targets}
         idle = [machine for machine in machines if machine not in busy]
@@ -160,7 +161,7 @@ class Trial:
 
     def calm(self):
         """Until status first shows a commit that was made wholly after the last fault. False if the job ended."""
-        self.watch(lambda: not self.active)
+        self.watch(lambda: not self.active, pace=0)
         self.wait_for_commits(2)
         return self.status["state"] != "done"
 
@@ -190,7 +191,7 @@ class Trial:
             for machine in self.cluster:
                 disks.wipe(machine.dir)
                 machine.start()
-            self.watch(lambda: self.status["missing_blocks"] and self.status["running"])
+            self.watch(lambda: self.status["missing_blocks"] and self.status["running"], pace=0)
             self.recorder.mended("hide_every_disk", *self.cluster.machines)
             self.kill_all()
             self.recorder.fault("give_disks_back", *self.cluster.machines)
