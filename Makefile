@@ -15,20 +15,17 @@ configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
 sources = $(shell find include src apps examples python tests bench -name '*.[ch]pp' 2>/dev/null)
 
 # A cluster test runs about a dozen processes that mostly wait.
-PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
-.PHONY: blockwork everything library demo test test-release test-address test-thread test-fuzz \
+.PHONY: blockwork everything demo test test-release test-address test-thread test-fuzz \
 	test-python venv lint format soak bench install bundle clean
 
 blockwork:
-	$(call need,build)
+	$(call need,build etcd)
 	@test -f build/build.ninja || $(call configure,build)
-	@ninja -C build -j $(JOBS) bin/blockwork
-
-library: blockwork
-	ninja -C build -j $(JOBS) blockwork_shared
+	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared
 
 everything:
 	$(call need,build python etcd bundle test)
@@ -93,11 +90,11 @@ bench: everything venv
 	$(call need,bench)
 	$(PYTHON) bench/run.py
 
-install: library
+install: blockwork
 	cmake --install build --prefix $(PREFIX)
 
-bundle: library
-	$(call need,etcd bundle)
+bundle: blockwork
+	$(call need,bundle)
 	tools/bundle.sh build $(BUNDLE)
 
 clean:

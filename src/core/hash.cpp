@@ -1,6 +1,6 @@
 #include "core/hash.hpp"
 
-#include <xxhash.h>
+#include "core/xxh3.hpp"
 
 namespace bw {
 
