@@ -203,6 +203,9 @@ void Coordinator::beat() {
 
   const JobState before = pulse_.state;
   const bool is_fresh_epoch = pulse_.epoch != view().epoch;
+  // Blocks are also restored at the start and when they move, which is no recovery.
+  const bool follows_loss =
+      record().replayed || (record().tally.recoveries > 0 && view().rolled_back == view().epoch);
   pulse_.silent = roll_.absences(view()).silent;
   if (record().ending) {
     pulse_.state = record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
@@ -210,8 +213,8 @@ void Coordinator::beat() {
     pulse_.state = JobState::paused;
   } else if (!view().started()) {
     pulse_.state = JobState::starting;
-  } else if (!pulse_.silent.empty() || (recovering && record().tally.recoveries > 0 &&
-                                        (is_fresh_epoch || before != JobState::running))) {
+  } else if (!pulse_.silent.empty() ||
+             (recovering && follows_loss && (is_fresh_epoch || before != JobState::running))) {
     pulse_.state = JobState::recovering;
   } else {
     pulse_.state = JobState::running;
