@@ -12,9 +12,6 @@ struct Criteria {
   std::optional<double> threshold;
   std::int64_t min_cells = 4;
   bool zero_is_land = false;
-
-  // How far from a cell the velocities that decide its W can lie.
-  std::int64_t ghost_width() const { return smooth + 1; }
 };
 
 }  // namespace census

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 
+#include "census/analysis/stages.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -70,7 +71,6 @@ bw::Grid cut_grid(const Source& source, const Criteria& criteria,
   const bw::Coords cells = source.axes().shape();
   bw::Grid grid{.cells = cells,
                 .blocks = blocks.value_or(cells),
-                .ghost = {0, 0, criteria.ghost_width(), criteria.ghost_width()},
                 .periodic = {false, false, false, source.axes().periodic()}};
   if (!blocks) {
     const bw::Coords shape = default_block(cells, source.grain());
@@ -82,6 +82,8 @@ bw::Grid cut_grid(const Source& source, const Criteria& criteria,
     }
   }
   check_blocks(cells, grid.blocks);
+  const std::int64_t ghost_width = Stages::choose(cells, grid.blocks, criteria.smooth).ghost_width;
+  grid.ghost = {0, 0, ghost_width, ghost_width};
   return grid;
 }
 

@@ -1,5 +1,6 @@
 // The census as a plan over blocks. It takes four exchanges and two merges, however large an eddy
-// or long a track is, and each step leaves less behind than the one before.
+// or long a track is, and each step leaves less behind than the one before. Only smoothing that
+// reaches far beyond a block takes more: see analysis/stages.hpp.
 
 #include "census/plan.hpp"
 
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "census/analysis/eddies.hpp"
+#include "census/analysis/stages.hpp"
 #include "census/cut.hpp"
 #include "census/input/fetcher.hpp"
 
@@ -16,6 +18,7 @@ namespace {
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
   Rim rim;
+  Batch batch;
   // These three have an entry for each of the block's snapshots.
   std::vector<Velocities> fetched;
   std::vector<std::vector<Slice>> slices;
@@ -31,6 +34,17 @@ struct Side {
   bw::Bytes runs;
 };
 
+using Patches = std::vector<Patch>;
+
+Patches joined(bw::Inbox<Patches>& inbox) {
+  Patches all;
+  for (auto [from, patches] : inbox) std::ranges::move(patches, std::back_inserter(all));
+  return all;
+}
+
+// A guess, from made-up and real oceans. It only steers the schedule of the catalog's merge.
+constexpr std::int64_t cells_per_catalog_byte = 32;
+
 class Plan {
  public:
   Plan(const Survey& survey, bw::RunOptions options)
@@ -38,7 +52,11 @@ class Plan {
 
   void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
     load();
-    find_candidates();
+    if (stages_.single()) {
+      find_candidates();
+    } else {
+      find_candidates_in_stages();
+    }
     if (survey_.criteria.threshold) {
       label_below_threshold();
     } else {
@@ -56,7 +74,7 @@ class Plan {
     job_.hint({.stripe = fetcher_.stripe()});
     const auto make = [this](const bw::Block& block) {
       Tile tile{.fetched = fetcher_.fetch(block)};
-      tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_);
+      if (stages_.single()) tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_);
       return tile;
     };
     job_.load(make, bw::Rereadable{survey_.files});
@@ -64,26 +82,52 @@ class Plan {
 
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
-    using Patches = std::vector<Patch>;
     const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
       for (auto& [to, patches] : std::exchange(tile.rim, {}))
         outbox.send(to, std::exchange(patches, {}));
     };
     const auto receive = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
       std::map<std::int64_t, Patches> ghosts;
-      for (const auto [from, patches] : inbox) {
-        for (const Patch& patch : patches) ghosts[patch.snapshot].push_back(patch);
-      }
+      for (Patch& patch : joined(inbox)) ghosts[patch.snapshot].push_back(std::move(patch));
       const bw::Box bounds = block.bounds();
       for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
         const Velocities fetched = std::move(tile.fetched[t - bounds.lower[time_axis]]);
         const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t, fetched);
-        const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t)};
+        const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t),
+                          stages_.ghost_width};
         tile.slices.push_back(okubo_weiss(field, geometry_, survey_.criteria));
       }
       tile.fetched.clear();
     };
     job_.exchange<Patches>(ghost_links_, send, receive);
+  }
+
+  void find_candidates_in_stages() {
+    const auto unpack = [this](Tile& tile, const bw::Block& block) {
+      tile.batch = Batch(survey_.source, tile.fetched, block.bounds(),
+                         survey_.criteria.zero_is_land, block.iteration(), stages_.batches);
+    };
+    const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
+      for (auto& [to, patches] : tile.batch.rim(block, ghost_links_))
+        outbox.send(to, std::exchange(patches, {}));
+    };
+    const auto smooth = [this](Tile& tile, bw::Inbox<Patches>& inbox) {
+      tile.batch.smooth(joined(inbox), stages_, geometry_);
+    };
+    const auto finish = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
+      const Batch batch = std::exchange(tile.batch, {});
+      const bw::Coords shape = block.bounds().shape();
+      tile.slices.resize(shape[time_axis]);
+      std::int64_t index = batch.first_slice();
+      for (Slice& slice : batch.finish(joined(inbox), stages_, geometry_, survey_.criteria)) {
+        tile.slices[index++ / shape[depth_axis]].push_back(std::move(slice));
+      }
+    };
+    job_.repeat(stages_.batches, [&] {
+      job_.each(unpack);
+      job_.repeat(stages_.early_swaps, [&] { job_.exchange<Patches>(ghost_links_, send, smooth); });
+      job_.exchange<Patches>(ghost_links_, send, finish);
+    });
   }
 
   void label_below_threshold() {
@@ -195,10 +239,14 @@ class Plan {
           }
           return catalog;
         },
-        [](Catalog& earlier, Catalog later) { earlier.append(std::move(later)); });
+        [](Catalog& earlier, Catalog later) { earlier.append(std::move(later)); },
+        // Only collectors have rows, so a sample of the values would say that there are none.
+        {.list_bytes =
+             static_cast<std::uint64_t>(survey_.grid.cells.product() / cells_per_catalog_byte)});
   }
 
   const Survey& survey_;
+  Stages stages_ = Stages::choose(survey_.grid.cells, survey_.grid.blocks, survey_.criteria.smooth);
   Geometry geometry_;
   bw::Job<Tile> job_;
   bw::Links ghost_links_ = ghost_links(job_.decomposition());

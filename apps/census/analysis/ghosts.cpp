@@ -71,27 +71,35 @@ bw::Links ghost_links(const bw::Decomposition& decomposition) {
           }};
 }
 
-Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
-             const bw::Links& links) {
-  const bw::Box bounds = block.bounds();
-  std::vector<Area> areas;
-  std::vector<std::pair<bw::BlockId, Area>> destinations;
+RimAreas::RimAreas(const bw::Block& block, const bw::Links& links) {
   for (const bw::BlockId to : links.targets(block.id())) {
     for (const Strip& strip : strips(block.decomposition(), block.id(), to)) {
-      Area area = areas.emplace_back(Area::of(strip.box));
+      Area area = areas_.emplace_back(Area::of(strip.box));
       area.first_column += strip.shift;
-      destinations.emplace_back(to, area);
+      destinations_.emplace_back(to, area);
     }
   }
   // Asking for any cell brings its level in from the disk, and that belongs to the time of loading.
-  if (areas.empty()) areas.push_back({bounds.lower[y_axis], bounds.lower[x_axis], 1, 1});
+  const bw::Coords corner = block.bounds().lower;
+  if (areas_.empty()) areas_.push_back({corner[y_axis], corner[x_axis], 1, 1});
+}
+
+void RimAreas::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
+                    std::int64_t snapshot, Rim& rim) const {
+  std::vector<Velocities> cells = copy_areas(reader, encodings, box, areas_);
+  for (std::size_t i = 0; i < destinations_.size(); ++i) {
+    rim[destinations_[i].first].push_back({snapshot, destinations_[i].second, std::move(cells[i])});
+  }
+}
+
+Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
+             const bw::Links& links) {
+  const bw::Box bounds = block.bounds();
+  const RimAreas areas(block, links);
   Rim rim;
   for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
     const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
-    std::vector<Velocities> cells = copy_areas(*reader, source.encodings(t), bounds, areas);
-    for (std::size_t i = 0; i < destinations.size(); ++i) {
-      rim[destinations[i].first].push_back({t, destinations[i].second, std::move(cells[i])});
-    }
+    areas.copy(*reader, source.encodings(t), bounds, t, rim);
   }
   return rim;
 }

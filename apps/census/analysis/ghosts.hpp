@@ -1,6 +1,6 @@
 #pragma once
 
-// The census's one ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
+// The census's ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
 // ghosts are used straight from the messages that brought them, in the file's own encoding.
 
 #include <blockwork/block.hpp>
@@ -23,6 +23,20 @@ using Rim = std::map<bw::BlockId, std::vector<Patch>>;
 
 // To each block whose ghost layer holds any of a block's cells.
 bw::Links ghost_links(const bw::Decomposition& decomposition);
+
+// The parts of a block that lie in ghost layers.
+class RimAreas {
+ public:
+  RimAreas(const bw::Block& block, const bw::Links& links);
+
+  // Adds their cells, through all levels of the reader's box, to `rim`.
+  void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
+            std::int64_t snapshot, Rim& rim) const;
+
+ private:
+  std::vector<Area> areas_;
+  std::vector<std::pair<bw::BlockId, Area>> destinations_;
+};
 
 Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
              const bw::Links& links);

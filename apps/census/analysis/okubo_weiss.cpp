@@ -47,8 +47,8 @@ class Window {
 // Unpacks rows of a field with their ghosts, one level after another and from south to north.
 class Feed {
  public:
-  Feed(const Field& field, std::int64_t ghost_width)
-      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - ghost_width) {
+  explicit Feed(const Field& field)
+      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - field.ghost_width) {
     for (const Patch& patch : field.ghosts) {
       ghosts_.emplace_back().fill(std::vector<float>(patch.area.cells()));
     }
@@ -119,10 +119,71 @@ class Feed {
   Components<Plane> planes_;
 };
 
+class Smoother {
+ public:
+  Smoother(const Field& field, const Geometry& geometry, std::int64_t passes, bool zero_is_land)
+      : field_(field),
+        grid_rows_(std::ssize(geometry.ay)),
+        passes_(passes),
+        zero_is_land_(zero_is_land) {}
+
+  // Calls `visit(row)` for each of the block's rows, from 0, that is not all land, once all passes
+  // have reached `lead` rows beyond it.
+  void sweep(std::int64_t level, std::int64_t lead, const auto& visit) {
+    feed_.start_level(level);
+    const std::int64_t reach = passes_ + lead;
+    std::int64_t land_rows = 0;  // the latest, in a row
+    for (std::int64_t row = -reach; row < own_.rows + reach; ++row) {
+      land_rows = unpack(own_.first_row + row) ? 0 : land_rows + 1;
+      // A pass has nothing to do while it stands, with the row that it overwrites, on land.
+      for (std::int64_t pass = 0; pass < std::min(passes_, (row + reach) / 2); ++pass) {
+        feed_.expect(own_.first_row + row + rows_ahead, pass, passes_);
+        if (land_rows > pass + 2) continue;
+        for (const Window& window : windows_) {
+          const auto [south, center, north] = window.rows(pass, 0);
+          smooth_row(south, center, north, width_);
+        }
+      }
+      if (row >= reach && land_rows <= reach) visit(row - reach);
+    }
+  }
+
+  // The latest rows that are smooth, from the block's first column.
+  Rows rows(int component) const { return windows_[component].rows(passes_, margin_); }
+
+ private:
+  static constexpr std::int64_t rows_ahead = 3;
+
+  // False if the row is all land.
+  bool unpack(std::int64_t row) {
+    const Components<float*> out{windows_[0].advance(), windows_[1].advance()};
+    if (row < 0 || row >= grid_rows_) {
+      for (float* cells : out) std::fill_n(cells - 1, width_ + 2, undefined);
+      return false;
+    }
+    // Columns outside the grid are undefined from the start, and smoothing keeps them so.
+    feed_.unpack(row, {out[0] - 1, out[1] - 1});
+    const std::int64_t count = width_ + 2 * lanes;
+    if (field_.land_is_marked) return any_defined(out[0] - lanes, out[1] - lanes, count);
+    return mark_land(out[0] - lanes, out[1] - lanes, count, zero_is_land_);
+  }
+
+  const Field& field_;
+  std::int64_t grid_rows_;
+  std::int64_t passes_;
+  bool zero_is_land_;
+  Feed feed_{field_};
+  Area own_ = Area::of(field_.bounds);
+  // Column 0 of a window is this far west of the block, which is where the first pass starts.
+  std::int64_t margin_ = field_.ghost_width - 1;
+  std::int64_t width_ = round_up(own_.columns + 2 * margin_, lanes);
+  Components<Window> windows_{Window(passes_, width_), Window(passes_, width_)};
+};
+
 class Sweep {
  public:
   Sweep(const Field& field, const Geometry& geometry, const Criteria& criteria)
-      : feed_(field, criteria.ghost_width()),
+      : smoother_(field, geometry, criteria.smooth, criteria.zero_is_land),
         geometry_(geometry),
         criteria_(criteria),
         first_row_(field.bounds.lower[y_axis]),
@@ -134,48 +195,18 @@ class Sweep {
   Slice slice(std::int64_t level) {
     Slice slice{.mask = std::vector<std::uint64_t>(rows_ * words_)};
     Candidate* end = kept_.get();
-    feed_.start_level(level);
-    const std::int64_t ghost = criteria_.ghost_width();
-    std::int64_t land_rows = 0;  // the latest, in a row
-    for (std::int64_t row = -ghost; row < rows_ + ghost; ++row) {
-      land_rows = unpack(first_row_ + row) ? 0 : land_rows + 1;
-      // A pass has nothing to do while it stands, with the row that it overwrites, on land.
-      for (std::int64_t pass = 0; pass < std::min(smooth_, (row + ghost) / 2); ++pass) {
-        feed_.expect(first_row_ + row + rows_ahead, pass, smooth_);
-        if (land_rows > pass + 2) continue;
-        for (const Window& window : windows_) {
-          const auto [south, center, north] = window.rows(pass, 0);
-          smooth_row(south, center, north, width_);
-        }
-      }
-      if (row >= ghost && land_rows <= ghost) end = finish(row - ghost, slice, end);
-    }
+    smoother_.sweep(level, 1, [&](std::int64_t row) { end = finish(row, slice, end); });
     slice.candidates.assign(kept_.get(), end);
     return slice;
   }
 
  private:
-  static constexpr std::int64_t rows_ahead = 3;
-
-  // Column 0 of a window is `smooth` cells west of the block, which is where the first pass starts.
-  // False if the row is all land.
-  bool unpack(std::int64_t row) {
-    const Components<float*> out{windows_[0].advance(), windows_[1].advance()};
-    if (row < 0 || row >= std::ssize(geometry_.ay)) {
-      for (float* cells : out) std::fill_n(cells - 1, width_ + 2, undefined);
-      return false;
-    }
-    // Columns outside the grid are undefined from the start, and smoothing keeps them so.
-    feed_.unpack(row, {out[0] - 1, out[1] - 1});
-    return mark_land(out[0] - lanes, out[1] - lanes, width_ + 2 * lanes, criteria_.zero_is_land);
-  }
-
   Candidate* finish(std::int64_t row, Slice& slice, Candidate* end) {
     const std::int64_t count = round_up(columns_, lanes);
     const RowMetric metric{ax_.data(), geometry_.ay[first_row_ + row],
                            geometry_.cy[first_row_ + row]};
-    okubo_weiss_row(windows_[0].rows(smooth_, smooth_), windows_[1].rows(smooth_, smooth_), metric,
-                    count, w_.data(), vorticity_.data());
+    okubo_weiss_row(smoother_.rows(0), smoother_.rows(1), metric, count, w_.data(),
+                    vorticity_.data());
     if (!criteria_.threshold) add_moments(w_.data(), count, slice.moments);
     return keep_candidates(w_.data(), vorticity_.data(), words_ * 64, ceiling(slice.moments),
                            &slice.mask[row * words_], end);
@@ -190,16 +221,13 @@ class Sweep {
                               room_for_rounding);
   }
 
-  Feed feed_;
+  Smoother smoother_;
   const Geometry& geometry_;
   const Criteria& criteria_;
   std::int64_t first_row_;
   std::int64_t rows_;
   std::int64_t columns_;
-  std::int64_t smooth_ = criteria_.smooth;
-  std::int64_t width_ = round_up(columns_ + 2 * smooth_, lanes);
   std::int64_t words_ = divide_up(columns_, 64);
-  Components<Window> windows_{Window(smooth_, width_), Window(smooth_, width_)};
   // Undefined past the block's last column, and so W is too.
   std::vector<float> ax_ = std::vector<float>(words_ * 64, undefined);
   std::vector<float> w_ = ax_;
@@ -210,6 +238,19 @@ class Sweep {
 };
 
 }  // namespace
+
+void smooth_only(const Field& field, const Geometry& geometry, const Components<float*>& out) {
+  Smoother smoother(field, geometry, field.ghost_width, false);
+  const Area own = Area::of(field.bounds);
+  for (std::int64_t k = 0; k < field.bounds.shape()[depth_axis]; ++k) {
+    smoother.sweep(field.bounds.lower[depth_axis] + k, 0, [&](std::int64_t row) {
+      for (const int c : {0, 1}) {
+        std::copy_n(smoother.rows(c).north, own.columns,
+                    out[c] + (k * own.rows + row) * own.columns);
+      }
+    });
+  }
+}
 
 std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
                                const Criteria& criteria) {

@@ -25,7 +25,13 @@ struct Field {
   Reader& own;
   std::span<const Patch> ghosts;
   const Components<Encoding>& encodings;
+  std::int64_t ghost_width = 0;
+  bool land_is_marked = false;  // as undefined; any other value, even infinite or 0, is then sea
 };
+
+// As many passes of step 1 as the ghost layer is wide. `out` holds the field's own cells, which
+// are smoothed in place.
+void smooth_only(const Field& field, const Geometry& geometry, const Components<float*>& out);
 
 // Steps 1 and 2 of census.md: a slice for each level.
 std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,

@@ -70,6 +70,18 @@ void smooth_row(float* south, const float* center, const float* north, std::int6
   smooth_anywhere(south, center, north, count);
 }
 
+CENSUS_KERNEL bool any_defined(const float* u, const float* v, std::int64_t count) {
+  for (std::int64_t i = 0; i < count; i += lanes) {
+    int any = 0;
+#pragma GCC unroll 1
+    for (int lane = 0; lane < lanes; ++lane) {
+      any |= (std::isnan(u[i + lane]) ? 0 : 1) | (std::isnan(v[i + lane]) ? 0 : 1);
+    }
+    if (any != 0) return true;
+  }
+  return false;
+}
+
 CENSUS_KERNEL void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
                                    float* vorticity) {
 #pragma GCC ivdep

@@ -16,6 +16,8 @@ struct Rows {
 // Writes the smoothed center row over the south row, which no later row needs.
 void smooth_row(float* south, const float* center, const float* north, std::int64_t count);
 
+bool any_defined(const float* u, const float* v, std::int64_t count);
+
 struct RowMetric {
   const float* ax;
   float ay;
