@@ -30,7 +30,7 @@ void combine(Progress& total, const Progress& more) {
     load.busiest_seconds = std::max(load.busiest_seconds, more.load->busiest_seconds);
     load.heaviest_block_seconds =
         std::max(load.heaviest_block_seconds, more.load->heaviest_block_seconds);
-    load.laps_left = std::max(load.laps_left, more.load->laps_left);
+    load.laps_left = std::min(load.laps_left, more.load->laps_left);
   } else {
     total.load.reset();
   }

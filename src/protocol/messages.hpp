@@ -71,7 +71,7 @@ struct Load {
   double total_seconds = 0;
   double busiest_seconds = 0;
   double heaviest_block_seconds = 0;
-  double laps_left = 0;  // a guess
+  double laps_left = 0;  // a guess, for the furthest block: that is where a cut would come
 };
 
 struct BlockCost {

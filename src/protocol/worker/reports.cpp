@@ -60,11 +60,11 @@ void Worker::take_costs(const std::function<void(BlockId, float)>& take) {
 }
 
 std::optional<Load> Worker::measure_load() {
-  if (residents_.size() == 0) return Load();
+  if (residents_.size() == 0) return Load{.laps_left = std::numeric_limits<double>::max()};
   if (halted() || !heat_.cost().known()) return std::nullopt;
   const double seconds = heat_.cost().seconds();
   return Load{seconds, seconds, std::ranges::max(block_costs(), {}, &BlockCost::seconds).seconds,
-              journey_->itinerary->laps_left(residents_.slowest())};
+              journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest))};
 }
 
 // Shares out the worker's cost in proportion to its blocks' own.
