@@ -9,8 +9,7 @@
 namespace census {
 namespace {
 
-constexpr std::array reals{&Eddy::x,    &Eddy::y,     &Eddy::depth,
-                           &Eddy::area, &Eddy::min_w, &Eddy::mean_vorticity};
+constexpr std::array reals{&Eddy::x, &Eddy::y, &Eddy::depth, &Eddy::min_w, &Eddy::mean_vorticity};
 
 void pack(const Eddy& eddy, std::int64_t cell_before, Packer& packer) {
   packer.whole(eddy.first_cell - cell_before);
@@ -19,6 +18,7 @@ void pack(const Eddy& eddy, std::int64_t cell_before, Packer& packer) {
   packer.whole(eddy.top_level);
   packer.whole(eddy.bottom_level);
   for (const auto real : reals) packer.real(eddy.*real);
+  packer.real(eddy.area);
 }
 
 Eddy unpack(std::int64_t cell_before, Unpacker& unpacker) {
@@ -30,7 +30,8 @@ Eddy unpack(std::int64_t cell_before, Unpacker& unpacker) {
   eddy.previous = unpacker.whole() - 1;
   eddy.top_level = unpacker.whole();
   eddy.bottom_level = unpacker.whole();
-  for (const auto real : reals) eddy.*real = unpacker.real();
+  for (const auto real : reals) eddy.*real = unpacker.real<float>();
+  eddy.area = unpacker.real<double>();
   return eddy;
 }
 
@@ -39,7 +40,8 @@ Eddy unpack(std::int64_t cell_before, Unpacker& unpacker) {
 double Row::radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
 
 void Catalog::add(std::int64_t snapshot, std::span<const Eddy> eddies) {
-  Packer packer(eddies.size() * (5 * max_varint_bytes + reals.size() * sizeof(float)));
+  Packer packer(eddies.size() *
+                (5 * max_varint_bytes + reals.size() * sizeof(float) + sizeof(double)));
   std::int64_t cell = 0;
   for (const Eddy& eddy : eddies) pack(eddy, std::exchange(cell, eddy.first_cell), packer);
   pages_.push_back({snapshot, std::ssize(eddies), packer.bytes()});

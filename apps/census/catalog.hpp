@@ -24,9 +24,9 @@ struct Eddy {
   float x = 0;
   float y = 0;
   float depth = 0;
-  float area = 0;
   float min_w = 0;
   float mean_vorticity = 0;
+  double area = 0;  // a product of two lengths, which may pass the range of a float
 };
 
 // An eddy with its place among all snapshots.

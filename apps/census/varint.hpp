@@ -5,6 +5,7 @@
 
 #include <blockwork/bytes.hpp>
 #include <blockwork/errors.hpp>
+#include <concepts>
 #include <cstdint>
 
 namespace census {
@@ -19,7 +20,7 @@ class Packer {
     for (; number >= 0x80; number >>= 7) *next_++ = static_cast<std::byte>(number | 0x80);
     *next_++ = static_cast<std::byte>(number);
   }
-  void real(float number) {
+  void real(std::floating_point auto number) {
     std::memcpy(next_, &number, sizeof number);
     next_ += sizeof number;
   }
@@ -47,8 +48,9 @@ class Unpacker {
       if (byte < 0x80) return number;
     }
   }
-  float real() {
-    float number = 0;
+  template <std::floating_point Real>
+  Real real() {
+    Real number = 0;
     std::memcpy(&number, take(sizeof number), sizeof number);
     return number;
   }

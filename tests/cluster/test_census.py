@@ -36,6 +36,33 @@ def test_options(jobs, options):
     assert checked_census(jobs, swirls(SHAPE), options, ["1,1,1,1", "2,2,5,3"])
 
 
+@pytest.mark.sanitized
+@pytest.mark.parametrize("options", ["--smooth 48", "--smooth 65 --zero-is-land", "--smooth 66",
+                                     "--smooth 130 --threshold=-1e-16"])
+def test_smoothing_in_stages(jobs, options):
+    ocean = swirls((5, 3, 60, 90), size=5, **FILES["shuffled"])
+    ocean.u[..., 20:30, 8:20] = ocean.v[..., 20:30, 8:20] = 0.25
+    ocean.u[..., 35:48, :] = np.nan  # rows that the passes skip
+    assert checked_census(jobs, ocean, options, ["1,1,1,1", "2,2,3,4", "5,3,1,2", "1,1,20,1"])
+
+
+def test_a_fine_cut_goes_in_batches_across_files_of_different_kinds(jobs):
+    whole = swirls((5, 3, 200, 300), size=4)
+    whole.u[..., 50:90, 50:90] = whole.v[..., 50:90, 50:90] = 0
+    paths = [Ocean(whole.u[a:b], whole.v[a:b], **FILES[kind]).write(jobs.folder / f"{kind}.nc")
+             for a, b, kind in [(0, 2, "classic"), (2, 5, "shuffled doubles")]]
+    for options in "--smooth 3 --zero-is-land", "--smooth 9":
+        assert check(census(jobs, *paths, options, "--blocks 1,1,40,30"), *paths, options)
+
+
+@pytest.mark.parametrize("metres", [1e-25, 1e22])
+def test_areas_beyond_the_range_of_a_float(jobs, metres):
+    ocean = swirls(SHAPE, x=UNEVEN * metres, y=UNEVEN[:30] * metres, units=("m", "m"))
+    ocean.u *= metres
+    ocean.v *= metres
+    assert checked_census(jobs, ocean, cuts=["2,1,2,2"])
+
+
 def test_a_threshold_may_follow_as_a_word_of_its_own(jobs):
     path = swirls(SHAPE).write(jobs.folder / "ocean.nc")
     assert check(census(jobs, path, "--threshold -2e-13"), path, "--threshold=-2e-13")
@@ -140,6 +167,25 @@ def test_components_of_different_kinds_with_unwritten_chunks(jobs, zlib):
     assert check(census(jobs, path, "--v north --blocks 2,1,2,3"), path, "--v north")
 
 
+@pytest.mark.parametrize("zlib", [False, True])
+def test_a_component_with_fewer_records_and_no_fill(jobs, zlib):
+    ocean = swirls((4, 1, 140, 140), size=4, records=True)
+    path = ocean.write(jobs.folder / "ocean.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        north = file.createVariable("north", "f4", ocean.axes, zlib=zlib, fill_value=False,
+                                    chunksizes=(2, 1, 140, 140))
+        north[:3] = ocean.v[:3]
+    rows = check(census(jobs, path, "--v north"), path, "--v north")
+    assert {row["snapshot"] for row in rows} == set("012")
+
+
+@pytest.mark.parametrize("how", [{}, dict(records=True), dict(storage=dict(zlib=True))])
+def test_a_file_that_begins_with_a_user_block(jobs, how):
+    path = swirls((2, 1, 140, 140), size=4, **how).write(jobs.folder / "ocean.nc")
+    path.write_bytes(bytes(1024) + path.read_bytes())
+    assert check(census(jobs, path, "--blocks 1,1,2,3"), path)
+
+
 def test_a_long_track_through_many_files(jobs):
     one = swirls((1, 1, 20, 24), axes=("y", "x")).write(jobs.folder / "one.nc")
     for cut in "", "--blocks 300,1,1,2", "--blocks 2,1,5,4":
@@ -198,7 +244,8 @@ def test_ties_between_overlaps_go_to_the_lowest_id(jobs):
     assert [row["track"] == rows[0]["id"] for row in rows] == [True, True, False] * 2
 
 
-@pytest.mark.parametrize("options", ["--smooth 4", "--smooth 4 --threshold=-1e-13"])
+@pytest.mark.parametrize("options", ["--smooth 4", "--smooth 4 --threshold=-1e-13",
+                                     "--smooth 50 --threshold=-1e-16"])
 def test_values_that_overflow(jobs, options):
     ocean = swirls(SHAPE)
     ocean.u[0, 0, 8, 8:10] = 3e38, -3e38  # in smoothing, to infinities and then NaN

@@ -51,3 +51,17 @@ def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
     ocean = swirls((6, 3, 40, 60), storage=dict(zlib=True, chunksizes=(2, 1, 40, 60)))
     path = ocean.write(jobs.folder / "ocean.nc")
     assert check(census(jobs, path, CUT, layout=f"{LAYOUT} --kill m1@{round}"), path, "--smooth 3")
+
+
+@pytest.mark.parametrize("how", ["", "--commit 7", "--commit 7 --recovery rollback"])
+@pytest.mark.parametrize("round", [2, 13, 25])
+def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
+    cut = "--smooth 50 --blocks 1,1,4,4"  # so that ghosts cross machines
+    expected = census(jobs, ocean, cut, name="expected.csv", layout="--processes 1")
+    assert check(expected, ocean, "--smooth 50")
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", ocean, cut, "-o", catalog, "--machines 4 --processes 2", how,
+                     f"--kill m2@{round}")
+    assert job.outcome()["recoveries"] >= 1
+    assert catalog.read_bytes() == expected.read_bytes()
+    assert not [note for note in job.events() if note["event"].endswith("-differs")]

@@ -82,6 +82,17 @@ def test_a_damaged_chunk(jobs):
     assert "ocean.nc: cannot be read" in job.stderr and not (jobs.folder / "c.csv").exists()
 
 
+def test_a_variable_cut_short_along_an_inner_unlimited_axis(refused, tmp_path):
+    with netCDF4.Dataset(tmp_path / "short.nc", "w") as file:
+        for name in "yx":
+            file.createDimension(name, None)
+            file.createVariable(name, "f8", name).units = "m"
+            file[name][:] = np.arange(9)
+        file.createVariable("u", "f4", ("y", "x"))[:9, :9] = np.ones((9, 9))
+        file.createVariable("v", "f4", ("y", "x"))[:9, :6] = np.ones((9, 6))
+    assert "'v' stops short" in refused("census short.nc -o c.csv")
+
+
 def stagger(file):
     file.createDimension("x_face", 16)
     file.renameVariable("u", "centered")
@@ -93,6 +104,10 @@ def bend(file):
     file.createVariable("lon", "f8", ("y", "x"))
 
 
+def transpose(file):
+    file["x"].units, file["y"].units = "degrees_north", "degree_E"
+
+
 def assign(name, index, value):
     return lambda file: file[name].__setitem__(index, value)
 
@@ -100,6 +115,7 @@ def assign(name, index, value):
 @pytest.mark.parametrize("spoil, says", [
     (stagger, "staggered"),
     (bend, "curvilinear"),
+    (transpose, "swap them"),
     (lambda file: file.renameVariable("depth", "level"), "'depth' has no 1-D coordinate"),
     (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
     (lambda file: file["y"].delncattr("units"), "units"),

@@ -11,6 +11,7 @@
 #include <random>
 
 #include "census/analysis/runs.hpp"
+#include "census/analysis/stages.hpp"
 #include "census/analysis/stencils.hpp"
 #include "census/cut.hpp"
 #include "census/input/fetcher.hpp"
@@ -151,6 +152,22 @@ TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
     EXPECT_EQ(Fetcher(source, decomposition).stripe(), 0);
     EXPECT_GE(decomposition.block_count(), 64);
     EXPECT_LE(decomposition.block_count(), 1024);
+  }
+}
+
+TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
+  const bw::Coords desk{16, 16, 1024, 2048};
+  EXPECT_TRUE(Stages::choose(desk, {16, 1, 8, 8}, 8).single());
+  EXPECT_FALSE(Stages::choose(desk, {1, 1, 64, 64}, 8).single());
+  for (const std::int64_t smooth : {48, 65, 66, 200, 10'000}) {
+    for (const std::int64_t cut : {1, 8, 1024}) {
+      const Stages stages = Stages::choose(desk, {16, 1, cut, cut}, smooth);
+      const std::int64_t last_passes = smooth - stages.early_swaps * stages.ghost_width;
+      EXPECT_LE(stages.ghost_width,
+                std::max<std::int64_t>(std::min<std::int64_t>(512 / cut, 33), 4));
+      EXPECT_GE(last_passes, 0);
+      EXPECT_LT(last_passes, stages.ghost_width);
+    }
   }
 }
 

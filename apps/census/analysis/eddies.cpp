@@ -40,9 +40,9 @@ Eddy describe(const Fragment& whole, const double* areas, const Geometry& geomet
           .x = static_cast<float>(x),
           .y = static_cast<float>(whole.y / whole.weight),
           .depth = static_cast<float>(depth / weight),
-          .area = static_cast<float>(widest),
           .min_w = whole.min_w,
-          .mean_vorticity = static_cast<float>(whole.vorticity / whole.weight)};
+          .mean_vorticity = static_cast<float>(whole.vorticity / whole.weight),
+          .area = widest};
 }
 
 DisjointSets::Numbering connect(const std::vector<Findings>& blocks, bw::BlockId first_block,

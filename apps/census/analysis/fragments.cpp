@@ -70,19 +70,18 @@ class Labeller {
       levels += all[set].end_level - all[set].first_level;
     }
 
-    std::vector<double> areas(levels);
+    findings.areas.resize(levels);
     result.outline.lower[time_axis].reserve(runs_.size());
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const std::uint32_t fragment = kept_as[set_of[i]];
       if (fragment == dropped) continue;
       runs_[i].label += 2 * fragment;
-      areas[level_zero[fragment] + places_[i].level] += area(i);
+      findings.areas[level_zero[fragment] + places_[i].level] += area(i);
       result.outline.lower[time_axis].push_back(runs_[i]);
       for_each_open_side(i, [&](auto side, Axis axis, std::uint32_t begin, std::uint32_t cells) {
         (result.outline.*side)[axis].push_back({begin, begin + cells, runs_[i].label});
       });
     }
-    findings.areas.assign(areas.begin(), areas.end());
     return result;
   }
 

@@ -34,7 +34,7 @@ struct Join {
 struct Findings {
   std::int64_t snapshot = 0;
   std::vector<Fragment> fragments;
-  std::vector<float> areas;  // at each level of each fragment in turn
+  std::vector<double> areas;  // at each level of each fragment in turn
   std::vector<Join> joins;
   std::vector<Overlap> overlaps;  // with the fragments at the same place in the snapshot before
 };

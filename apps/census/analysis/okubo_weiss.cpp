@@ -48,11 +48,7 @@ class Window {
 class Feed {
  public:
   explicit Feed(const Field& field)
-      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - field.ghost_width) {
-    for (const Patch& patch : field.ghosts) {
-      ghosts_.emplace_back().fill(std::vector<float>(patch.area.cells()));
-    }
-  }
+      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - field.ghost_width) {}
 
   // Most patches have short rows, so they are unpacked whole.
   void start_level(std::int64_t level) {
@@ -62,8 +58,12 @@ class Feed {
       const Patch& patch = field_.ghosts[i];
       const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.area.cells();
       for (const int c : {0, 1}) {
-        field_.encodings[c].unpack(patch.cells[c].data() + before * cell_bytes_[c],
-                                   patch.area.cells(), ghosts_[i][c].data());
+        Ghosts& ghosts = ghosts_[i][c];
+        ghosts.floats = patch.cells[c].data() + before * cell_bytes_[c];
+        if (field_.unpacked) continue;
+        ghosts.buffer.resize(patch.area.cells());
+        field_.encodings[c].unpack(ghosts.floats, patch.area.cells(), ghosts.buffer.data());
+        ghosts.floats = reinterpret_cast<const std::byte*>(ghosts.buffer.data());
       }
     }
   }
@@ -74,8 +74,9 @@ class Feed {
       const Area& area = field_.ghosts[i].area;
       if (!area.has_row(row)) continue;
       for (const int c : {0, 1}) {
-        std::copy_n(&ghosts_[i][c][(row - area.first_row) * area.columns], area.columns,
-                    out[c] + (area.first_column - west_));
+        const std::size_t row_bytes = area.columns * sizeof(float);
+        std::memcpy(out[c] + (area.first_column - west_),
+                    ghosts_[i][c].floats + (row - area.first_row) * row_bytes, row_bytes);
       }
     }
     if (!own_.has_row(row)) return;
@@ -100,6 +101,12 @@ class Feed {
   }
 
  private:
+  // One level of a patch.
+  struct Ghosts {
+    const std::byte* floats = nullptr;
+    std::vector<float> buffer;
+  };
+
   // A band fits the cache, in case the reader has to make it.
   void read_band(std::int64_t row) {
     const std::int64_t rows = std::max<std::int64_t>((1 << 16) / own_.columns, 32);
@@ -113,7 +120,7 @@ class Feed {
   std::int64_t west_;
   Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
                                        field_.encodings[1].cell_bytes()};
-  std::vector<Components<std::vector<float>>> ghosts_;
+  std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
   std::int64_t level_ = 0;
   Area band_;
   Components<Plane> planes_;
@@ -164,7 +171,7 @@ class Smoother {
     // Columns outside the grid are undefined from the start, and smoothing keeps them so.
     feed_.unpack(row, {out[0] - 1, out[1] - 1});
     const std::int64_t count = width_ + 2 * lanes;
-    if (field_.land_is_marked) return any_defined(out[0] - lanes, out[1] - lanes, count);
+    if (field_.unpacked) return any_defined(out[0] - lanes, out[1] - lanes, count);
     return mark_land(out[0] - lanes, out[1] - lanes, count, zero_is_land_);
   }
 

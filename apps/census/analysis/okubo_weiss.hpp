@@ -26,7 +26,8 @@ struct Field {
   std::span<const Patch> ghosts;
   const Components<Encoding>& encodings;
   std::int64_t ghost_width = 0;
-  bool land_is_marked = false;  // as undefined; any other value, even infinite or 0, is then sea
+  // The cells are plain floats, undefined on land. Any other value, even infinite or 0, is sea.
+  bool unpacked = false;
 };
 
 // As many passes of step 1 as the ghost layer is wide. `out` holds the field's own cells, which

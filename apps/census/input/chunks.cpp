@@ -43,6 +43,14 @@ Hdf5Dataset::~Hdf5Dataset() {
   H5Fclose(file_);
 }
 
+std::vector<std::size_t> Hdf5Dataset::extent() const {
+  const hid_t space = H5Dget_space(dataset_);
+  std::array<hsize_t, H5S_MAX_RANK> sizes{};
+  const int rank = H5Sget_simple_extent_dims(space, sizes.data(), nullptr);
+  H5Sclose(space);
+  return {sizes.begin(), sizes.begin() + std::max(rank, 0)};
+}
+
 std::optional<std::int64_t> Hdf5Dataset::offset() const {
   const haddr_t offset = H5Dget_storage_size(dataset_) > 0 ? H5Dget_offset(dataset_) : HADDR_UNDEF;
   if (offset == HADDR_UNDEF) return std::nullopt;

@@ -14,6 +14,9 @@ class Hdf5Dataset {
   Hdf5Dataset& operator=(const Hdf5Dataset&) = delete;
   ~Hdf5Dataset();
 
+  // Along an unlimited axis this may fall short of the dimension. Empty if it cannot be opened.
+  std::vector<std::size_t> extent() const;
+
   // Where it starts in the file, if it is contiguous and has been written.
   std::optional<std::int64_t> offset() const;
 

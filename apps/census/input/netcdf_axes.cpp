@@ -39,7 +39,8 @@ void unpack(const NetcdfFile& file, int variable, std::vector<double>& values) {
   const double offset = file.number_or(variable, "add_offset", 0);
   const nc_type type = file.type(variable);
   const bool single = file.attribute_type(variable, "scale_factor") == NC_FLOAT &&
-                      (type == NC_SHORT || type == NC_USHORT || type == NC_FLOAT);
+                      (type == NC_BYTE || type == NC_UBYTE || type == NC_SHORT ||
+                       type == NC_USHORT || type == NC_FLOAT);
   const auto rounded = [&](double value) { return single ? static_cast<float>(value) : value; };
   for (double& value : values) value = rounded(rounded(value * scale) + offset);
 }
@@ -67,6 +68,13 @@ Coordinate read_spatial(const NetcdfFile& file, int dimension) {
 
 bool in_degrees(const Coordinate& coordinate) {
   return lowered(coordinate.units).starts_with("degree");
+}
+
+// Whether the units are degrees east ('e') or north ('n'), in any of CF's spellings.
+bool points(const Coordinate& coordinate, char direction) {
+  const std::string units = lowered(coordinate.units);
+  const std::size_t after = units.find_first_not_of("s_ ", std::size("degree") - 1);
+  return in_degrees(coordinate) && after != std::string::npos && units[after] == direction;
 }
 
 std::optional<double> metres_in(const Coordinate& coordinate) {
@@ -144,6 +152,9 @@ FileAxes read_axes(const NetcdfFile& file, const Components<int>& variables) {
   const double highest = std::max(std::abs(axes.y.values.front()), std::abs(axes.y.values.back()));
   if (axes.spherical && highest > 90.001) {
     file.refuse("y is not a latitude, as it passes 90 degrees; order the axes as (..., y, x)");
+  }
+  if (points(axes.y, 'e') && points(axes.x, 'n')) {
+    file.refuse("the last two axes are longitude and then latitude; swap them (ncpdq -a)");
   }
 
   std::vector<Axis> stored;

@@ -79,7 +79,7 @@ void make_plain(Variable& variable, std::vector<std::int64_t> offsets, std::endi
 
 // None unless all are written, and they are few and large enough to be worth mapping: HDF5 finds
 // each by a search through all.
-std::vector<std::int64_t> chunk_offsets(const Variable& variable, const NetcdfFile& file,
+std::vector<std::int64_t> chunk_offsets(const Variable& variable, const Hdf5Dataset& dataset,
                                         const FileAxes& axes) {
   constexpr std::int64_t most_chunks = 1024;
   constexpr std::int64_t least_level_cells = 1 << 14;
@@ -90,7 +90,6 @@ std::vector<std::int64_t> chunk_offsets(const Variable& variable, const NetcdfFi
   if (counts.product() > most_chunks || chunk[y_axis] * chunk[x_axis] < least_level_cells)
     return {};
 
-  const Hdf5Dataset dataset(file.path(), variable.name);
   std::vector<std::int64_t> offsets;
   for (std::int64_t index = 0; index < counts.product(); ++index) {
     std::vector<std::size_t> origin(axes.stored.size());
@@ -105,6 +104,26 @@ std::vector<std::int64_t> chunk_offsets(const Variable& variable, const NetcdfFi
   return offsets;
 }
 
+// Whether the dataset has the variable's shape. It is shorter if another variable has more records,
+// and is something else if the variable shares its name with a dimension.
+bool is_whole(const Hdf5Dataset& dataset, const Variable& variable, const NetcdfFile& file,
+              const FileAxes& axes) {
+  const std::vector<std::size_t> extent = dataset.extent();
+  if (extent.size() != axes.stored.size()) return false;
+  const bw::Coords shape = axes.axes.shape();
+  const auto is_short = [&](std::size_t i) {
+    return std::cmp_less(extent[i], shape[axes.stored[i]]);
+  };
+  // The library fills in missing records, but along a later axis it scrambles the rest (in 4.9.0).
+  for (std::size_t i = 1; i < extent.size(); ++i) {
+    if (!is_short(i)) continue;
+    file.refuse(fmt::format(
+        "'{}' stops short of the end of its unlimited axis '{}'; write all of it", variable.name,
+        file.dimension_name(file.dimensions(variable.storage.variable)[i])));
+  }
+  return !is_short(0);
+}
+
 void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const FileAxes& axes) {
   Storage& storage = variable.storage;
   int layout = 0;
@@ -113,8 +132,10 @@ void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const FileAxes&
   file.check(nc_inq_var_chunking(file.id(), storage.variable, &layout, chunk.data()));
   file.check(nc_inq_var_endian(file.id(), storage.variable, &endian));
   const std::endian order = endian == NC_ENDIAN_BIG ? std::endian::big : std::endian::little;
+  const Hdf5Dataset dataset(file.path(), variable.name);
+  const bool whole = is_whole(dataset, variable, file, axes);
   if (layout != NC_CHUNKED) {
-    if (const auto offset = Hdf5Dataset(file.path(), variable.name).offset()) {
+    if (const auto offset = dataset.offset(); offset && whole) {
       return make_plain(variable, {*offset}, order);
     }
     storage.chunk = {1, 1, 1, storage.chunk[x_axis]};
@@ -124,10 +145,11 @@ void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const FileAxes&
   for (std::size_t i = 0; i < axes.stored.size(); ++i) {
     storage.chunk[axes.stored[i]] = static_cast<std::int64_t>(chunk[i]);
   }
+  if (!whole) return;
   std::size_t count = 0;
   file.check(nc_inq_var_filter_ids(file.id(), storage.variable, &count, nullptr));
   if (count == 0) {
-    std::vector<std::int64_t> offsets = chunk_offsets(variable, file, axes);
+    std::vector<std::int64_t> offsets = chunk_offsets(variable, dataset, axes);
     if (!offsets.empty()) return make_plain(variable, std::move(offsets), order);
   }
   std::vector<unsigned> filters(count);
