@@ -87,7 +87,7 @@ struct Deal {
 std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint16_t workers) {
   const std::vector<double> laps(
       std::clamp(blocks.size() / workers / least_run_blocks, 1U,
-                 std::getenv("BW_TRY_ONE_RUN") != nullptr ? 1U : most_runs_per_worker), 1);
+                 std::getenv("BW_TRY_RUNS") != nullptr ? unsigned(std::atoi(std::getenv("BW_TRY_RUNS"))) : most_runs_per_worker), 1);
   std::vector<Deal> deals;
   std::vector<double> owed(workers);
   for (const BlockRange lap : scale.cut(blocks, laps)) {

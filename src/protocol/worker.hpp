@@ -25,8 +25,9 @@ class Worker {
   void on_peer_message(PeerMessage message);
   void on_broken(Life peer);
 
-  // Takes one block as far as its next wait. False if none could run.
-  bool step();
+  // Takes one block as far as its next wait, and then others until `slice` has passed. False if
+  // that ended because none could run.
+  bool step(Duration slice = {});
 
   // Sends what has gathered. Returns when to call it again if nothing else happens.
   std::optional<Time> flush();

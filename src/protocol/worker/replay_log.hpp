@@ -4,6 +4,7 @@
 // without its own going back: the letters that it sent to other machines, and a digest of each
 // that it got from them. Blocks of one machine are lost together, so their letters are not kept.
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -18,7 +19,7 @@ class ReplayLog {
   void on_sent(const Letter& letter);
   void on_received(const Letter& letter);
 
-  const std::vector<Letter>& sent() const { return sent_; }
+  const std::deque<Letter>& sent() const { return sent_; }
   std::size_t bytes() const { return sent_bytes_ + receipts_.size() * sizeof(Receipt); }
 
   // Whether it has everything after `round`.
@@ -53,9 +54,9 @@ class ReplayLog {
 
   bool keeping_ = true;
   Round forgotten_;
-  std::vector<Letter> sent_;
+  std::deque<Letter> sent_;
   std::size_t sent_bytes_ = 0;
-  std::vector<Receipt> receipts_;
+  std::deque<Receipt> receipts_;
   std::vector<Receipt> awaited_;  // by key
   std::size_t unmatched_ = 0;
 };

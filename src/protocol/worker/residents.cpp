@@ -40,6 +40,7 @@ void Residents::on_epoch(const Placement& placement, WorkerId self, Epoch known,
     for (BlockId id = run.blocks.first; id < run.blocks.end; id = id + 1) {
       if (run.since > known) {
         fresh.blocks_.push_back({.id = id, .phase = phase, .round = next});
+        fresh.blocks_.back().mailbox.reserve(6);
       } else {
         BW_REQUIRE(find(id) != nullptr);
         fresh.blocks_.push_back(std::move(*find(id)));
@@ -74,6 +75,8 @@ void Residents::wake(Resident& block, bool first) {
     sweep_.resize(blocks_.size() / 64 + 1);
     sweep_[index / 64] |= std::uint64_t{1} << (index % 64);
     ++sweep_count_;
+    static const bool low = std::getenv("BW_TRY_LOW") != nullptr;
+    if (low) sweep_at_ = std::min(sweep_at_, index);
     return;
   }
   auto& queue = block.loaded() ? runnable_ : loadable_;

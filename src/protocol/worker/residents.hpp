@@ -15,6 +15,7 @@ class Mailbox {
  public:
   // `now` is the round that the block is in.
   void put(Letter&& letter, Round now);
+  void reserve(std::size_t letters) { current_.reserve(letters); next_.reserve(letters); }
   std::vector<Letter>& current() { return current_; }
   // Drops the current letters; the block has gone on to `now`.
   void turn_to(Round now);

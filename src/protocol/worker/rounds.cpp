@@ -16,13 +16,17 @@ Worker::Worker(const detail::Plan& plan, const Settings& settings, Life life, st
                WorkerHost& host)
     : plan_(plan), settings_(settings), life_(life), host_(host), order_(plan), self_{{}, slot} {}
 
-bool Worker::step() {
-  if (halted() || !journey_->itinerary) return false;
-  Resident* block = residents_.next();
-  if (block == nullptr) return false;
-  const Time start = host_.now();
-  guard(block->id, block->round, [this, block] { run(*block); });
-  WorkerHeat::charge(block->heat, host_.now() - start);
+bool Worker::step(Duration slice) {
+  Time now = host_.now();  // read once for each block, since a small one takes less than 1 us
+  const Time end = now + slice;
+  do {
+    if (halted() || !journey_->itinerary) return false;
+    Resident* block = residents_.next();
+    if (block == nullptr) return false;
+    guard(block->id, block->round, [this, block] { run(*block); });
+    const Time start = std::exchange(now, host_.now());
+    WorkerHeat::charge(block->heat, now - start);
+  } while (now < end);
   return true;
 }
 

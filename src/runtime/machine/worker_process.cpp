@@ -1,7 +1,6 @@
 #include "runtime/machine/worker_process.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -11,6 +10,7 @@
 #include "protocol/worker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
+#include "runtime/machine/heap.hpp"
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
 
@@ -44,8 +44,10 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void run() {
+    if (std::getenv("BW_TRY_NO_HEAP") == nullptr) heap_.emplace();
     while (!io_.stopped()) {
-      const bool more = run_slice();
+      if (heap_) heap_->advise();
+      const bool more = worker_.step(slice);
       meter_.read(worker_);
       const std::optional<Time> wake = worker_.flush();
       if (!more) await_event(wake);
@@ -94,15 +96,6 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
-  // True if there may be more to do.
-  bool run_slice() {
-    const Clock::time_point end = Clock::now() + slice;
-    while (worker_.step()) {
-      if (Clock::now() >= end) return true;
-    }
-    return false;
-  }
-
   void await_event(std::optional<Time> wake) {
     const Clock::time_point end = Clock::now() + spin;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
@@ -141,6 +134,7 @@ class WorkerProcess final : public WorkerHost {
   Listener remote_;
   Listener local_;
   std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
+  std::optional<Heap> heap_;
   Worker worker_;
 };
 
@@ -175,12 +169,7 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   yield_to_nodes(job.workers_per_core);
   if (job.plan.on_worker_start) job.plan.on_worker_start();
   vitals.in_callback = false;
-  std::optional<BufferCache> buffers;
-  if (std::getenv("BW_TRY_CACHE") != nullptr) buffers.emplace();
-  if (std::getenv("BW_TRY_NO_TRIM") != nullptr) {
-    mallopt(M_MMAP_THRESHOLD, 32 << 20);
-    mallopt(M_TRIM_THRESHOLD, 1 << 30);
-  }
+  const BufferCache buffers;
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals).run();
 }
 
