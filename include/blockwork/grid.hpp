@@ -82,5 +82,7 @@ class Decomposition {
 
 // The blocks along a Z-order curve, for Job::order.
 std::vector<BlockId> morton_order(const Decomposition& decomposition);
+// The same, of these blocks only.
+std::vector<BlockId> morton_order(const Decomposition& decomposition, std::vector<BlockId> blocks);
 
 }  // namespace bw

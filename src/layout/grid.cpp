@@ -212,17 +212,18 @@ Box Decomposition::ghost_bounds(BlockId block) const {
   return box;
 }
 
+std::vector<BlockId> morton_order(const Decomposition& decomposition, std::vector<BlockId> blocks) {
+  std::vector<std::pair<Coords, BlockId>> placed;
+  for (const BlockId block : blocks) placed.emplace_back(decomposition.position(block), block);
+  std::ranges::sort(placed, morton_less, &std::pair<Coords, BlockId>::first);
+  for (std::size_t i = 0; i < blocks.size(); ++i) blocks[i] = placed[i].second;
+  return blocks;
+}
+
 std::vector<BlockId> morton_order(const Decomposition& decomposition) {
-  std::vector<BlockId> order;
-  std::vector<Coords> positions;
-  for (BlockId block; block.value < decomposition.block_count(); ++block.value) {
-    order.push_back(block);
-    positions.push_back(decomposition.position(block));
-  }
-  std::ranges::sort(order, [&](BlockId a, BlockId b) {
-    return morton_less(positions[a.value], positions[b.value]);
-  });
-  return order;
+  std::vector<BlockId> all;
+  for (BlockId block; block.value < decomposition.block_count(); ++block.value) all.push_back(block);
+  return morton_order(decomposition, std::move(all));
 }
 
 }  // namespace bw

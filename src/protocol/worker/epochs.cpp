@@ -57,7 +57,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   const bool survives = std::ranges::any_of(placement.runs, [&](const Placement::Run& run) {
     return run.worker == self_ && run.since <= known;
   });
-  residents_.on_epoch(placement, self_, known, committed() + 1,
+  residents_.on_epoch(plan_.decomposition, placement, self_, known, committed() + 1,
                       commit_ ? Phase::absent : Phase::unloaded);
   unloaded_ = std::ranges::count(residents_.all(), false, &Resident::loaded);
   finished_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);

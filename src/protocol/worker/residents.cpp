@@ -28,8 +28,8 @@ void Mailbox::turn_to(Round now) {
   }
 }
 
-void Residents::on_epoch(const Placement& placement, WorkerId self, Epoch known, Round next,
-                         Resident::Phase phase) {
+void Residents::on_epoch(const Decomposition& decomposition, const Placement& placement,
+                         WorkerId self, Epoch known, Round next, Resident::Phase phase) {
   Residents fresh;
   for (const Placement::Run& run : placement.runs) {
     if (run.worker != self) continue;
@@ -48,6 +48,7 @@ void Residents::on_epoch(const Placement& placement, WorkerId self, Epoch known,
     }
   }
   *this = std::move(fresh);
+  rank_blocks(decomposition);
 
   slowest_ =
       blocks_.empty() ? next : std::ranges::min_element(blocks_, {}, &Resident::round)->round;
@@ -60,6 +61,16 @@ void Residents::on_epoch(const Placement& placement, WorkerId self, Epoch known,
   }
 }
 
+void Residents::rank_blocks(const Decomposition& decomposition) {
+  std::vector<BlockId> ids;
+  for (const Resident& block : blocks_) ids.push_back(block.id);
+  if (!std::getenv("BW_TRY_BY_ID")) ids = morton_order(decomposition, std::move(ids));
+  for (const BlockId id : ids) {
+    by_rank_.push_back(find(id));
+    by_rank_.back()->rank = by_rank_.size() - 1;
+  }
+}
+
 Resident* Residents::find(BlockId block) {
   const auto end_of = [](const Stretch& stretch) { return stretch.blocks.end; };
   const auto stretch = std::ranges::upper_bound(stretches_, block, {}, end_of);
@@ -69,24 +80,14 @@ Resident* Residents::find(BlockId block) {
 
 void Residents::wake(Resident& block, bool first) {
   if (std::exchange(block.queued, true)) return;
-  static const bool sweeps = std::getenv("BW_TRY_SWEEP") != nullptr;
-  if (sweeps && block.loaded() && !first) {
-    const std::size_t index = &block - blocks_.data();
-    sweep_.resize(blocks_.size() / 64 + 1);
-    sweep_[index / 64] |= std::uint64_t{1} << (index % 64);
-    ++sweep_count_;
-    static const bool low = std::getenv("BW_TRY_LOW") != nullptr;
-    if (low) sweep_at_ = std::min(sweep_at_, index);
-    return;
+  static const int rounds_in_band = std::getenv("BW_TRY_BAND") ? std::atoi(std::getenv("BW_TRY_BAND")) : 16;
+  if (!block.loaded()) {
+    loadable_.push_back(&block);
+  } else if (first) {
+    urgent_.push_back(&block);
+  } else {
+    runnable_.push((block.round.value / rounds_in_band) << 32 | block.rank);
   }
-  auto& queue = block.loaded() ? runnable_ : loadable_;
-  first ? queue.push_front(&block) : queue.push_back(&block);
-}
-
-void Residents::wake_first(Resident& block) {
-  static const bool newest_first = std::getenv("BW_TRY_NEWEST_FIRST") != nullptr;
-  if (!newest_first) return wake(block);
-  if (!std::exchange(block.queued, true)) runnable_.push_front(&block);
 }
 
 bool Residents::take_turn(Resident& block, std::uint32_t rank) {
@@ -98,46 +99,20 @@ bool Residents::take_turn(Resident& block, std::uint32_t rank) {
 Resident* Residents::next() {
   has_turn_ = nullptr;
   if (idle()) return nullptr;
-  if (runnable_.empty() && sweep_count_ > 0) {
-    std::size_t word = sweep_at_ / 64;
-    std::uint64_t bits = sweep_[word] & (~std::uint64_t{0} << (sweep_at_ % 64));
-    while (bits == 0) bits = sweep_[word = (word + 1) % sweep_.size()];
-    const std::size_t index = word * 64 + std::countr_zero(bits);
-    sweep_[word] &= ~(std::uint64_t{1} << (index % 64));
-    --sweep_count_;
-    sweep_at_ = index + 1;
-    runnable_.push_back(&blocks_[index]);
+  Resident* block = nullptr;
+  if (!urgent_.empty()) {
+    block = urgent_.back();
+    urgent_.pop_back();
+  } else if (!runnable_.empty()) {
+    block = by_rank_[static_cast<std::uint32_t>(runnable_.top())];
+    runnable_.pop();
+  } else if (!loadable_.empty()) {
+    block = loadable_.front();
+    loadable_.pop_front();
+  } else {
+    has_turn_ = block = in_line_.extract(in_line_.begin()).value().second;
   }
-  if (runnable_.empty() && loadable_.empty()) {
-    runnable_.push_back(in_line_.extract(in_line_.begin()).value().second);
-    has_turn_ = runnable_.back();
-  }
-  auto& queue = runnable_.empty() ? loadable_ : runnable_;
-  Resident* block = queue.front();
-  queue.pop_front();
   block->queued = false;
-  static const char* mode = std::getenv("BW_TRY_PREFETCH");
-  if (mode != nullptr) {
-    const auto bodies = [](Resident& b) {
-      for (const Letter& letter : b.mailbox.current()) {
-        const std::size_t size = std::min<std::size_t>(letter.body.size(), 512);
-        for (std::size_t at = 0; at < size + 16 + 63; at += 64) __builtin_prefetch(letter.body.data() + at - 16);
-      }
-      __builtin_prefetch(b.data.state.get());
-    };
-    if (*mode == '0') bodies(*block);
-    if (*mode == '2' && block + 2 < blocks_.data() + blocks_.size()) {
-      bodies(block[1]);
-      auto& v = block[2].mailbox.current();
-      for (std::size_t i = 0; i < 4; ++i) __builtin_prefetch((char*)v.data() + 64 * i);
-    }
-    if (*mode == '1' && runnable_.size() > 2) {
-      bodies(*runnable_[0]);
-      auto& v = runnable_[1]->mailbox.current();
-      for (std::size_t i = 0; i < 4; ++i) __builtin_prefetch((char*)v.data() + 64 * i);
-      for (std::size_t i = 0; i < 3; ++i) __builtin_prefetch((char*)runnable_[2] + 64 * i);
-    }
-  }
   return block;
 }
 

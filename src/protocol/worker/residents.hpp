@@ -3,6 +3,7 @@
 // The blocks on one worker: where each stands, the letters that wait for it, and which can run.
 
 #include <deque>
+#include <queue>
 #include <set>
 
 #include "protocol/worker/heat.hpp"
@@ -37,6 +38,7 @@ struct Resident {
   };
 
   BlockId id;
+  std::uint32_t rank = 0;  // in Morton order, among the blocks of its worker
   Phase phase = Phase::absent;
   bool queued = false;
   bool parked = false;
@@ -55,7 +57,7 @@ class Residents {
  public:
   // Takes the blocks that `placement` gives to `self`. Those that have not been restored since
   // epoch `known` stay as they are; the rest start over in round `next`, in `phase`.
-  void on_epoch(const Placement& placement, WorkerId self, Epoch known, Round next,
+  void on_epoch(const Decomposition& decomposition, const Placement& placement, WorkerId self, Epoch known, Round next,
                 Resident::Phase phase);
 
   std::span<Resident> all() { return blocks_; }
@@ -66,9 +68,8 @@ class Residents {
   // and others may be waiting for them. A block that carries a partial value goes `first` of all,
   // so that values are folded as they are made, and do not pile up.
   void wake(Resident& block, bool first = false);
-  void wake_first(Resident& block);
   Resident* next();
-  bool idle() const { return sweep_count_ == 0 && runnable_.empty() && loadable_.empty() && in_line_.empty(); }
+  bool idle() const { return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty(); }
 
   // Queues a block behind all other work, and by `rank` among its like. True once its turn has
   // come.
@@ -87,12 +88,15 @@ class Residents {
     std::size_t index;
   };
 
+  void rank_blocks(const Decomposition& decomposition);
+
   std::vector<Resident> blocks_;  // by rising id
   std::vector<Stretch> stretches_;
-  std::deque<Resident*> runnable_;
+  std::vector<Resident*> by_rank_;
+  std::vector<Resident*> urgent_;
+  // Each is a band of rounds in its upper half, and a rank in its lower.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> runnable_;
   std::deque<Resident*> loadable_;
-  std::vector<std::uint64_t> sweep_;
-  std::size_t sweep_count_ = 0, sweep_at_ = 0;
   std::set<std::pair<std::uint32_t, Resident*>> in_line_;
   const Resident* has_turn_ = nullptr;
   std::vector<Resident*> parked_;

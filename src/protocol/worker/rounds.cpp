@@ -199,8 +199,7 @@ void Worker::deliver(Resident& block, Letter&& letter) {
   block.mailbox.put(std::move(letter), block.round);
   if (is_current && block.phase == Phase::sent &&
       block.mailbox.current().size() >= block.expected) {
-    if (!block.data.carried.empty()) residents_.wake(block, /*first=*/true);
-    residents_.wake_first(block);
+    residents_.wake(block, /*first=*/!block.data.carried.empty());
   }
 }
 

@@ -18,7 +18,7 @@ namespace bw {
 namespace {
 
 // How long blocks run before their letters go out and the sockets are read.
-constexpr Clock::duration slice = 400us;
+const Clock::duration slice = 1us * (std::getenv("BW_TRY_SLICE") ? std::atoi(std::getenv("BW_TRY_SLICE")) : 400);
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks.
