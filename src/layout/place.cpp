@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <queue>
@@ -15,8 +16,15 @@ namespace bw {
 namespace {
 
 // More runs spread a hot region over more workers. Fewer keep more links and merges inside one.
-constexpr std::uint32_t most_runs_per_worker = 4;
+constexpr std::uint32_t most_runs_per_worker = 8;
+constexpr std::uint32_t runs_without_links = 4;
 constexpr std::uint32_t least_run_blocks = 4;
+
+// The links that may leave a worker for the sake of more runs: a modest share and number of them,
+// or else little more than must leave anyway.
+constexpr double affordable_share_of_links = 0.25;
+constexpr double affordable_links_per_worker = 512;
+constexpr double affordable_beyond_fewest = 1.25;
 
 // A worker that holds nothing replays this many times as much as the busiest.
 constexpr double idle_worker_share = 1.5;
@@ -84,10 +92,10 @@ struct Deal {
 };
 
 // Goes round the workers a few times. Each lap makes up for the rounding of those before it.
-std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint16_t workers) {
+std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint16_t workers,
+                               std::uint32_t most_laps) {
   const std::vector<double> laps(
-      std::clamp(blocks.size() / workers / least_run_blocks, 1U,
-                 std::getenv("BW_TRY_RUNS") != nullptr ? unsigned(std::atoi(std::getenv("BW_TRY_RUNS"))) : most_runs_per_worker), 1);
+      std::clamp(blocks.size() / workers / least_run_blocks, 1U, most_laps), 1);
   std::vector<Deal> deals;
   std::vector<double> owed(workers);
   for (const BlockRange lap : scale.cut(blocks, laps)) {
@@ -120,6 +128,48 @@ std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint1
     deals.push_back({piece, static_cast<std::uint16_t>(least - loads.begin())});
   }
   return deals;
+}
+
+Placement deal_out(const Scale& scale, std::uint32_t block_count, std::uint32_t stripe,
+                   std::uint32_t laps, std::span<const Capacity> machines, Epoch epoch) {
+  std::vector<double> shares;
+  for (const Capacity& machine : machines) {
+    BW_REQUIRE(machine.workers > 0);
+    shares.push_back(machine.workers);
+  }
+  const std::vector<BlockRange> pieces = scale.cut({BlockId(0), BlockId(block_count)}, shares);
+
+  Placement placement;
+  for (std::size_t i = 0; i < machines.size(); ++i) {
+    const auto [machine, workers] = machines[i];
+    for (const Deal& deal : stripe > 0 ? deal_stripes(scale, pieces[i], workers, stripe)
+                                             : deal_in_laps(scale, pieces[i], workers, laps)) {
+      append(placement, {deal.blocks, {machine, deal.slot}, epoch});
+    }
+  }
+  return placement;
+}
+
+struct LinkCount {
+  double all = 0;
+  double leaving = 0;  // their worker
+};
+
+LinkCount count_links(const Placement& placement, std::span<const Links> exchanges) {
+  std::vector<WorkerId> workers;
+  for (const Placement::Run& run : placement.runs) workers.resize(run.blocks.end.value, run.worker);
+  std::uint64_t all = 0;
+  std::uint64_t leaving = 0;
+  for (const Links& links : exchanges) {
+    for (std::uint32_t block = 0; block < workers.size(); ++block) {
+      for (const BlockId partner : links.partners(BlockId(block))) {
+        ++all;
+        leaving += workers[partner.value] != workers[block] ? 1 : 0;
+      }
+    }
+  }
+  const auto count = static_cast<double>(exchanges.size());
+  return {static_cast<double>(all) / count, static_cast<double>(leaving) / count};
 }
 
 // How many of `count` lost blocks each worker takes, given the weight that it keeps.
@@ -164,24 +214,30 @@ void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
 }
 
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
-                std::span<const Capacity> machines, Epoch epoch) {
+                std::span<const Capacity> machines, Epoch epoch, std::span<const Links> exchanges) {
   const Scale scale(weights_of(hints, block_count));
-  std::vector<double> shares;
-  for (const Capacity& machine : machines) {
-    BW_REQUIRE(machine.workers > 0);
-    shares.push_back(machine.workers);
-  }
-  const std::vector<BlockRange> pieces = scale.cut({BlockId(0), BlockId(block_count)}, shares);
+  const auto in_laps = [&](std::uint32_t laps) {
+    return deal_out(scale, block_count, hints.stripe, laps, machines, epoch);
+  };
+  if (std::getenv("BW_TRY_RUNS")) return in_laps(std::atoi(std::getenv("BW_TRY_RUNS")));
+  if (hints.stripe > 0 || exchanges.empty()) return in_laps(runs_without_links);
 
-  Placement placement;
-  for (std::size_t i = 0; i < machines.size(); ++i) {
-    const auto [machine, workers] = machines[i];
-    for (const Deal& deal : hints.stripe > 0 ? deal_stripes(scale, pieces[i], workers, hints.stripe)
-                                             : deal_in_laps(scale, pieces[i], workers)) {
-      append(placement, {deal.blocks, {machine, deal.slot}, epoch});
-    }
+  std::map<std::uint32_t, double, std::greater<>> leaving;  // by laps
+  double all = 0;
+  double fewest = std::numeric_limits<double>::max();
+  for (std::uint32_t laps = 1; laps <= most_runs_per_worker; laps *= 2) {
+    const LinkCount count = count_links(in_laps(laps), exchanges);
+    leaving[laps] = count.leaving;
+    all = count.all;
+    fewest = std::min(fewest, count.leaving);
   }
-  return placement;
+  double workers = 0;
+  for (const Capacity& machine : machines) workers += machine.workers;
+  const double affordable =
+      std::max(std::min(all * affordable_share_of_links, workers * affordable_links_per_worker),
+               fewest * affordable_beyond_fewest);
+  const auto is_affordable = [&](const auto& entry) { return entry.second <= affordable; };
+  return in_laps(std::ranges::find_if(leaving, is_affordable)->first);
 }
 
 Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,

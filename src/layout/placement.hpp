@@ -73,9 +73,11 @@ struct Capacity {
 // Throws BadInput unless the hints suit a job of this many blocks.
 void check_hints(const PlacementHints& hints, std::uint32_t block_count);
 
-// Places every block anew: by machine first, so that most links stay inside one.
+// Places every block anew: by machine first, so that most links stay inside one. Each worker gets
+// as many runs as the links of `exchanges` allow.
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
-                std::span<const Capacity> machines, Epoch epoch);
+                std::span<const Capacity> machines, Epoch epoch,
+                std::span<const Links> exchanges = {});
 
 // Hands `lost` to `machines`, leaving all other runs as they are. Replaying them is the critical
 // path, so they are spread over as many workers as possible, while keeping the final loads even.

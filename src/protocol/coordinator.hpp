@@ -57,7 +57,7 @@ class Coordinator {
   std::uint64_t largest_state_bytes() const;
 
   // coordinator/moves.cpp
-  bool move_pays(const Progress& total) const;
+  bool move_pays(const Progress& total);
   void move_blocks(Record& next);
 
   // coordinator/epochs.cpp
@@ -93,6 +93,7 @@ class Coordinator {
   std::optional<Time> copying_since_;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};
+  Time even_at_ = context_.now;  // when the load was last not known to be uneven
   int moves_tried_ = 0;
 
   BlockRanges missing_;  // not empty while the job is paused

@@ -21,6 +21,17 @@ BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machi
   return normalized(std::move(blocks));
 }
 
+// The links of the first few, which is enough to judge a placement by.
+std::vector<Links> exchanges_of(const detail::Plan& plan) {
+  constexpr std::size_t most = 4;
+  std::vector<Links> links;
+  for (const detail::Step& step : plan.steps) {
+    const auto* exchange = std::get_if<detail::Exchange>(&step);
+    if (exchange != nullptr && links.size() < most) links.push_back(exchange->links);
+  }
+  return links;
+}
+
 }  // namespace
 
 std::optional<Record> Coordinator::change_epoch() {
@@ -209,7 +220,7 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
   const PlacementHints& hints = context_.plan.hints;
   Placement& placement = next_view.placement;
   if (count_blocks(lost) == context_.block_count()) {
-    placement = place(context_.block_count(), hints, machines, epoch);
+    placement = place(context_.block_count(), hints, machines, epoch, exchanges_of(context_.plan));
   } else {
     placement =
         lost.empty() ? view().placement : spread(view().placement, lost, hints, machines, epoch);

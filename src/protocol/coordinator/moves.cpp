@@ -10,9 +10,14 @@
 namespace bw {
 namespace {
 
-// Measured loads differ by about this much for no lasting reason.
-constexpr double noise = 1.2;
+using namespace std::chrono_literals;
+
+// Equal work costs this much more on one worker than on the average for no lasting reason: two
+// workers may share a core for a while. Short of `beyond_doubt`, it must also last.
+constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
+constexpr double beyond_doubt = 2.5;
+constexpr Duration lasting = 2s;
 
 // The job stands still for the commit, and then for the restoring. Asking for twice that leaves
 // room for the letters that a move sends across more machines.
@@ -21,9 +26,11 @@ constexpr int most_doublings = 10;
 
 }  // namespace
 
-bool Coordinator::move_pays(const Progress& total) const {
-  if (std::getenv("BW_TRY_NO_MOVES") != nullptr) return false;
-  if (!total.load || total.recovering) return false;
+bool Coordinator::move_pays(const Progress& total) {
+  if (!total.load || total.recovering) {
+    even_at_ = context_.now;
+    return false;
+  }
   double workers = 0;
   bool has_idle_machine = false;
   for (const Capacity capacity : capacities(view())) {
@@ -31,8 +38,13 @@ bool Coordinator::move_pays(const Progress& total) const {
     has_idle_machine |= !current_report(view().member(capacity.machine))->progress.slowest;
   }
   const Load& load = *total.load;
-  const double within_reach = std::max(load.total_seconds / workers, load.heaviest_block_seconds) *
-                              (has_idle_machine ? noise_with_an_idle_machine : noise);
+  const double at_best = std::max(load.total_seconds / workers, load.heaviest_block_seconds);
+  const double within_reach = at_best * (has_idle_machine ? noise_with_an_idle_machine : noise);
+  if (load.busiest_seconds <= within_reach) even_at_ = context_.now;
+  const bool is_certain = has_idle_machine || load.busiest_seconds > at_best * beyond_doubt ||
+                          context_.now - even_at_ >= lasting;
+  if (!is_certain) return false;
+
   const Seconds gain((load.busiest_seconds - within_reach) * load.laps_left);
   // Each try raises the bar, so that a cause which moving cannot cure costs little.
   return gain > commit_cost() * commits_to_repay * (1 << std::min(moves_tried_, most_doublings));

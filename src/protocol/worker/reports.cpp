@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration between_reports = 40ms;
 constexpr Duration between_size_samples = 200ms;
 constexpr std::size_t blocks_in_size_sample = 4;
+// Saving a block, however small, takes as long as saving this much more.
+constexpr std::uint64_t overhead_bytes_per_block = 512;
 
 }  // namespace
 
@@ -85,7 +87,7 @@ void Worker::sample_state_size() {
   if (settings_.commit_every > 0 || unloaded_ > 0) return;
   const Time start = host_.now();
   const std::size_t count = std::min(blocks_in_size_sample, residents_.size());
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = count * overhead_bytes_per_block;
   ++size_samples_;
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t index = (size_samples_ + i * residents_.size() / count) % residents_.size();

@@ -12,6 +12,7 @@ namespace {
 
 // The heap grows in long strides, so that most of it is advised before it is touched.
 constexpr int stride_bytes = 64 << 20;
+constexpr int most_idle_bytes = 1 << 30;
 constexpr int least_mapped_bytes = 32 << 20;  // the most that glibc allows
 
 char* end_of_heap() {
@@ -23,7 +24,7 @@ char* end_of_heap() {
 
 Heap::Heap() : advised_end_(end_of_heap()) {
   mallopt(M_TOP_PAD, stride_bytes);
-  mallopt(M_TRIM_THRESHOLD, 4 * stride_bytes);
+  mallopt(M_TRIM_THRESHOLD, most_idle_bytes);
   mallopt(M_MMAP_THRESHOLD, least_mapped_bytes);
 }
 

@@ -91,7 +91,9 @@ class NodeProcess final : public NodeHost {
     std::shared_ptr<Dialer>& dialer = dialers_[{node, lane}];
     if (!dialer) dialer = dial(node, lane);
     if (dialer->queued_bytes() > most_queued_bytes(lane)) return;
-    dialer->send(make_frame(job_.secret.job(), message));
+    const bool is_one_of_many = std::holds_alternative<BlobGiven>(message) && !std::getenv("BW_TRY_NO_BATCH");
+    dialer->send(make_frame(job_.secret.job(), message),
+                 is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
  private:

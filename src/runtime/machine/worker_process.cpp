@@ -75,7 +75,9 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void tell_node(FromWorker message) override {
-    node_->send(make_frame(job_.secret.job(), message));
+    const bool is_one_of_many = std::holds_alternative<Saved>(message) && !std::getenv("BW_TRY_NO_BATCH");
+    node_->send(make_frame(job_.secret.job(), message),
+                is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
   void enter_callback(BlockId block, Round round) override {

@@ -6,6 +6,8 @@
 namespace bw {
 namespace {
 
+constexpr std::uint64_t most_batched_bytes = 64 << 10;
+
 std::uint64_t most_body_bytes() {
   static const std::uint64_t bytes = memory_bytes();
   return bytes;
@@ -64,12 +66,18 @@ void Channel::on_read(const asio::error_code& error, std::size_t count) {
   if (socket_.is_open()) read();
 }
 
-void Channel::send(Frame frame) {
+void Channel::send(Frame frame, Haste haste) {
   for (Bytes& piece : frame) {
     queued_bytes_ += piece.size();
     queue_.push_back(std::move(piece));
   }
-  if (writable_) write();
+  if (!writable_) return;
+  if (haste == Haste::at_once || queued_bytes_ >= most_batched_bytes) return write();
+  if (std::exchange(batching_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    self->batching_ = false;
+    if (self->writable_) self->write();
+  });
 }
 
 // Straight to sendmsg: Asio gathers only 64 pieces at a time, and would complete through its queue.

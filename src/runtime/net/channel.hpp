@@ -8,6 +8,9 @@
 
 namespace bw {
 
+// A batched frame waits for the io_context's next turn, so that many share one system call.
+enum class Haste : std::uint8_t { at_once, batched };
+
 // Frames over one stream. Frames that are sent before it is opened wait for that.
 // Handlers run only from the io_context, and never after close().
 class Channel : public std::enable_shared_from_this<Channel> {
@@ -22,7 +25,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void open(Socket socket, Handlers handlers);
   void close();  // drops whatever is queued, here and in the kernel
 
-  void send(Frame frame);
+  void send(Frame frame, Haste haste = Haste::at_once);
   std::uint64_t queued_bytes() const { return queued_bytes_; }
   Socket& socket() { return socket_; }
 
@@ -39,6 +42,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<Bytes> queue_;
   std::uint64_t queued_bytes_ = 0;
   bool writable_ = false;
+  bool batching_ = false;
   std::byte unexpected_{};
 };
 

@@ -27,8 +27,8 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, Target target, OnBrok
       redial_timer_(io),
       watch_timer_(io) {}
 
-void Dialer::send(Frame frame) {
-  channel_->send(std::move(frame));
+void Dialer::send(Frame frame, Haste haste) {
+  channel_->send(std::move(frame), haste);
   watch();
 }
 

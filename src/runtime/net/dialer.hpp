@@ -26,7 +26,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
                                       OnBroken on_broken);
   Dialer(asio::io_context& io, const Secret& secret, Target target, OnBroken on_broken);
 
-  void send(Frame frame);
+  void send(Frame frame, Haste haste = Haste::at_once);
   std::uint64_t queued_bytes() const { return channel_->queued_bytes(); }
   void close();
 
