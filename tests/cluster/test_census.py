@@ -179,11 +179,34 @@ def test_a_component_with_fewer_records_and_no_fill(jobs, zlib):
     assert {row["snapshot"] for row in rows} == set("012")
 
 
+@pytest.mark.parametrize("zlib", [False, True])
+def test_unwritten_chunks_are_land_even_without_fill(jobs, zlib):
+    # The reference reads whatever was in memory there, so it judges a twin that is filled.
+    ocean = swirls(SHAPE)
+    path = ocean.write(jobs.folder / "ocean.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        for name, fill in ("bare", False), ("filled", None):
+            file.createVariable(name, "f4", ocean.axes, zlib=zlib, fill_value=fill,
+                                chunksizes=(1, 1, 10, 44))[:, :, :20] = ocean.v[:, :, :20]
+    assert check(census(jobs, path, "--v bare"), path, "--v filled")
+
+
 @pytest.mark.parametrize("how", [{}, dict(records=True), dict(storage=dict(zlib=True))])
 def test_a_file_that_begins_with_a_user_block(jobs, how):
     path = swirls((2, 1, 140, 140), size=4, **how).write(jobs.folder / "ocean.nc")
     path.write_bytes(bytes(1024) + path.read_bytes())
     assert check(census(jobs, path, "--blocks 1,1,2,3"), path)
+
+
+@pytest.mark.sanitized
+def test_many_files_keep_their_order_encodings_and_times(jobs):
+    whole = swirls((2 * len(FILES), 1, 29, 43))
+    kinds = [kind for kind in FILES if "chunksizes" not in FILES[kind].get("storage", {})]
+    paths = [Ocean(whole.u[2 * i:][:2], whole.v[2 * i:][:2], **FILES[kind])
+             .write(jobs.folder / f"{i}.nc") for i, kind in enumerate(kinds)]
+    rows = check(census(jobs, *paths), *paths)
+    with netCDF4.Dataset(census(jobs, *paths, name="catalog.nc")) as file:
+        assert list(file["time"][:]) == [int(row["snapshot"]) % 2 for row in rows]
 
 
 def test_a_long_track_through_many_files(jobs):

@@ -72,6 +72,14 @@ def test_truncated_files(refused, tmp_path, format, records):
         assert "truncated" in line
 
 
+@pytest.mark.parametrize("place", [1, 20, 38])
+def test_the_first_fault_among_many_files_is_named(refused, tmp_path, place):
+    swirls((2, 2, 12, 17)).write(tmp_path / "other.nc")
+    files = ["ocean.nc"] * 39 + ["absent.nc"]
+    files[place] = "other.nc"
+    assert "other.nc does not match ocean.nc" in refused(f"census {' '.join(files)} -o c.csv")
+
+
 def test_a_damaged_chunk(jobs):
     path = swirls((2, 2, 60, 80), storage=dict(zlib=True)).write(jobs.folder / "ocean.nc")
     with path.open("r+b") as file:

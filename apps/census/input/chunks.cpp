@@ -71,21 +71,21 @@ std::optional<std::int64_t> Hdf5Dataset::chunk_offset(std::span<const std::size_
   return offset;
 }
 
-bool Hdf5Dataset::read_chunk(std::span<const std::size_t> origin,
-                             std::vector<std::byte>& stored) const {
+bw::Bytes Hdf5Dataset::read_chunk(std::span<const std::size_t> origin) const {
   const std::vector<hsize_t> at(origin.begin(), origin.end());
   hsize_t bytes = 0;
-  if (H5Dget_chunk_storage_size(dataset_, at.data(), &bytes) < 0 || bytes == 0) return false;
-  stored.resize(bytes);
+  if (H5Dget_chunk_storage_size(dataset_, at.data(), &bytes) < 0 || bytes == 0) return {};
+  const bw::Bytes stored(bytes);
   std::uint32_t skipped = 0;
-  return H5Dread_chunk(dataset_, H5P_DEFAULT, at.data(), &skipped, stored.data()) >= 0 &&
-         skipped == 0;
+  const bool done = H5Dread_chunk(dataset_, H5P_DEFAULT, at.data(), &skipped, stored.data()) >= 0;
+  return done && skipped == 0 ? stored : bw::Bytes();
 }
 
 ChunkReader::ChunkReader(const NetcdfFile& file, const Variable& variable,
                          const std::vector<Axis>& axes)
     : file_(file),
       storage_(variable.storage),
+      encoding_(variable.encoding),
       axes_(axes),
       cell_bytes_(variable.encoding.cell_bytes()),
       dataset_(file.path(), variable.name),
@@ -102,7 +102,9 @@ void ChunkReader::load(const bw::Box& chunk) {
   if (storage_.kind == Storage::Kind::chunked && load_directly(origin)) return;
   shape_ = chunk.shape();
   shuffled_ = false;
-  cells_.resize(chunk.cells() * cell_bytes_);
+  cells_ = bw::Bytes(chunk.cells() * cell_bytes_);
+  // Where fill values are turned off, the library leaves out what was never written.
+  encoding_.fill_missing(cells_.data(), chunk.cells());
   file_.check(
       nc_get_vara(file_.id(), storage_.variable, origin.data(), count.data(), cells_.data()));
 }
@@ -111,10 +113,14 @@ bool ChunkReader::load_directly(std::span<const std::size_t> origin) {
   shape_ = storage_.chunk;
   shuffled_ = storage_.shuffled && cell_bytes_ > 1;
   const std::size_t bytes = shape_.product() * cell_bytes_;
-  if (!storage_.deflated) return dataset_.read_chunk(origin, cells_) && cells_.size() == bytes;
-  cells_.resize(bytes);
-  return inflater_ && dataset_.read_chunk(origin, stored_) &&
-         libdeflate_zlib_decompress(inflater_.get(), stored_.data(), stored_.size(), cells_.data(),
+  const bw::Bytes stored = dataset_.read_chunk(origin);
+  if (!storage_.deflated) {
+    cells_ = stored;
+    return cells_.size() == bytes;
+  }
+  if (cells_.size() != bytes) cells_ = bw::Bytes(bytes);
+  return inflater_ && !stored.empty() &&
+         libdeflate_zlib_decompress(inflater_.get(), stored.data(), stored.size(), cells_.data(),
                                     bytes, nullptr) == LIBDEFLATE_SUCCESS;
 }
 
@@ -133,9 +139,9 @@ void ChunkReader::copy(const bw::Box& box, std::byte* out) const {
     std::int64_t to = index_in(box.lower, shape, cell);
     for (std::int64_t j = 0; j < area.rows; ++j, from += shape_[x_axis], to += shape[x_axis]) {
       if (shuffled_) {
-        gather(&cells_[from], chunk_cells, area.columns, out + to * cell_bytes_);
+        gather(cells_.data() + from, chunk_cells, area.columns, out + to * cell_bytes_);
       } else {
-        std::memcpy(out + to * cell_bytes_, &cells_[from * cell_bytes_],
+        std::memcpy(out + to * cell_bytes_, cells_.data() + from * cell_bytes_,
                     area.columns * cell_bytes_);
       }
     }

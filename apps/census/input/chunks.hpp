@@ -23,8 +23,8 @@ class Hdf5Dataset {
   // The same for the chunk that starts at a cell.
   std::optional<std::int64_t> chunk_offset(std::span<const std::size_t> origin) const;
 
-  // A chunk as it is stored. False if it was never written, or skipped one of the filters.
-  bool read_chunk(std::span<const std::size_t> origin, std::vector<std::byte>& stored) const;
+  // A chunk as it is stored. Empty if it was never written, or skipped one of the filters.
+  bw::Bytes read_chunk(std::span<const std::size_t> origin) const;
 
  private:
   std::int64_t file_;
@@ -48,12 +48,12 @@ class ChunkReader {
 
   const NetcdfFile& file_;
   const Storage& storage_;
+  const Encoding& encoding_;
   const std::vector<Axis>& axes_;
   std::int64_t cell_bytes_;
   Hdf5Dataset dataset_;
   std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> inflater_;
-  std::vector<std::byte> stored_;
-  std::vector<std::byte> cells_;
+  bw::Bytes cells_;
   bw::Box chunk_;
   bw::Coords shape_;  // of `cells_`
   bool shuffled_ = false;

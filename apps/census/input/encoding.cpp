@@ -51,6 +51,16 @@ std::int64_t Encoding::cell_bytes() const {
   return std::visit([]<class T>(const std::vector<T>&) { return sizeof(T); }, missing);
 }
 
+void Encoding::fill_missing(std::byte* stored, std::int64_t count) const {
+  std::visit(
+      [&]<class T>(const std::vector<T>& list) {
+        const T value = list.empty() ? std::numeric_limits<T>::quiet_NaN() : list[0];
+        for (std::int64_t i = 0; i < count; ++i)
+          std::memcpy(stored + i * sizeof(T), &value, sizeof(T));
+      },
+      missing);
+}
+
 void Encoding::unpack(const std::byte* stored, std::int64_t count, float* values) const {
   std::visit(
       [&]<class T>(const std::vector<T>& list) {

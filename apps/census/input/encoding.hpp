@@ -23,6 +23,9 @@ struct Encoding {
 
   std::int64_t cell_bytes() const;
 
+  // Sets cells, in this processor's byte order, to a value that is missing.
+  void fill_missing(std::byte* stored, std::int64_t count) const;
+
   // Missing values come out as `undefined`.
   void unpack(const std::byte* stored, std::int64_t count, float* values) const;
 };

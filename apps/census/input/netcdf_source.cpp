@@ -7,7 +7,7 @@
 #include <map>
 
 #include "census/input/chunks.hpp"
-#include "census/input/file_reader.hpp"
+#include "census/input/inspection.hpp"
 
 namespace census {
 namespace {
@@ -48,11 +48,11 @@ void fill_orders(const NetcdfFile& library, const InputFile& file, const Variabl
 
 class NetcdfSource : public Source {
  public:
-  NetcdfSource(const std::vector<std::string>& paths, const Components<std::string>& names) {
-    for (const std::string& path : paths) add(path, names);
+  explicit NetcdfSource(Inspection found)
+      : axes_(std::move(found.axes)), files_(std::move(found.files)) {
     if (axes_.snapshots == 0) {
       throw bw::BadInput(
-          fmt::format("{}: holds no snapshots, as its time axis is empty", paths[0]));
+          fmt::format("{}: holds no snapshots, as its time axis is empty", files_[0].path));
     }
   }
 
@@ -83,22 +83,6 @@ class NetcdfSource : public Source {
   }
 
  private:
-  void add(const std::string& path, const Components<std::string>& names) {
-    const FileStamp stamp = FileStamp::of(path);
-    const std::optional<ClassicHeader> classic = ClassicHeader::read(path);
-    const NetcdfFile file(path);
-    const FileAxes grid =
-        read_axes(file, {find_variable(file, names[0]), find_variable(file, names[1])});
-    const Components<Variable> variables{inspect_variable(file, classic, names[0], grid),
-                                         inspect_variable(file, classic, names[1], grid)};
-    files_.push_back({path, stamp, axes_.snapshots, grid.axes.shape(), grid.stored, variables});
-    if (files_.size() == 1) {
-      axes_ = grid.axes;
-    } else {
-      join_axes(axes_, grid.axes, files_[0].path, path);
-    }
-  }
-
   const InputFile& file_of(std::int64_t snapshot) const {
     return *std::prev(std::ranges::upper_bound(files_, snapshot, {}, &InputFile::first_snapshot));
   }
@@ -132,7 +116,7 @@ class NetcdfSource : public Source {
 
 std::unique_ptr<Source> open_netcdf(const std::vector<std::string>& paths,
                                     const Components<std::string>& names) {
-  return std::make_unique<NetcdfSource>(paths, names);
+  return std::make_unique<NetcdfSource>(inspect_files(paths, names));
 }
 
 }  // namespace census
