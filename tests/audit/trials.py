@@ -30,8 +30,10 @@ RUINS = [faults.empty_disk, faults.old_disk, faults.corrupt_disk]
 CUTS = [faults.cut_one_way, faults.cut_two_way, faults.cut_workers, faults.partition]
 ON_A_MACHINE = [faults.kill, faults.silent_death, faults.pause, faults.kill_worker, faults.stop_worker,
                 faults.cut_from_ledger, *CUTS, *CUTS[:2], *RUINS, *RUINS]
+LASTING = [*CUTS[:3], faults.cut_from_ledger, faults.pause]
 ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
 FAULTS_IN_A_JOB = 20
+LAPS = 160
 
 
 class Trial:
@@ -51,8 +53,8 @@ class Trial:
     def run(self):
         try:
             self.begin()
-            probes = {self.random.randrange(4): self.destroy_one, self.random.randrange(4, 8): self.hide_every_disk,
-                      self.random.randrange(8, 16): self.destroy_one}
+            probes = dict(zip(self.random.sample(range(14), 5),
+                              [self.destroy_one, self.destroy_one, self.endure, self.endure, self.hide_every_disk]))
             while self.tally["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
                 probes.pop(self.tally["faults"], self.strike)()
             self.mend(float("inf"))
@@ -71,14 +73,14 @@ class Trial:
     def begin(self):
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
-            load.command[load.command.index("--smooth") + 1] = "30"  # for rounds enough to meet every fault
+            load.command[load.command.index("--smooth") + 1] = "45"  # for rounds enough to meet every fault
             load.commits = f"--commit {self.random.choice(['auto', 'every'])}"
-            self.recorder.job("census", 64, load.input, "--smooth", 30)
+            self.recorder.job("census", 64, load.input, "--smooth", 45)
         else:
-            load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, "120",
+            load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(LAPS),
                                                   self.variant],
                                          commits=f"--commit {self.random.choice(['auto', 7, 40])}")
-            self.recorder.job("audit", 120, self.variant)
+            self.recorder.job("audit", LAPS, self.variant)
         self.cluster.build(load, self.machine_count, f"--recovery {self.recovery}").start().status()
         if self.variant != "census":
             self.cluster.release()
@@ -181,6 +183,20 @@ class Trial:
             self.may_ruin_at_commit = self.status["commits"] + 2
             plug_in()
             machine.start()
+
+    def endure(self):
+        """A fault that heals soon excuses a job that merely waits. This one stays until there are new commits."""
+        if self.calm():
+            machines = self.cluster.machines
+            target = self.random.choice([machines[self.status["coordinator"]], self.random.choice([*self.cluster])])
+            kind = self.random.choice(LASTING)
+            label = [f"lasting {kind.__name__}", *(machines if kind in CUTS else [target.name])]
+            self.note_fault(*label)
+            fault = kind(self, target)
+            next(fault)
+            self.wait_for_commits(4)
+            next(fault, None)
+            self.recorder.mended(*label)
 
     def hide_every_disk(self):
         """Promise 4: all come back with empty disks, and must name every block. Then they get their disks back."""
