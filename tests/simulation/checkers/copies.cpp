@@ -25,13 +25,18 @@ class Copies : public Checker {
     }
   }
 
-  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive. Where some
+  // disks are full, the others count only if the result can reach them.
   bool has_other_disk(const View& view, const Part& result) const {
+    Machine& holder = world_.machine_named(view.member(result.holders.front()).node.name);
+    const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
     return std::ranges::any_of(view.members, [&](const Member& member) {
-      const auto refusal = world_.machine_named(member.node.name).disk.last_refusal();
-      const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
-      return member.alive && &member != &view.member(result.holders.front()) &&
-             (!refusal || world_.now() > *refusal + notice);
+      Machine& other = world_.machine_named(member.node.name);
+      const std::optional<Time> refusal = other.disk.last_refusal();
+      const bool reachable = world_.network.passes(*holder.node(), other, nullptr) &&
+                             world_.network.passes(*other.node(), holder, nullptr);
+      return member.alive && &other != &holder && (!refusal || world_.now() > *refusal + notice) &&
+             (reachable || !truth_.faults.has_struck("full-disk"));
     });
   }
 
