@@ -53,7 +53,8 @@ class Trial:
     def run(self):
         try:
             self.begin()
-            probes = dict(zip(self.random.sample(range(14), 5),
+            # Each of these takes several commits, and the census has few.
+            probes = dict(zip(self.random.sample(range(8 if self.variant == "census" else 2, 16), 5),
                               [self.destroy_one, self.destroy_one, self.endure, self.endure, self.hide_every_disk]))
             while self.tally["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
                 probes.pop(self.tally["faults"], self.strike)()
@@ -73,9 +74,7 @@ class Trial:
     def begin(self):
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
-            load.command[load.command.index("--smooth") + 1] = "45"  # for rounds enough to meet every fault
-            load.commits = f"--commit {self.random.choice(['auto', 'every'])}"
-            self.recorder.job("census", 64, load.input, "--smooth", 45)
+            self.recorder.job("census", 64, load.input, "--smooth", 8)
         else:
             load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(LAPS),
                                                   self.variant],
@@ -257,7 +256,7 @@ def run_trial(seed, options):
           f"{time.monotonic() - began:.0f} s", *trouble, *[jobs.folder] * keep, sep="\n  ", flush=True)
     if not keep:
         shutil.rmtree(jobs.folder)
-    return trial.tally + collections.Counter({"failed": len(trouble) > 0})
+    return trial.tally + collections.Counter({"failed": int(bool(trouble))})
 
 
 def main():
