@@ -201,6 +201,7 @@ struct Directive {
 struct Support {
   Boot from;
   Boot against;
+  bool is_missed = false;  // the job has paused for want of copies that it should have
 };
 
 struct BlobsWanted {

@@ -57,6 +57,16 @@ def test_two_followers_lose_each_other(cluster, load):
     assert cluster.finish()["recoveries"] > 0
 
 
+def test_a_coordinator_is_cut_from_both_holders_whom_another_machine_reaches(cluster, load):
+    machines = list(cluster.build(load, machines=4).start())
+    cluster.wait_for_commit()
+    first = cluster.coordinator()
+    holders = machines[1 - machines.index(first) % 2::2]  # copies go halfway round the roster
+    cluster.network.cut([first.host], [holder.host for holder in holders])
+    assert cluster.finish()["coordinator"] != first.name
+    assert cluster.events("pause")
+
+
 def test_a_healed_machine_comes_back(cluster, load):
     cluster.build(load).start().wait_for_commit()
     alone = cluster.coordinator()

@@ -25,7 +25,34 @@ void Succession::on_coordinator_heard(bool powerless) {
 
 void Succession::on_support(const Support& support) {
   const auto& view = ledger_.record().view;
-  if (view && support.against == view->coordinator.boot) supporters_[support.from] = context_.now;
+  if (!view || support.against != view->coordinator.boot) return;
+  supporters_[support.from] = context_.now;
+  if (support.is_missed && support.against != context_.self.boot && silence() < uneasy_after) {
+    step_in();
+  }
+}
+
+// This node hears both the coordinator and copies that the coordinator cannot reach, so the job
+// need not pause under it. It may lack others in turn, so it tries only once.
+void Succession::step_in() {
+  const Record& record = ledger_.record();
+  if (!record.commit) return;
+  if (!ledger_.can_propose()) return ledger_.refresh(pace::pulse);
+  if (std::exchange(stepped_in_at_, record.commit->generation) != record.commit->generation) {
+    stepped_in_for_.clear();
+  }
+  if (stepped_in_for_.insert(record.view->coordinator.boot).second) {
+    take_over("it cannot reach copies that this machine can");
+  }
+}
+
+bool Succession::is_missed() const {
+  const Record& record = ledger_.record();
+  const std::optional<MachineId> self = record.view->find(context_.self.name);
+  return self && record.commit && std::ranges::any_of(record.commit->parts, [&](const Part& part) {
+           return std::ranges::count(part.holders, *self) > 0 &&
+                  !intersection(part.blocks, ledger_.pulse().missing).empty();
+         });
 }
 
 void Succession::tick() {
@@ -105,7 +132,7 @@ void Succession::give_support() {
     const NodeInfo& challenger = *others[i * others.size() / count];
     if (challenger.name == context_.self.name) continue;
     context_.host.send(challenger.address, Lane::control,
-                       Support{context_.self.boot, view.coordinator.boot});
+                       Support{context_.self.boot, view.coordinator.boot, is_missed()});
   }
 }
 

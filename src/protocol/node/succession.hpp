@@ -3,6 +3,8 @@
 // Watches the coordinator, and takes its place when it is gone. Taking over is always safe, being a
 // swap in the ledger; the care here is to do it soon, once, and not back and forth across a cut.
 
+#include <set>
+
 #include "protocol/node/ledger_view.hpp"
 
 namespace bw {
@@ -25,6 +27,8 @@ class Succession {
   void found();
   void take_over(std::string_view why);
   void give_support();
+  bool is_missed() const;
+  void step_in();
 
   NodeContext& context_;
   LedgerView& ledger_;
@@ -34,6 +38,9 @@ class Succession {
   bool broken_ = false;
   Time supported_at_{};
   std::map<Boot, Time> supporters_;
+  // The coordinators that it has stepped in for, and the commit at which it did.
+  std::set<Boot> stepped_in_for_;
+  Generation stepped_in_at_;
 };
 
 }  // namespace bw

@@ -104,6 +104,24 @@ TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
   }
 }
 
+TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
+  struct : Observer {
+    void on_stuck(const Pulse& /*pulse*/) override { ADD_FAILURE() << "it stays paused"; }
+  } impatient;
+  Scenario scenario = job_with_one_commit(4, 8);
+  scenario.faults = {{.kind = "pair-cut", .wait = 1s, .aim = Aim::coordinator},
+                     {.kind = "pair-cut", .aim = Aim::coordinator}};
+  int pauses = 0;
+  for (scenario.seed = 1; scenario.seed <= 100 && !HasFailure(); ++scenario.seed) {
+    sim::Run run(scenario, false);
+    run.world().add_observer(impatient);
+    const Outcome outcome = run.finish();
+    EXPECT_FALSE(outcome.violation) << "seed " << scenario.seed;
+    pauses += outcome.events.contains("pause") ? 1 : 0;
+  }
+  EXPECT_GT(pauses, 0);
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
