@@ -116,6 +116,11 @@ int node(const Words& words) {
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
+  // Each machine turns to one member first, and hundreds must not all choose the same.
+  if (Words& members = node.ledger.endpoints; !members.empty()) {
+    const std::size_t first = std::hash<std::string>()(node.name) % members.size();
+    std::ranges::rotate(members, members.begin() + first);
+  }
   if (!texts.logs.empty()) link_logs(node.dir, texts.logs);
   // A resume of `blockwork slurm` is one of each machine that still has its store.
   bw::Handover handover = bw::Handover::from_environment();

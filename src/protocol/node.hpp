@@ -29,6 +29,8 @@ class Node {
   // Asks for one commit as soon as can be, because the job is about to be stopped.
   void save_soon();
 
+  const Record& record() const { return ledger_.record(); }
+
  private:
   struct Outage {
     Time first;
@@ -43,8 +45,6 @@ class Node {
   void give_orders();
   Report make_report() const;
   void report();
-
-  const Record& record() const { return ledger_.record(); }
 
   NodeContext context_;
   LedgerView ledger_;

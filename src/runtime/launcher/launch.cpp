@@ -91,9 +91,9 @@ class Launcher {
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines.any_running();
-      if (const auto refusal = machines.wait(any_running ? pause : 0ms)) {
-        fail(refusal->verdict, refusal->reason);
-      }
+      Notice notice = machines.wait(any_running ? pause : 0ms);
+      if (notice.refusal) fail(notice.refusal->verdict, notice.refusal->reason);
+      if (notice.record) ledger.learn(std::move(*notice.record));
       if (job_.etcd) job_.etcd->tend();
       const Status status = look(ledger);
       display.show(status);
@@ -110,7 +110,7 @@ class Launcher {
   }
 
   Status look(LedgerClient& ledger) {
-    const bool answers = ledger.refresh();
+    const bool answers = ledger.latest().ended() || ledger.refresh();
     const std::optional<Record>& record = ledger.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
       throw BadInput(

@@ -59,6 +59,10 @@ bool LedgerClient::refresh(Clock::duration patience) {
   return true;
 }
 
+void LedgerClient::learn(Record record) {
+  if (!latest_.record || record.version > latest_.record->version) latest_ = {std::move(record)};
+}
+
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
   const Clock::time_point deadline = Clock::now() + 15s;
   while (Clock::now() < deadline) {

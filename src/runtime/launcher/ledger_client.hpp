@@ -25,6 +25,8 @@ class LedgerClient {
 
   // False if there was no answer in time, in which case latest() stays as it was.
   bool refresh(Clock::duration patience = 2500ms);
+  // Takes in a record that is known to be in the ledger, if it is newer.
+  void learn(Record record);
   const Snapshot& latest() const { return latest_; }
 
   // Swaps in what `change` makes of the record, again and again until it returns false for the

@@ -7,6 +7,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "runtime/net/sockets.hpp"
+
 namespace bw {
 namespace {
 
@@ -57,6 +59,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
     const std::string name = file.node ? file.node->name : fmt::format("m{}", i);
     machines_[i].setup = {.name = name,
                           .founder = i == 0,  // real machines each try, and the first to start wins
+                          .has_own_launcher = file.node.has_value(),
                           .network = file.node ? file.node->network : Network(),
                           .store = dir.store(name),
                           .log = dir.log(name),
@@ -96,6 +99,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
 
   Fd theirs;
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
+  widen_send_buffer(theirs.get());
   const auto fork_nodes = [&] {
     for (Machine& machine : machines_) {
       machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
@@ -118,15 +122,22 @@ void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
   if (victim) kill(getpid(), signal);
 }
 
-std::optional<Failure> Machines::wait(std::chrono::milliseconds timeout) {
+Notice Machines::wait(std::chrono::milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  Notice heard;
   pollfd notices{.fd = notices_.get(), .events = POLLIN};
-  poll(&notices, 1, static_cast<int>(timeout.count()));
-  const Bytes datagram(4096);
-  ssize_t size = 0;
-  while ((size = recv(notices_.get(), datagram.data(), datagram.size(), 0)) > 0) {
-    if (auto notice = from_bytes<Notice>(datagram.slice(0, size))) return notice;
+  while (poll(&notices, 1, static_cast<int>(timeout.count())) > 0) {
+    const Bytes datagram(Notice::most_bytes);
+    const ssize_t size = recv(notices_.get(), datagram.data(), datagram.size(), 0);
+    if (size <= 0) break;
+    auto notice = from_bytes<Notice>(datagram.slice(0, size));
+    if (notice.refusal) return notice;
+    if (notice.record) heard.record = std::move(notice.record);
+    heard.ended = heard.ended || notice.ended;
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    timeout = heard.ended ? 0ms : std::max(left, 0ms);
   }
-  return std::nullopt;
+  return heard;
 }
 
 void Machines::write_profile() {

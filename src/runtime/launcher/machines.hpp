@@ -31,8 +31,8 @@ class Machines {
   // Forks the nodes. The faults are set up as tripwires of `job`.
   void start(JobSetup job, const std::vector<Fault>& faults);
 
-  // Returns early on a signal or a notice, and gives the notice if it is a refusal.
-  std::optional<Failure> wait(std::chrono::milliseconds timeout);
+  // The latest that the nodes have said. Returns early on a signal, a refusal or an ending.
+  Notice wait(std::chrono::milliseconds timeout);
 
   // What the workers have measured so far, into the logs. The destructor does so too.
   void write_profile();

@@ -34,9 +34,9 @@ Fd listen_as_node(const Network& network) {
 }
 
 void notify(int notice_socket, Notice notice) {
-  if (notice) notice->reason.resize(std::min<std::size_t>(notice->reason.size(), 2000));
+  if (notice.refusal) notice.refusal->reason = notice.refusal->reason.substr(0, 2000);
   const Bytes bytes = to_bytes(notice);
-  ::send(notice_socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);  // if full, it has heard enough
+  ::send(notice_socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 class NodeProcess final : public NodeHost {
@@ -44,6 +44,7 @@ class NodeProcess final : public NodeHost {
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
       : job_(job),
         notice_socket_(notice_socket),
+        has_own_launcher_(machine.has_own_launcher),
         self_{machine.name, Boot(random_number()),
               Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
         log_(machine.log, machine.name),
@@ -74,8 +75,12 @@ class NodeProcess final : public NodeHost {
   Ledger& ledger() override { return *ledger_; }
   Crew start_workers(Life life) override { return workers_.start(life); }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
-  void ended(const Record&) override { notify(notice_socket_, std::nullopt); }
-  void refuse(Failure why) override { notify(notice_socket_, std::move(why)); }
+  void refuse(Failure why) override { notify(notice_socket_, {.refusal = std::move(why)}); }
+
+  void ended(const Record&) override {
+    pass_on_record();
+    notify(notice_socket_, {.ended = true});
+  }
 
   void note(std::string_view event, const std::string& detail) override {
     log_.write(event, detail);
@@ -120,8 +125,16 @@ class NodeProcess final : public NodeHost {
       heed_stop_request();
       workers_.tick();
       node_.tick();
+      pass_on_record();
       schedule_tick();
     });
+  }
+
+  void pass_on_record() {
+    const Record& record = node_.record();
+    if (has_own_launcher_ && std::exchange(passed_on_, record.version) != record.version) {
+      notify(notice_socket_, {.record = record});
+    }
   }
 
   void heed_stop_request() {
@@ -135,6 +148,8 @@ class NodeProcess final : public NodeHost {
 
   const JobSetup& job_;
   int notice_socket_;
+  bool has_own_launcher_;
+  std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   NodeInfo self_;
   EventLog log_;
   asio::io_context io_{1};
@@ -170,9 +185,9 @@ void run_node(const JobSetup& job, const MachineSetup& machine, int notice_socke
   try {
     NodeProcess(job, machine, notice_socket, listen_as_node(machine.network)).run();
   } catch (const BadInput& error) {
-    notify(notice_socket, Failure{Verdict::bad_input, machine.name + ": " + error.what()});
+    notify(notice_socket, {Failure{Verdict::bad_input, machine.name + ": " + error.what()}});
   } catch (const JobFailed& error) {
-    notify(notice_socket, Failure{Verdict::failed, machine.name + ": " + error.what()});
+    notify(notice_socket, {Failure{Verdict::failed, machine.name + ": " + error.what()}});
   }
 }
 

@@ -42,6 +42,7 @@ struct Network {
 struct MachineSetup {
   std::string name;
   bool founder = false;
+  bool has_own_launcher = false;  // it is a real machine, and no stand-in
   Network network;
   fs::path store;
   fs::path log;
