@@ -3,15 +3,19 @@ import asyncio
 import collections
 import contextlib
 import socket
+import time
 
 PORT = 2381
 PATIENCE_SECONDS = 60  # then the run goes ahead without those that are missing
 
 
 def wait(host, run, count):
-    with socket.create_connection((host, PORT)) as connection:
-        connection.sendall(f"{run} {count}\n".encode())
-        connection.recv(1)
+    while True:
+        with contextlib.suppress(ConnectionRefusedError), socket.create_connection((host, PORT)) as connection:
+            connection.sendall(f"{run} {count}\n".encode())
+            connection.recv(1)
+            return
+        time.sleep(0.5)
 
 
 async def serve():

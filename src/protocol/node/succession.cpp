@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration founder_head_start = 2s;
+constexpr std::uint32_t most_blind_founders = 16;
 constexpr Duration uneasy_after = 3 * pace::heartbeat;
 constexpr Duration stalled_after = 4 * pace::pulse;
 constexpr Duration turn = 200ms;  // between one class of successors and the next, twice as large
@@ -96,7 +97,9 @@ std::size_t Succession::rank() const {
 void Succession::found() {
   ledger_.refresh(std::min<Duration>(context_.now / 8, pace::heartbeat));
   if (!ledger_.can_propose()) return;
-  if (!founder_ && (context_.now < founder_head_start || !ledger_.was_read())) return;
+  if (!founder_ && context_.now < founder_head_start) return;
+  // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
+  if (!ledger_.was_read() && (!founder_ || context_.settings.machines > most_blind_founders)) return;
 
   Record first;
   first.fingerprint = context_.settings.fingerprint;
