@@ -1,19 +1,27 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
-A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5.
+A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5;
+with `+m0@result` or `+m0@output`, as it begins to save the result or to write the catalog.
 The machine named by --founder starts a second before the others, and so is the first coordinator.
 """
 import argparse
+import contextlib
 import hashlib
 import json
+import os
 import resource
 import shutil
+import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 import barrier
 import loads
+
+FILE_BEGUN_AT = {"result": "store/*/pack-*", "output": ".blockwork-*.part"}
+STOPPED_SECONDS = 8  # long after the others have given it up
 
 
 def parse_options():
@@ -37,6 +45,7 @@ def parse_options():
 
 def node_command(options, job, run, store):
     load, *freezes = run.split("+")
+    freezes = [one for one in freezes if one[-1].isdigit()]
     blockwork, keys = options.bundle / "bin/blockwork", options.keys
     ledger = ",".join(f"https://{host}:2379" for host in options.ledger.split(","))
     return [str(word) for word in [
@@ -45,6 +54,16 @@ def node_command(options, job, run, store):
         "--job", job, "--ledger", ledger, "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt",
         "--ledger-key", keys / "client.key", *(["--ports", options.ports] if options.ports else []),
         "--", blockwork, *loads.command(load, options.machines), "--json", *(f"--freeze={one}" for one in freezes)]]
+
+
+def stop_once_begun(process, folder, pattern):
+    while process.poll() is None:
+        with contextlib.suppress(FileNotFoundError):
+            if any(path.stat().st_size > 0 for path in folder.glob(pattern)):
+                os.killpg(process.pid, signal.SIGSTOP)
+                time.sleep(STOPPED_SECONDS)
+                return os.killpg(process.pid, signal.SIGKILL)
+        time.sleep(0.02)
 
 
 def processor_seconds():
@@ -60,20 +79,26 @@ def take_part(options, job, run, folder):
     before = processor_seconds()
     events = [event("command-started", machines=options.machines)]
     command = ["timeout", "--signal=KILL", str(options.timeout), *node_command(options, job, run, folder / "store")]
-    ended = subprocess.run(command, cwd=folder, capture_output=True, text=True)
-    events.append(event("command-ended", status=ended.returncode, outcome=json.loads(ended.stdout or "{}"),
+    process = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                               process_group=0)
+    for moment, pattern in FILE_BEGUN_AT.items():
+        if f"+m{options.index}@{moment}" in run:
+            threading.Thread(target=stop_once_begun, args=(process, folder, pattern)).start()
+    printed, said = process.communicate()
+    events.append(event("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"),
                         processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())],
-                        said=ended.stderr[-2000:]))
+                        said=said[-2000:]))
     catalog = folder / "catalog.csv"
     if catalog.exists():
         with open(catalog, "rb") as file:
             digest = hashlib.file_digest(file, "sha256").hexdigest()
         events.append(event("catalog", sha256=digest, bytes=catalog.stat().st_size))
         catalog.replace(options.scratch / f"{run.split('+')[0]}.csv")  # the last of each load is kept
-    for log in (folder / "store/logs").glob("*"):
+    for log in (folder / "store/logs").glob("*.jsonl"):
         # A loss of power may leave a line cut short.
         events += [json.loads(line) for line in log.read_text().splitlines() if line[:1] + line[-1:] == "{}"]
-    return events
+    # Connections break by the thousand as a job ends.
+    return [one for one in events if one["event"] != "connection-broke"]
 
 
 def main():

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 WARNINGS = ["takeover", "takeover-with-support", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
-            "connection-broke", "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget"]
+            "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget"]
 
 
 def read_jobs(folder, pattern):

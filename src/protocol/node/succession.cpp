@@ -99,7 +99,8 @@ void Succession::found() {
   if (!ledger_.can_propose()) return;
   if (!founder_ && context_.now < founder_head_start) return;
   // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
-  if (!ledger_.was_read() && (!founder_ || context_.settings.machines > most_blind_founders)) return;
+  if (!ledger_.was_read() && (!founder_ || context_.settings.machines > most_blind_founders))
+    return;
 
   Record first;
   first.fingerprint = context_.settings.fingerprint;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -11,6 +12,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Clock::duration head_start = 10s;
+constexpr Clock::duration head_start_without_a_sign = 2s;
 
 double in_thousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
 
@@ -51,13 +53,32 @@ std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::strin
   return std::nullopt;
 }
 
+SignOfLife::SignOfLife(LedgerPlace place)
+    : thread_([place = std::move(place)](const std::stop_token& stop) {
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        std::condition_variable_any woken;
+        std::optional<LedgerClient> ledger;
+        try {
+          while (!woken.wait_for(lock, stop, 250ms, [&] { return stop.stop_requested(); })) {
+            if (!ledger) ledger.emplace(place);
+            if (!ledger->latest().record) ledger->refresh(500ms);
+            ledger->beat();
+          }
+        } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is only advice
+        }
+      }) {}
+
 bool is_our_turn_to_deliver(LedgerClient& ledger, const std::string& machine) {
   const auto is_delivered = [&] { return !ledger.latest().record->delivered_by.empty(); };
   if (result_holders(*ledger.latest().record).front() != machine) {
     const Clock::time_point turn = Clock::now() + head_start;
-    while (!is_delivered() && Clock::now() < turn) {
+    Clock::time_point sign_at = Clock::now();
+    while (!is_delivered() && Clock::now() < std::min(turn, sign_at + head_start_without_a_sign)) {
+      const Bytes pulse = to_bytes(ledger.latest().pulse);
       std::this_thread::sleep_for(50ms);
       ledger.refresh();
+      if (to_bytes(ledger.latest().pulse) != pulse) sign_at = Clock::now();
     }
   }
   return !is_delivered();

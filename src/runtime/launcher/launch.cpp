@@ -32,7 +32,8 @@ class Launcher {
   std::optional<Result> run(const Finish& finish) {
     if (job_.dir_is_new) say("the job's directory is " + job_.dir.path().string());
     log_.write(job_.resumed ? "resumed" : "launched", "");
-    const bool ended_before = (job_.resumed || job_.file.node) && take_up_ledger();
+    // A machine that is new to the job holds no result, and leaves the first look to its node.
+    const bool ended_before = (job_.resumed || job_.was_here_before) && take_up_ledger();
     Machines machines(job_.dir, job_.file, job_.setup.plan);
     if (!ended_before)
       machines.start(job_.setup, job_.resumed ? std::vector<Fault>() : options_.faults);
@@ -45,6 +46,10 @@ class Launcher {
     log_.write("ended", record.ending->reason);
     if (record.ending->verdict != Verdict::done)
       fail(record.ending->verdict, record.ending->reason);
+    std::optional<SignOfLife> sign_of_life;
+    if (job_.file.node && result_holders(record).front() == job_.file.node->name) {
+      sign_of_life.emplace(job_.setup.ledger);
+    }
     std::optional<Result> result = collect(record, ledger, ended_before);
     if (!result) return std::nullopt;
     say_what_auto_chose(*result);

@@ -63,6 +63,13 @@ void LedgerClient::learn(Record record) {
   if (!latest_.record || record.version > latest_.record->version) latest_ = {std::move(record)};
 }
 
+void LedgerClient::beat() {
+  if (!latest_.record) return;
+  if (!latest_.pulse) latest_.pulse = Pulse{.epoch = latest_.record->view->epoch};
+  ++latest_.pulse->beat;
+  ledger_->write_pulse(to_bytes(*latest_.pulse));
+}
+
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
   const Clock::time_point deadline = Clock::now() + 15s;
   while (Clock::now() < deadline) {

@@ -29,6 +29,9 @@ class LedgerClient {
   void learn(Record record);
   const Snapshot& latest() const { return latest_; }
 
+  // Writes the last pulse again, with another beat.
+  void beat();
+
   // Swaps in what `change` makes of the record, again and again until it returns false for the
   // record that the ledger holds. So it returns false once its change is there. Throws JobFailed
   // if the ledger stays silent.

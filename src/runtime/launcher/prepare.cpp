@@ -153,6 +153,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
   JobDir dir = choose_dir(resumed, options, file);
   dir.lock();
+  const bool was_here_before = dir.holds_job();
   if (file.node) {
     check_store(dir, file);
   } else if (resumed && dir.holds_job()) {
@@ -185,7 +186,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
           std::move(etcd),
           dir_is_new,
           resumed.has_value(),
-          resumed && handover.from_start};
+          resumed && handover.from_start,
+          was_here_before};
 }
 
 }  // namespace bw

@@ -13,6 +13,7 @@ struct PreparedJob {
   bool dir_is_new = false;  // we chose it, so nobody expects to find stores there afterwards
   bool resumed = false;
   bool from_start = false;
+  bool was_here_before = false;  // the directory already held the job
 };
 
 // Throws BadInput.

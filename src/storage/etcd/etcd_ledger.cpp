@@ -17,6 +17,9 @@ namespace {
 // Leaves time to hand back what was learned before the ledger's own deadline.
 constexpr Clock::duration call_time = ledger_deadline * 9 / 10;
 
+// All machines make their first read at once. One that gave up early would only add a handshake.
+constexpr Clock::duration patience_in_a_crowd = std::chrono::seconds(1);
+
 // Members that lost their disks can form a quorum that has forgotten what it acknowledged.
 bool follows(const EtcdReply& reply, const EtcdReply& earlier) {
   if (earlier.cluster == 0) return true;
@@ -40,7 +43,7 @@ class EtcdLedger final : public BlockingLedger {
  public:
   explicit EtcdLedger(const LedgerPlace& place)
       : keys_(place.key),
-        reads_(place),
+        reads_(place, patience_in_a_crowd),
         swaps_(place),
         pulses_(place),
         members_(place.endpoints.size()) {}

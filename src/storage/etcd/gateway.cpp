@@ -103,7 +103,8 @@ struct Gateway::Curl {
   std::array<char, CURL_ERROR_SIZE> error{};
 };
 
-Gateway::Gateway(LedgerPlace place) : place_(std::move(place)), patience_(least_patience) {
+Gateway::Gateway(LedgerPlace place, Clock::duration first_patience)
+    : place_(std::move(place)), patience_(std::max(first_patience, least_patience)) {
   BW_REQUIRE(!place_.endpoints.empty());
 }
 

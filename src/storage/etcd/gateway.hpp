@@ -20,7 +20,7 @@ class Gateway {
     bool repeated = false;  // an earlier try may have taken effect, or may still
   };
 
-  explicit Gateway(LedgerPlace place);
+  explicit Gateway(LedgerPlace place, Clock::duration first_patience = {});
   ~Gateway();
 
   // Tries the members in turn until one answers or time is up. Every request must therefore be one
