@@ -90,6 +90,9 @@ class WorkerHost : public Host {
   virtual void enter_callback(BlockId block, Round round) = 0;
   virtual void leave_callback() = 0;
 
+  // Whether there is memory for a replay log of this size. Called very often.
+  virtual bool has_room_for_log(std::uint64_t bytes) = 0;
+
   // Throws BadInput if the re-readable files are not as they were when the job began.
   virtual void check_input() = 0;
 };

@@ -14,7 +14,8 @@ struct Settings {
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
 
-  // What a worker may spend on keeping letters for replay. Beyond it, recovery is by rollback.
+  // The most that a worker spends on keeping letters for replay. Beyond it, recovery is by
+  // rollback.
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
   std::uint64_t chunk_bytes = hand_back_chunk_bytes;
   // How fast a machine is taken to save its state, until a commit has been timed.

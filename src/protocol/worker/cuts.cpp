@@ -101,7 +101,8 @@ void Worker::trim_history() {
   ReplayLog& log = journey_->log;
   const std::size_t bytes = log.bytes() + journey_->values.bytes() + journey_->itinerary->bytes();
   const bool may_keep = settings_.recovery == Recovery::replay;
-  if (log.keeping() && (!may_keep || bytes > settings_.log_budget_bytes)) {
+  const bool has_room = host_.has_room_for_log(bytes) && bytes <= settings_.log_budget_bytes;
+  if (log.keeping() && (!may_keep || !has_room)) {
     if (may_keep) host_.note("log-over-budget", "until the next commit, recovery is by rollback");
     log.give_up();
   }

@@ -50,6 +50,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
     : machines_(file.node ? 1 : file.machines),
       pids_(machines_.size() * (1 + file.processes)),
       destroyed_(machines_.size()),
+      log_claims_(machines_.size() * file.processes),
       meters_(plan.decomposition.block_count(), machines_.size() * file.processes),
       profile_{file.fingerprint, plan.decomposition.grid(), declared_merges(plan),
                meters_.launched_at()},
@@ -64,6 +65,8 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
                           .store = dir.store(name),
                           .log = dir.log(name),
                           .pids = pids_.all().subspan(i * each, each),
+                          .log_claims = log_claims_.all(),
+                          .first_worker = i * file.processes,
                           .meters = &meters_,
                           .marks = meters_.marks().subspan(i * file.processes, file.processes)};
   }

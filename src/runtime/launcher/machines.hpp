@@ -52,7 +52,8 @@ class Machines {
 
   std::vector<Machine> machines_;
   SharedArray<std::atomic<pid_t>> pids_;
-  SharedArray<std::atomic<bool>> destroyed_;  // by machine
+  SharedArray<std::atomic<bool>> destroyed_;            // by machine
+  SharedArray<std::atomic<std::uint64_t>> log_claims_;  // by worker
   Meters meters_;
   Profile profile_;
   fs::path logs_;

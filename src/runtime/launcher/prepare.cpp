@@ -45,8 +45,6 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
                     .schedule = options.schedule,
                     .commit_every = options.commit_every,
                     .recovery = options.recovery};
-  settings.log_budget_bytes =
-      std::min(settings.log_budget_bytes, memory_bytes() / 8 / workers_on_host(file));
   if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins
   return settings;
 }

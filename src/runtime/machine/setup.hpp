@@ -48,6 +48,9 @@ struct MachineSetup {
   fs::path log;
   // Shared with the launcher: the node's pid, then those of its present workers.
   std::span<std::atomic<pid_t>> pids;
+  // Shared with every worker of the host, among which this machine's begin at `first_worker`.
+  std::span<std::atomic<std::uint64_t>> log_claims;
+  std::size_t first_worker = 0;
   const Meters* meters = nullptr;
   std::span<Marks> marks;  // by slot
 };

@@ -11,6 +11,7 @@
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/heap.hpp"
+#include "runtime/machine/log_pool.hpp"
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
 
@@ -18,7 +19,8 @@ namespace bw {
 namespace {
 
 // How long blocks run before their letters go out and the sockets are read.
-const Clock::duration slice = 1us * (std::getenv("BW_TRY_SLICE") ? std::atoi(std::getenv("BW_TRY_SLICE")) : 400);
+const Clock::duration slice =
+    1us * (std::getenv("BW_TRY_SLICE") ? std::atoi(std::getenv("BW_TRY_SLICE")) : 400);
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks.
@@ -33,6 +35,7 @@ class WorkerProcess final : public WorkerHost {
         vitals_(vitals),
         tripwires_(job.tripwires),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
+        log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot),
         meter_(*machine.meters, machine.marks[slot]),
         node_(std::make_shared<Channel>(io_, job.secret.job())),
         remote_(io_, job.secret, worker_name(life, slot), std::move(sockets.remote), from_peer()),
@@ -75,7 +78,8 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void tell_node(FromWorker message) override {
-    const bool is_one_of_many = std::holds_alternative<Saved>(message) && !std::getenv("BW_TRY_NO_BATCH");
+    const bool is_one_of_many =
+        std::holds_alternative<Saved>(message) && !std::getenv("BW_TRY_NO_BATCH");
     node_->send(make_frame(job_.secret.job(), message),
                 is_one_of_many ? Haste::batched : Haste::at_once);
   }
@@ -91,6 +95,8 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void leave_callback() override { vitals_.in_callback.store(false, std::memory_order_release); }
+
+  bool has_room_for_log(std::uint64_t bytes) override { return log_pool_.claim(bytes); }
 
   void check_input() override {
     if (stamp_of_input(job_.plan) == job_.input) return;
@@ -129,6 +135,7 @@ class WorkerProcess final : public WorkerHost {
   Vitals& vitals_;
   std::span<const Tripwire> tripwires_;
   EventLog log_;
+  LogPool log_pool_;
   Meter meter_;
   std::uint64_t stream_ = random_number();
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};

@@ -18,6 +18,7 @@ struct Listener : WorkerHost {
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
   void leave_callback() override {}
   void check_input() override {}
+  bool has_room_for_log(std::uint64_t) override { return true; }
   void tell_node(FromWorker message) override {
     if (const auto* told = std::get_if<Progress>(&message)) progress = *told;
   }

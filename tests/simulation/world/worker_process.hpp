@@ -36,6 +36,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   void enter_callback(BlockId block, Round round) override;
   void leave_callback() override { in_callback_.reset(); }
   void check_input() override {}
+  bool has_room_for_log(std::uint64_t) override { return true; }
 
   void handle(const Action& event);
   void take_turn();

@@ -1,0 +1,31 @@
+#include "runtime/machine/log_pool.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace bw {
+namespace {
+
+constexpr std::uint64_t mb = 1 << 20;
+
+TEST(LogPool, LendsWhatOthersDoNotUseButNeverTakesAnEvenShare) {
+  std::array<std::atomic<std::uint64_t>, 4> claims{};
+  LogPool hot(40 * mb, claims, 0);
+  LogPool cold(40 * mb, claims, 1);
+  EXPECT_TRUE(hot.claim(35 * mb));
+  EXPECT_TRUE(cold.claim(10 * mb));
+  EXPECT_FALSE(hot.claim(36 * mb));
+  EXPECT_TRUE(hot.claim(0));
+  EXPECT_TRUE(cold.claim(40 * mb));
+}
+
+TEST(LogPool, ANewLifeFreesTheClaimOfTheLast) {
+  std::array<std::atomic<std::uint64_t>, 2> claims{};
+  EXPECT_TRUE(LogPool(40 * mb, claims, 0).claim(39 * mb));
+  const LogPool reborn(40 * mb, claims, 0);
+  EXPECT_TRUE(LogPool(40 * mb, claims, 1).claim(39 * mb));
+}
+
+}  // namespace
+}  // namespace bw
