@@ -26,6 +26,10 @@ constexpr double affordable_share_of_links = 0.25;
 constexpr double affordable_links_per_worker = 512;
 constexpr double affordable_beyond_fewest = 1.25;
 
+// Lost blocks go to no more machines than this, if those have a worker for each. Every further one
+// must connect to the neighbors of its blocks, and any of them may be slow to.
+constexpr std::size_t machines_enough_to_replay = 32;
+
 // A worker that holds nothing replays this many times as much as the busiest.
 constexpr double idle_worker_share = 1.5;
 
@@ -143,7 +147,7 @@ Placement deal_out(const Scale& scale, std::uint32_t block_count, std::uint32_t 
   for (std::size_t i = 0; i < machines.size(); ++i) {
     const auto [machine, workers] = machines[i];
     for (const Deal& deal : stripe > 0 ? deal_stripes(scale, pieces[i], workers, stripe)
-                                             : deal_in_laps(scale, pieces[i], workers, laps)) {
+                                       : deal_in_laps(scale, pieces[i], workers, laps)) {
       append(placement, {deal.blocks, {machine, deal.slot}, epoch});
     }
   }
@@ -170,6 +174,22 @@ LinkCount count_links(const Placement& placement, std::span<const Links> exchang
   }
   const auto count = static_cast<double>(exchanges.size());
   return {static_cast<double>(all) / count, static_cast<double>(leaving) / count};
+}
+
+// Leaves in `kept` only the least loaded machines, as many as `count` lost blocks have use for.
+void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines,
+            std::size_t count) {
+  std::map<MachineId, double> loads;
+  for (const auto& [worker, weight] : kept) loads[worker.machine] += weight;
+  std::vector<Capacity> ranked(machines.begin(), machines.end());
+  std::ranges::stable_sort(ranked, {},
+                           [&](Capacity one) { return loads[one.machine] / one.workers; });
+  std::size_t workers = 0;
+  for (std::size_t i = 0; i < ranked.size(); workers += ranked[i++].workers) {
+    if (i < machines_enough_to_replay || workers < count) continue;
+    kept.erase(kept.lower_bound({ranked[i].machine, 0}),
+               kept.upper_bound({ranked[i].machine, UINT16_MAX}));
+  }
 }
 
 // How many of `count` lost blocks each worker takes, given the weight that it keeps.
@@ -267,6 +287,7 @@ Placement spread(const Placement& placement, const BlockRanges& lost, const Plac
   }
   if (moving.empty()) return placement;
   BW_REQUIRE(!kept.empty());
+  narrow(kept, machines, moving.size());
 
   // These pieces count places in `moving`, and not block ids.
   const BlockRange all{BlockId(0), BlockId(moving.size())};

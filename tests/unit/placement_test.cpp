@@ -154,6 +154,19 @@ TEST(Spread, GivesANewcomerMore) {
   EXPECT_EQ(after.find(BlockId(44)).worker.machine, MachineId(4));
 }
 
+TEST(Spread, UsesFewMachinesWhereTheyHaveAWorkerForEachBlock) {
+  std::vector<Capacity> machines = cluster(256, 16);
+  const Placement before = place(65'536, {}, machines, Epoch(1));
+  machines.erase(machines.begin());
+  const Placement after = spread(before, {range(0, 256)}, {}, machines, Epoch(2));
+  std::set<MachineId> takers;
+  for (BlockId block; block < BlockId(256); ++block.value) {
+    takers.insert(after.find(block).worker.machine);
+  }
+  EXPECT_EQ(takers.size(), 32U);
+  EXPECT_EQ(loads(after, machines, Epoch(2)).back(), 1);
+}
+
 TEST(Placement, StaysSmallAtFullScale) {
   std::vector<Capacity> machines = cluster(128, 32);
   Placement placement = place(65'536, {}, machines, Epoch(1));

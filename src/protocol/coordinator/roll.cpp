@@ -135,18 +135,19 @@ std::vector<MachineId> Roll::outcasts(const View& view) {
     contacts_.at(view.member(to).node.name).cut_from.insert(from);
   }
 
-  // Whoever is in the most quarrels goes first. Of two, one with blocks goes before one that only
-  // has copies to give, and the coordinator's machine last.
+  // Whoever has been cut off from the most machines goes first: one with a bad link meets new peers
+  // in each epoch, and must not have each of them evicted in turn. Of two, one with blocks goes
+  // before one that only has copies to give, and the coordinator's machine last.
   std::vector<MachineId> outcasts;
   while (!quarrels.empty()) {
     std::map<MachineId, int> count;
     for (const auto& [from, to] : quarrels) ++count[from], ++count[to];
-    const MachineId worst =
-        std::ranges::max_element(count, {}, [&](const auto& entry) {
-          const Contact& contact = of(view.member(entry.first));
-          return std::tuple(entry.second, contact.report->progress.slowest.has_value(),
-                            contact.node.boot != context_.self.boot);
-        })->first;
+    const MachineId worst = std::ranges::max_element(count, {}, [&](const auto& entry) {
+                              const Contact& contact = of(view.member(entry.first));
+                              return std::tuple(contact.cut_from.size(), entry.second,
+                                                contact.report->progress.slowest.has_value(),
+                                                contact.node.boot != context_.self.boot);
+                            })->first;
     outcasts.push_back(worst);
     std::erase_if(quarrels,
                   [&](auto& pair) { return pair.first == worst || pair.second == worst; });
