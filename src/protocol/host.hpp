@@ -97,8 +97,8 @@ class WorkerHost : public Host {
   virtual void check_input() = 0;
 };
 
-// Messages between nodes may be lost: the protocol repeats itself. Word of a broken connection
-// only makes it react sooner.
+// Messages between nodes may be lost, but not damaged: the protocol repeats itself. Word of a
+// broken connection only makes it react sooner.
 class NodeHost : public Host {
  public:
   virtual std::uint64_t random() = 0;

@@ -39,7 +39,7 @@ class Node {
 
   void on_record(const Record& before);
   void on_directive(Directive directive);
-  void on_blob(BlobGiven given);
+  void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void begin_life();
   void give_orders();

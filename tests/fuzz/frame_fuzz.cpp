@@ -54,7 +54,7 @@ std::vector<Bytes> seeds() {
   std::string stream;
   for (const std::size_t size : {0, 10, 300, 17'000, 1}) {
     const Bytes message = Bytes::copy_of(std::string(size, 'm'));
-    for (const Bytes& piece : make_frame(job, message)) stream += piece.text();
+    for (const Bytes& piece : make_frame(job, message).take_pieces()) stream += piece.text();
     streams.push_back(Bytes::copy_of(stream));
   }
   return streams;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <asio/post.hpp>
+
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
 
@@ -63,6 +65,20 @@ TEST_F(Connection, WaitsForABusyPeerBeforeTheGreetingAndWithAFullWindow) {
   EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large}));
 }
 
+TEST_F(Connection, ALargeFrameKeepsItsPlaceAndLetsOtherWorkRunMeanwhile) {
+  listen();
+  dial(secret_, "worker");
+  run_until_received(1);
+  const Bytes large = Bytes::copy_of(std::string(5 * segment_bytes, 'x'));
+  dialer_->send(make_frame(secret_.job(), large));
+  dialer_->send(make_frame(secret_.job(), Bytes::copy_of("last")));
+  std::uint64_t unwritten_at_heartbeat = 0;
+  asio::post(our_io_, [&] { unwritten_at_heartbeat = dialer_->queued_bytes(); });
+  run_until_received(3);
+  EXPECT_GT(unwritten_at_heartbeat, large.size());
+  EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large, Bytes::copy_of("last")}));
+}
+
 TEST_F(Connection, DialsAgainInSilenceIfItsGreetingIsDropped) {
   dial(secret_, "worker");
   while (!Fd(accept(listening_.get(), nullptr, nullptr))) our_io_.run_for(1ms);
@@ -99,7 +115,8 @@ TEST_F(Connection, BreaksWhenAFrameIsDamaged) {
   listen();
   dial(secret_, "worker");
   const Frame frame = make_frame(secret_.job(), Bytes::copy_of("second"));
-  frame.back().data()[frame.back().size() - 1] ^= std::byte{1};
+  const Bytes last = Frame(frame).take_pieces().back();  // the same memory
+  last.data()[last.size() - 1] ^= std::byte{1};
   dialer_->send(frame);
   run_until_received(2);
   EXPECT_TRUE(broken_);

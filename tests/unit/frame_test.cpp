@@ -12,7 +12,9 @@ using Message = std::vector<Bytes>;
 
 std::string stream_of(const Message& message, JobId id = job) {
   std::string stream;
-  for (const Bytes& piece : make_frame(id, message)) stream += piece.text();
+  Frame frame = make_frame(id, message);
+  while (!frame.sealed()) frame.seal_segment();
+  for (const Bytes& piece : std::move(frame).take_pieces()) stream += piece.text();
   return stream;
 }
 
@@ -53,7 +55,8 @@ TEST(Frame, SurvivesAnyCuttingOfTheStream) {
 
 TEST(Frame, RefersToLargeBytesWithoutCopying) {
   const Bytes large = Bytes::copy_of(std::string(100000, 'x'));
-  EXPECT_EQ(std::ranges::count(make_frame(job, Message{large}), large.data(), &Bytes::data), 1);
+  const std::vector<Bytes> pieces = make_frame(job, Message{large}).take_pieces();
+  EXPECT_EQ(std::ranges::count(pieces, large.data(), &Bytes::data), 1);
 }
 
 TEST(Frame, AnyFlippedBitIsCaught) {
@@ -62,6 +65,25 @@ TEST(Frame, AnyFlippedBitIsCaught) {
     std::string damaged = stream;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
     EXPECT_THROW(parse(damaged, 1000), Malformed) << bit;
+  }
+}
+
+TEST(Frame, ALargeBodyIsCheckedInSegmentsOfWhichEachCounts) {
+  constexpr std::size_t framing_bytes = 8;  // a count, a length and padding
+  for (const std::size_t body_bytes :
+       {segment_bytes, segment_bytes + 1, 2 * segment_bytes, 2 * segment_bytes + 300}) {
+    const Message message = {Bytes::copy_of(std::string(body_bytes - framing_bytes, 'x'))};
+    EXPECT_EQ(make_frame(job, message).sealed(), body_bytes == segment_bytes);
+    std::string stream = stream_of(message);
+    ASSERT_EQ(stream.size(), sizeof(FrameHeader) + body_bytes);
+    for (const std::size_t read_bytes : {70'000, 1 << 30}) {
+      EXPECT_TRUE(parse(stream + stream, read_bytes, body_bytes) == std::vector(2, message));
+    }
+    for (const std::size_t at : {std::size_t{100}, stream.size() / 2, stream.size() - 1}) {
+      stream[at] = 'y';
+      EXPECT_THROW(parse(stream, 70'000, body_bytes), Malformed) << at;
+      stream[at] = 'x';
+    }
   }
 }
 

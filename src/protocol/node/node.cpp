@@ -70,7 +70,7 @@ void Node::on_message(NodeMessage message) {
   } else if (const auto* echo = std::get_if<Echo>(&message)) {
     if (coordinator_) coordinator_->on_echo(*echo);
   } else {
-    on_blob(std::get<BlobGiven>(std::move(message)));
+    on_blob(std::get<BlobGiven>(message));
   }
 }
 
@@ -138,8 +138,9 @@ void Node::on_directive(Directive directive) {
   report();
 }
 
-void Node::on_blob(BlobGiven given) {
-  if (given.blob && hash_of(*given.blob) != given.hash) given.blob.reset();
+// Its sender's store checked it against its hash, and the frame guarded it from there. Hashing a
+// large blob again here would hold up the heartbeat.
+void Node::on_blob(const BlobGiven& given) {
   for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
 }
 

@@ -10,7 +10,7 @@ namespace bw {
 // gives up: its owner drops it when they are no longer wanted.
 class Transfer {
  public:
-  // Gets each blob once, checked against its hash. It calls `done` when it has room for more.
+  // Gets each blob once. It calls `done` when it has room for more.
   using Sink = std::function<void(Hash, Bytes, std::function<void()> done)>;
 
   Transfer(NodeContext& context, Sink sink) : context_(context), sink_(std::move(sink)) {}

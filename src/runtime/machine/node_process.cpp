@@ -15,9 +15,10 @@
 namespace bw {
 namespace {
 
-// Messages to a node that has left this much unread are dropped.
-constexpr std::uint64_t most_queued_bytes(Lane lane) {
-  return lane == Lane::control ? 4 << 20 : 512 << 20;
+// A message to a node that has left this much unread is dropped. The wait for a lost blob grows
+// with its size, so a large one may queue behind others of its kind.
+constexpr std::uint64_t most_queued_bytes(Lane lane, std::uint64_t message_bytes) {
+  return lane == Lane::control ? 4 << 20 : (512 << 20) + 16 * message_bytes;
 }
 
 volatile std::sig_atomic_t asked_to_stop = 0;
@@ -95,10 +96,10 @@ class NodeProcess final : public NodeHost {
     }
     std::shared_ptr<Dialer>& dialer = dialers_[{node, lane}];
     if (!dialer) dialer = dial(node, lane);
-    if (dialer->queued_bytes() > most_queued_bytes(lane)) return;
+    Frame frame = make_frame(job_.secret.job(), message);
+    if (dialer->queued_bytes() > most_queued_bytes(lane, frame.bytes())) return;
     const bool is_one_of_many = std::holds_alternative<BlobGiven>(message) && !std::getenv("BW_TRY_NO_BATCH");
-    dialer->send(make_frame(job_.secret.job(), message),
-                 is_one_of_many ? Haste::batched : Haste::at_once);
+    dialer->send(std::move(frame), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
  private:

@@ -29,6 +29,7 @@ void Channel::close() {
   socket_.set_option(asio::socket_base::linger(true, 0), ignored);
   socket_.close(ignored);
   writable_ = false;
+  held_.clear();
   queue_.clear();
   queued_bytes_ = 0;
 }
@@ -67,10 +68,25 @@ void Channel::on_read(const asio::error_code& error, std::size_t count) {
 }
 
 void Channel::send(Frame frame, Haste haste) {
-  for (Bytes& piece : frame) {
-    queued_bytes_ += piece.size();
-    queue_.push_back(std::move(piece));
-  }
+  queued_bytes_ += frame.bytes();
+  if (frame.sealed() && held_.empty()) return enqueue(std::move(frame), haste);
+  if (held_.empty()) seal_later();
+  held_.push_back(std::move(frame));
+}
+
+// A segment at a time, so that timers and other sockets get their turn in between.
+void Channel::seal_later() {
+  asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
+    if (!held_.empty() && !held_.front().sealed()) held_.front().seal_segment();
+    for (; !held_.empty() && held_.front().sealed(); held_.pop_front()) {
+      enqueue(std::move(held_.front()), Haste::at_once);
+    }
+    if (!held_.empty()) seal_later();
+  });
+}
+
+void Channel::enqueue(Frame frame, Haste haste) {
+  for (Bytes& piece : std::move(frame).take_pieces()) queue_.push_back(std::move(piece));
   if (!writable_) return;
   if (haste == Haste::at_once || queued_bytes_ >= most_batched_bytes) return write();
   if (std::exchange(batching_, true)) return;
@@ -83,7 +99,9 @@ void Channel::send(Frame frame, Haste haste) {
 // Straight to sendmsg: Asio gathers only 64 pieces at a time, and would complete through its queue.
 void Channel::write() {
   writable_ = true;
-  while (!queue_.empty()) {
+  for (const std::uint64_t before = queued_bytes_; !queue_.empty();) {
+    // A receiver that keeps up would otherwise hold us here for the whole of a large frame.
+    if (before - queued_bytes_ >= segment_bytes) return write_when_ready();
     std::array<iovec, IOV_MAX> pieces;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     const std::size_t count = std::min(queue_.size(), pieces.size());
     for (std::size_t i = 0; i < count; ++i) pieces[i] = {queue_[i].data(), queue_[i].size()};
@@ -93,17 +111,21 @@ void Channel::write() {
       drop_written(written);
       continue;
     }
-    writable_ = false;
     if (errno == EAGAIN || errno == EINTR || errno == ENOBUFS || errno == ENOMEM) {
-      socket_.async_wait(Socket::wait_write, [self = shared_from_this()](const asio::error_code&) {
-        if (self->socket_.is_open()) self->write();
-      });
-    } else {
-      asio::post(socket_.get_executor(),
-                 [self = shared_from_this(), error = errno] { self->end(std::strerror(error)); });
+      return write_when_ready();
     }
+    writable_ = false;
+    asio::post(socket_.get_executor(),
+               [self = shared_from_this(), error = errno] { self->end(std::strerror(error)); });
     return;
   }
+}
+
+void Channel::write_when_ready() {
+  writable_ = false;
+  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](const asio::error_code&) {
+    if (self->socket_.is_open()) self->write();
+  });
 }
 
 void Channel::drop_written(std::size_t count) {

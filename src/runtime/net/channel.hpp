@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "runtime/net/frame.hpp"
@@ -32,13 +33,17 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   void read();
   void on_read(const asio::error_code& error, std::size_t count);
+  void seal_later();
+  void enqueue(Frame frame, Haste haste);
   void write();
+  void write_when_ready();
   void drop_written(std::size_t count);
   void end(std::string_view why);
 
   Socket socket_;
   Handlers handlers_;
   FrameParser parser_;
+  std::list<Frame> held_;  // a large one that is being sealed, and those sent after it
   std::deque<Bytes> queue_;
   std::uint64_t queued_bytes_ = 0;
   bool writable_ = false;

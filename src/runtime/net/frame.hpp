@@ -19,11 +19,30 @@ struct FrameHeader {
   std::uint64_t checksum = 0;  // of the fields above, so that the length can be trusted
 };
 
-// A frame's bytes, in pieces: large Bytes inside the message are referred to, not copied.
-using Frame = std::vector<Bytes>;
+// A body is checksummed a segment at a time, each seeded with the last one's checksum. So neither
+// end is held up by a frame of gigabytes, which would cost a node its heartbeats.
+inline constexpr std::size_t segment_bytes = 8 << 20;
 
-// `written` has room for the header, followed by a Writer's output.
-Frame seal_frame(JobId job, const Bytes& written, Writer::Splices splices);
+// A frame's bytes, in pieces: large Bytes inside the message are referred to, not copied.
+class Frame {
+ public:
+  // `written` has room for the header, followed by a Writer's output. Seals the first segment.
+  Frame(JobId job, const Bytes& written, Writer::Splices splices);
+
+  // It may be sent only once it is sealed.
+  bool sealed() const { return sealed_bytes_ == header_.body_bytes; }
+  void seal_segment();
+
+  std::uint64_t bytes() const { return sizeof header_ + header_.body_bytes; }
+  std::vector<Bytes> take_pieces() && { return std::move(pieces_); }
+
+ private:
+  std::vector<Bytes> pieces_;
+  FrameHeader header_;
+  std::uint64_t sealed_bytes_ = 0;
+  std::size_t next_piece_ = 0;  // where the next segment begins
+  std::size_t next_offset_ = sizeof header_;
+};
 
 Frame make_frame(JobId job, const auto& message) {
   Writer::Splices splices;
@@ -31,7 +50,7 @@ Frame make_frame(JobId job, const auto& message) {
   measure(message);
   const Bytes written(sizeof(FrameHeader) + measure.size());
   Writer(written.data() + sizeof(FrameHeader), &splices)(message);
-  return seal_frame(job, written, std::move(splices));
+  return {job, written, std::move(splices)};
 }
 
 // Cuts a stream into the bodies of its frames, each in a buffer of its own.
@@ -50,6 +69,7 @@ class FrameParser {
 
  private:
   void begin_body(const std::byte* header);
+  void check_segments();
   void end_body(const OnBody& on_body);
 
   JobId job_;
@@ -59,7 +79,9 @@ class FrameParser {
   bool in_body_ = false;
   Bytes body_;
   std::size_t filled_ = 0;
-  std::uint64_t body_checksum_ = 0;
+  std::size_t checked_ = 0;
+  std::uint64_t checksum_ = 0;  // of that much
+  std::uint64_t promised_checksum_ = 0;
 };
 
 }  // namespace bw
