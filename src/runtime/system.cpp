@@ -124,18 +124,7 @@ std::optional<std::string> read_file(const fs::path& path) {
 }
 
 void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode) {
-  const std::string doing = "write " + path.string();
-  const std::string draft = path.string() + ".new";
-  unlink(draft.c_str());
-  const Fd file(checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), doing));
-  while (!text.empty()) {
-    text.remove_prefix(checked(write(file.get(), text.data(), text.size()), doing));
-  }
-  if (durable == Durable::yes) checked(fsync(file.get()), doing);
-  checked(rename(draft.c_str(), path.c_str()), doing);
-  if (durable == Durable::no) return;
-  const Fd folder(open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  checked(fsync(folder.get()), doing);
+  if (!storage::try_replace_file(path, text, durable, mode)) throw_errno("write " + path.string());
 }
 
 std::string host_name() {

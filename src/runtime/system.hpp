@@ -14,6 +14,8 @@
 #include <string>
 #include <utility>
 
+#include "storage/file.hpp"
+
 namespace bw {
 
 namespace fs = std::filesystem;
@@ -81,7 +83,7 @@ char thread_state(pid_t process, pid_t thread);
 std::optional<std::string> read_file(const fs::path& path);
 
 // The file appears whole or not at all, and only its owner can read it if `mode` says so.
-enum class Durable : bool { no, yes };
+using storage::Durable;
 void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode = 0644);
 
 std::string host_name();

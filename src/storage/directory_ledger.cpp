@@ -55,7 +55,7 @@ class DirectoryLedger final : public BlockingLedger {
 
   void write_pulse(const Bytes& pulse) override {
     if (durable_version_ == 0) make_directory();
-    replace_file(dir_ / "pulse", seal(pulse_version, pulse).text());
+    try_replace_file(dir_ / "pulse", seal(pulse_version, pulse).text(), Durable::no);
   }
 
  private:

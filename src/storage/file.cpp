@@ -33,14 +33,6 @@ bool transfer_all(auto call, int fd, auto* data, std::uint64_t size, std::uint64
   return true;
 }
 
-bool write_and_rename(const Path& path, unsigned mode, auto fill) {
-  const Path scratch = scratch_name(path);
-  const bool written = fill(File(scratch, O_WRONLY | O_CREAT | O_EXCL, mode));
-  if (written && ::rename(scratch.c_str(), path.c_str()) == 0) return true;
-  ::unlink(scratch.c_str());
-  return false;
-}
-
 }  // namespace
 
 std::optional<FileStatus> status_of(const Path& path) {
@@ -116,13 +108,19 @@ Path scratch_name(const Path& path) {
   return fmt::format("{}.{:016x}.tmp", path.native(), random);
 }
 
-bool replace_file(const Path& path, std::string_view content) {
-  return write_and_rename(path, 0666, [&](const File& file) { return file.write(0, content); });
-}
-
-bool save_private_file(const Path& path, std::string_view content) {
-  const auto fill = [&](const File& file) { return file.write(0, content) && file.sync(); };
-  return write_and_rename(path, 0600, fill) && sync_directory(path.parent_path());
+bool try_replace_file(const Path& path, std::string_view content, Durable durable, unsigned mode) {
+  const Path scratch = scratch_name(path);
+  const auto write = [&] {
+    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, mode);
+    return file && file.write(0, content) && (durable == Durable::no || file.sync());
+  };
+  if (write() && ::rename(scratch.c_str(), path.c_str()) == 0) {
+    return durable == Durable::no || sync_directory(std::filesystem::absolute(path).parent_path());
+  }
+  const int reason = errno;
+  ::unlink(scratch.c_str());
+  errno = reason;
+  return false;
 }
 
 bool sync_directory(const Path& dir) {

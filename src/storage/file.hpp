@@ -67,11 +67,10 @@ std::optional<std::uint64_t> number_in(std::string_view name, std::string_view p
 // A name beside `path` that no other writer, on any machine, will pick.
 Path scratch_name(const Path& path);
 
-// Readers see the old content or the new. Not durable.
-bool replace_file(const Path& path, std::string_view content);
-
-// The same, but durable, and only its owner can read it.
-bool save_private_file(const Path& path, std::string_view content);
+// Readers see the old content or the new, however many write at once. On failure, errno says why.
+enum class Durable : bool { no, yes };
+bool try_replace_file(const Path& path, std::string_view content, Durable durable,
+                      unsigned mode = 0666);
 
 bool sync_directory(const Path& dir);
 

@@ -53,7 +53,7 @@ bool save_pem(const Path& path, auto write) {
   BW_REQUIRE(memory && write(memory.get()) == 1);
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
-  return save_private_file(path, std::string_view(text, size));
+  return try_replace_file(path, std::string_view(text, size), Durable::yes, 0600);
 }
 
 bool save_certificate(const Path& path, const Identity& of) {
