@@ -13,6 +13,7 @@
 #include <blockwork/bytes.hpp>
 #include <blockwork/detail/fields.hpp>
 #include <blockwork/errors.hpp>
+#include <blockwork/varint.hpp>
 #include <chrono>
 #include <complex>
 #include <cstdint>
@@ -147,8 +148,7 @@ class Writer {
   }
 
   void length(std::uint64_t number) {
-    for (; number >= 0x80; number >>= 7) write(static_cast<std::uint8_t>(number | 0x80));
-    write(static_cast<std::uint8_t>(number));
+    write_varint(number, [this](std::uint8_t byte) { write(byte); });
   }
 
   void write(const Bytes& bytes) {
@@ -216,13 +216,7 @@ class Reader {
   }
 
   std::uint64_t number() {
-    std::uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = static_cast<std::uint64_t>(*take(1));
-      value |= (byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
-    }
-    throw Malformed("a length has too many digits");
+    return read_varint([this] { return *take(1); });
   }
 
   std::size_t length(std::size_t element_bytes) {

@@ -1,6 +1,8 @@
 #include "layout/placement.hpp"
 
 #include <algorithm>
+#include <blockwork/varint.hpp>
+#include <utility>
 
 #include "core/require.hpp"
 
@@ -8,20 +10,16 @@ namespace bw {
 namespace {
 
 void put(std::vector<std::uint8_t>& out, std::uint64_t number) {
-  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<std::uint8_t>(number | 0x80));
-  out.push_back(static_cast<std::uint8_t>(number));
+  write_varint(number, [&](std::uint8_t byte) { out.push_back(byte); });
 }
 
 std::uint64_t take(std::span<const std::uint8_t>& in, std::uint64_t most) {
-  std::uint64_t number = 0;
-  for (int shift = 0; shift < 40 && !in.empty(); shift += 7) {
-    const std::uint64_t byte = in.front();
-    in = in.subspan(1);
-    number |= (byte & 0x7f) << shift;
-    if (byte < 0x80 && number <= most) return number;
-    if (byte < 0x80) break;
-  }
-  throw Malformed("a placement holds a number that is cut off or too large");
+  const std::uint64_t number = read_varint([&] {
+    if (in.empty()) throw Malformed("a placement ends in the middle of a number");
+    return std::exchange(in, in.subspan(1)).front();
+  });
+  if (number > most) throw Malformed("a placement holds a number that is too large");
+  return number;
 }
 
 }  // namespace
