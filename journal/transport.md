@@ -24,6 +24,16 @@ behind its proof, a dropped greeting would lose them and evict a healthy machine
 (challenge, hello, proof) and frames wait for its proof. A greeting that is dropped has lost nothing, and is tried again
 without a word to the protocol. A wrong hello gets a blank proof, so that a stale address fails at once.
 
+## Frames of gigabytes
+A node passes on whole states, on the thread that sends its heartbeats. It used to checksum each in one piece as it came
+in, hash it again, checksum it on the way out, and write for as long as the receiver kept up. On a busy shared host, the
+drill with states of 3 GB had its coordinator replaced and a live machine evicted; with 4 GB it lost touch with one.
+
+Cutting blobs up in the protocol would have needed reassembly, and a rule for lost pieces. Instead a body is checksummed in
+segments of 8 MiB, each seeded with the last, and the event loop turns between segments and after writing one. The second
+hash is gone: the store checks a blob as it reads it, and the frame guards it from there. In the same two runs nobody then
+fell silent, for the 60 and 83 s after which we stopped them. Allocating and freeing such a buffer is still done in one piece.
+
 ## Spinning, the slice, and Unix sockets
 Switches for these are in "Add switches to time spinning, the length of a slice and Unix sockets" (a02a076). The drill on
 2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. Seconds, median (best) of 5 alternating

@@ -67,6 +67,14 @@ def test_death_in_round_3_of_a_merge_of_4_rounds(jobs, fault):
     assert outcome["recoveries"] >= 1 and outcome["blocks_moved"] >= 256 // 4
 
 
+def test_states_and_letters_of_several_segments_are_copied_and_restored(jobs):
+    load = "--blocks 1,1,3 --rounds 3 --state-bytes 20000000 --ghost-bytes 10000000"
+    job = jobs.start("drill", load, "--machines 3 --processes 1 --commit every --kill m1@3")
+    outcome = job.outcome()
+    assert outcome["answer"] == drill_answer(load)
+    assert outcome["commits"] >= 1 and outcome["recoveries"] >= 1
+
+
 def test_a_job_that_is_down_to_one_machine_finishes_and_says_so(jobs):
     job = jobs.start("drill", SHORT_LOAD, "--machines 2 --processes 2 --commit every --kill m1@4")
     assert job.outcome()["answer"] == drill_answer(SHORT_LOAD)
