@@ -24,7 +24,8 @@ slow one gets d rounds ahead.
 
 Sending it down the merge tree block by block would have needed no new code, but a worker with many
 runs of blocks would get the same value many times. So values go down a tree of workers instead
-(`ValueTree`), and each worker *asks* the one above it. Pushing would save one small message, but
+(`ValueTree`: one relay on each machine, a fan-out from the cost model, large values in chunks), and
+each worker *asks* the one above it. Pushing would save one small message, but
 after a failure somebody would have to work out who had missed what; with asking, everyone simply
 asks again. The request goes out while the merge is still climbing, so it adds no latency.
 A merge that is the last step is not handed back at all, which keeps the catalog off the network.
@@ -42,6 +43,6 @@ end. Blocks that received nothing are not called in either design.
 The number of rounds in a merge depends on its schedule, and the schedule on measurements, which
 differ from run to run. Sending the choice along with a merged value would make that value differ in
 a replay, and look like a callback that is not deterministic. So the first worker to reach a merge
-reports a sample, the coordinator chooses, and the choice goes into the ledger for good. This puts
-the coordinator on the path of one round for each merge in the plan (not each time that it runs):
+reports a sample, the coordinator chooses by [a cost model](merge-cost-model.md), and the choice goes
+into the ledger for good. This puts the coordinator on the path of one round for each merge in the plan (not each time that it runs):
 one swap of the ledger, overlapped with the wait for slower workers.

@@ -15,7 +15,7 @@ first plan named cereal.
 - No private library may show through the public headers, and an analyst's types are serialized in
   the analyst's own translation unit.
 
-**Choice.** `serialize.hpp`, under 300 lines. Plain structs are taken apart with structured bindings,
+**Choice.** One header, `serialize.hpp`. Plain structs are taken apart with structured bindings,
 so they need no code at all; other classes need cereal's familiar one line. We did not measure the
 two against each other: the reasons are not about speed.
 

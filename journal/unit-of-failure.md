@@ -30,9 +30,14 @@ Letters between survivors just arrive. The safe path is the case in which every 
 the two paths share all their code except the log. A worker that misses an epoch needs no catching
 up either: it compares the stamps with the last epoch that it knew.
 
-## A star, not a tree
+## A star for reports, a tree for records
 
 Nodes talk straight to the coordinator, and workers to their node. At 1,000 machines that is 5,000
 small reports a second. A deeper tree would have needed a way around a dead node inside it, which is
 exactly when it matters. Reports and directives carry whole state, so a lost one needs no resending
 and a new coordinator needs no handover.
+
+At first the records of the ledger went the same way. That was a wrong guess: a record grows with the
+job, and the coordinator sent it once for each machine ([simulator.md](simulator.md#at-full-scale)).
+Records now go down a tree of nodes. The way around a dead node is the star: the coordinator tells
+directly any node whose reports show that it is still behind.

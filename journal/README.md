@@ -1,0 +1,43 @@
+# The journal
+
+Why Blockwork is as it is. Each page gives the problem, the options with what was measured, and what
+failed. Figures belong to the commit and the machine that the page names.
+
+## The protocol
+| page | decision |
+| --- | --- |
+| [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
+| [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
+| [placement](placement.md) | One stretch of blocks for each machine, a few runs for each worker, and lost blocks spread over all. |
+| [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
+| [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
+
+## Bytes, disks and processes
+| page | decision |
+| --- | --- |
+| [serialization](serialization.md) | A serializer of our own, so that equal values give equal bytes and large ones are not copied. |
+| [transport](transport.md) | One thread for callbacks and sockets; the peer's kernel tells a cut from a busy peer. |
+| [store](store.md) | Copies go in pack files with no index, not in a file each. |
+| [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
+| [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |
+| [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |
+
+## What the analyst sees
+| page | decision |
+| --- | --- |
+| [python](python.md) | State stays a live object, pickled only for a commit, and the interpreter is forked. |
+| [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
+| [report](report.md) | Costs and times reach the launcher through shared memory. |
+
+## The census
+| page | decision |
+| --- | --- |
+| [census-plan](census-plan.md) | A fixed number of rounds, however many blocks an eddy crosses. |
+| [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
+| [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
+
+## Testing
+| page | decision |
+| --- | --- |
+| [simulator](simulator.md) | Judge by a serial model and by the disks, never by the protocol's own books. |
+| [fault-campaigns](fault-campaigns.md) | Faults on real processes in namespaces, and the defects that only they found. |
