@@ -11,7 +11,7 @@ LAYOUT = "--machines 4 --processes 4"
 HEAVY = "--blocks 16,16,16 --rounds 200 --state-bytes 262144 --passes 4 --merge-every 20"
 FINE = "--blocks 64,32,32 --rounds 600 --ghost-bytes 256 --state-bytes 1024"
 HOT = "--blocks 16,16,16 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot"
-PLAIN = "--blocks 16,16,16 --rounds 200 --passes 16 --merge-every 20"
+PLAIN = "--blocks 8,16,16 --rounds 100 --state-bytes 32768 --passes 128 --merge-every 20"
 
 
 @functools.cache

@@ -3,8 +3,16 @@ import filecmp
 import functools
 import random
 import sys
+from concurrent.futures import ProcessPoolExecutor
+from types import SimpleNamespace
+
+import netCDF4
+import numpy
 
 from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed, watch_memory
+
+sys.path.insert(0, str(ROOT / "reference"))
+import census  # noqa: E402
 
 REFERENCE = [sys.executable, ROOT / "reference/census.py"]
 SMALL, DESK = "4,8,1024,2048", "16,16,1024,2048"
@@ -20,35 +28,46 @@ def ocean(size):
     return file
 
 
-class Checker:
-    """Checks a catalog with the reference, unless it is the very one that it has checked already."""
+def expected_catalog(file):
+    options = SimpleNamespace(files=[file], u="u", v="v", smooth=8, sigma=0.2, threshold=None, min_cells=4,
+                              zero_is_land=False)
+    with netCDF4.Dataset(file) as opened, numpy.errstate(invalid="ignore"):
+        grid = census.Grid(opened, "u")
+        return census.census(options, grid), grid
 
-    def __init__(self, file, name):
-        self.file, self.catalog, self.checked = file, SCRATCH / f"{name}.csv", SCRATCH / f"{name}-checked.csv"
-        self.checked.unlink(missing_ok=True)
+
+class Judge:
+    """Checks catalogs against the reference's, which takes minutes and so is made on a spare core."""
+
+    def __init__(self, file):
+        self.expected = ProcessPoolExecutor(1).submit(expected_catalog, file)
+        self.catalogs = []
+
+    def next_catalog(self):
+        self.catalogs.append(SCRATCH / f"catalog-{len(self.catalogs)}.csv")
+        return self.catalogs[-1]
 
     def check(self):
-        if not (self.checked.exists() and filecmp.cmp(self.catalog, self.checked, shallow=False)):
-            timed([*REFERENCE, self.file, "--smooth", 8, "--check", self.catalog])
-        self.catalog.replace(self.checked)
+        expected, grid = self.expected.result()
+        while self.catalogs:
+            difference = census.first_difference(expected, self.catalogs.pop(), grid)
+            expect(difference is None, difference)
 
 
 @functools.cache
-def checker(size, name):
-    return Checker(ocean(size), f"{name}-{size}")
+def judge(size):
+    return Judge(ocean(size))
 
 
 def on_blockwork(size, options, meanwhile=None):
-    judge = checker(size, "blockwork")
-    seconds, outcome = run_job(["census", judge.file, "-o", judge.catalog, *options.split()], meanwhile)
-    judge.check()
-    return seconds
+    return run_job(["census", ocean(size), "-o", judge(size).next_catalog(), *options.split()], meanwhile)[0]
 
 
 def reference():
     ours, theirs = alternate(
         lambda: on_blockwork(SMALL, "--smooth 8 --machines 2 --processes 1"),
         lambda: timed([*REFERENCE, ocean(SMALL), "--smooth", 8, "-o", SCRATCH / "reference.csv"])[0])
+    judge(SMALL).check()
     gain = theirs.median / ours.median
     row("census of 537 MB, 2 machines of 1 worker", f"{ours}; reference {theirs}; {gain:.0f} times",
         "24 times", gain >= 24)
@@ -56,13 +75,11 @@ def reference():
 
 def dask():
     def on_dask():
-        judge = checker(DESK, "dask")
-        seconds, _ = timed([sys.executable, ROOT / "bench/dask_census.py", judge.file, "--smooth", 8,
-                            "--workers", 16, "-o", judge.catalog])
-        judge.check()
-        return seconds
+        return timed([sys.executable, ROOT / "bench/dask_census.py", ocean(DESK), "--smooth", 8, "--workers", 16,
+                      "-o", judge(DESK).next_catalog()])[0]
 
     ours, theirs = alternate(lambda: on_blockwork(DESK, DESK_OPTIONS), on_dask)
+    judge(DESK).check()
     gain = theirs.median / ours.median
     row("census at desk size, 4.3 GB", f"{ours}; Dask {theirs}; {gain:.1f} times", "10 times", gain >= 10)
 
@@ -70,6 +87,7 @@ def dask():
 def memory():
     peaks = []
     alternate(lambda: on_blockwork(DESK, DESK_OPTIONS, watch_memory(peaks)))
+    judge(DESK).check()
     peak, processes = max(peaks)
     allowed = 1.5 * ocean(DESK).stat().st_size + 30e6 * processes
     row("peak memory of the census at desk size", f"{peak / 1e9:.2f} GB in {processes} processes",
