@@ -11,7 +11,7 @@ import numpy
 
 from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed, watch_memory
 
-sys.path.insert(0, str(ROOT / "reference"))
+sys.path.append(str(ROOT / "reference"))
 import census  # noqa: E402
 
 REFERENCE = [sys.executable, ROOT / "reference/census.py"]
