@@ -69,10 +69,12 @@ def test_a_copy_returns_on_a_full_disk(cluster, drill):
 
 def test_bad_copies_do_not_end_a_pause_but_the_operator_can(cluster, load):
     m0, m1, m2 = cluster.build(load).start()
-    cluster.wait_for_commit()
+    old_round = cluster.wait_for_commit()["committed_round"]
     go_back = disks.back_up(m1.store)
     cluster.wait_for_commit()
     cluster.wait_for_commit()
+    # A merge leaves states as they were, so an old copy stays good until its 7 rounds are over.
+    cluster.wait_for(lambda status: status["committed_round"] > old_round + 7, advance=True)
     assert not cluster.restart()
     lose_all_but(cluster, m0)
     go_back(m1.store)
