@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "../commands.hpp"
+#include "blockwork/commands.hpp"
 #include "history.hpp"
 
 namespace command {
