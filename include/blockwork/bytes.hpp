@@ -49,16 +49,6 @@ class Bytes {
   // Lengthens a buffer that is still being filled, and returns the new part. May move the rest.
   std::byte* extend(std::size_t more);
 
-  // Empties it. A buffer of up to `most_bytes` that nobody else uses is kept, for extend() to fill.
-  void clear(std::size_t most_bytes) {
-    if (buffer_ == nullptr || buffer_->capacity > most_bytes || is_shared()) {
-      *this = Bytes();
-      return;
-    }
-    data_ = reinterpret_cast<std::byte*>(buffer_ + 1);
-    size_ = 0;
-  }
-
   friend bool operator==(const Bytes& a, const Bytes& b) { return a.text() == b.text(); }
 
  private:

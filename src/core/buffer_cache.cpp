@@ -36,16 +36,10 @@ BufferCache::BufferCache() {
 }
 
 BufferCache::~BufferCache() {
-  clear();
-  this_threads = nullptr;
-}
-
-void BufferCache::clear() {
-  for (std::vector<void*>& buffers : spare_) {
+  for (const std::vector<void*>& buffers : spare_) {
     for (void* buffer : buffers) ::operator delete(buffer);
-    buffers.clear();
   }
-  spare_bytes_ = 0;
+  this_threads = nullptr;
 }
 
 void* BufferCache::allocate(std::size_t& bytes) {

@@ -20,9 +20,6 @@ class BufferCache {
   static void* allocate(std::size_t& bytes);
   static void free(void* memory, std::size_t bytes);
 
-  // Gives everything back to the system, for when the worker has nothing to do.
-  void clear();
-
  private:
   static constexpr std::size_t size_classes = 8 * 16;
 

@@ -222,7 +222,8 @@ std::vector<BlockId> morton_order(const Decomposition& decomposition, std::vecto
 
 std::vector<BlockId> morton_order(const Decomposition& decomposition) {
   std::vector<BlockId> all;
-  for (BlockId block; block.value < decomposition.block_count(); ++block.value) all.push_back(block);
+  for (BlockId block; block.value < decomposition.block_count(); ++block.value)
+    all.push_back(block);
   return morton_order(decomposition, std::move(all));
 }
 

@@ -239,7 +239,6 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
   const auto in_laps = [&](std::uint32_t laps) {
     return deal_out(scale, block_count, hints.stripe, laps, machines, epoch);
   };
-  if (std::getenv("BW_TRY_RUNS")) return in_laps(std::atoi(std::getenv("BW_TRY_RUNS")));
   if (hints.stripe > 0 || exchanges.empty()) return in_laps(runs_without_links);
 
   std::map<std::uint32_t, double, std::greater<>> leaving;  // by laps

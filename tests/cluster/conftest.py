@@ -5,7 +5,7 @@ import pytest
 pytest.register_assert_rewrite("harness", "cluster", "loads")
 
 from cluster import Cluster  # noqa: E402
-from harness import Jobs  # noqa: E402
+from harness import BLOCKWORK, Jobs, blockwork, words  # noqa: E402
 from loads import Census, Drill  # noqa: E402
 from namespaces import why_unavailable  # noqa: E402
 
@@ -19,6 +19,24 @@ def jobs(tmp_path, request):
     started.end_all()
     if request.session.testsfailed == failures:
         shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture
+def start_node(jobs):
+    """Starts `blockwork node` on a loopback address of its own."""
+    names = []
+    secret = jobs.folder / "secret"
+    assert blockwork("secret", secret).returncode == 0
+
+    def start(name, program, machines=3, environment=()):
+        names.append(name)
+        dir = jobs.folder / name
+        options = words(f"node --machines {machines} --processes 2 --name", name, "--store", dir,
+                        f"--listen 127.0.0.{2 + names.index(name)} --secret", secret,
+                        "--ledger", jobs.folder / "ledger")
+        return jobs.spawn(["env", *environment, BLOCKWORK, *options, "--", *program], dir)
+
+    return start
 
 
 @pytest.fixture

@@ -3,25 +3,10 @@
 import json
 
 import pytest
-from harness import BLOCKWORK, blockwork, words
+from harness import BLOCKWORK
 from probe import Probe
 
 NAMES = ["ash", "birch", "cedar"]
-
-
-@pytest.fixture
-def start_node(jobs):
-    secret = jobs.folder / "secret"
-    assert blockwork("secret", secret).returncode == 0
-
-    def start(name, program):
-        dir = jobs.folder / name
-        options = words("node --machines 3 --processes 2 --name", name, "--store", dir,
-                        f"--listen 127.0.0.{2 + NAMES.index(name)} --secret", secret,
-                        "--ledger", jobs.folder / "ledger")
-        return jobs.spawn([BLOCKWORK, *options, "--", *program], dir)
-
-    return start
 
 
 def answers(nodes):

@@ -92,6 +92,17 @@ TEST(Place, PutsAFewBlocksOnDifferentMachines) {
   }
 }
 
+TEST(Place, GivesAsManyRunsAsTheLinksAllow) {
+  const auto runs_per_worker = [](const Coords& blocks) {
+    const Decomposition grid(Grid{.cells = blocks, .blocks = blocks});
+    const std::array exchanges{Links::adjacent(grid, Neighbors::faces)};
+    return place(grid.block_count(), {}, cluster(4, 4), Epoch(1), exchanges).runs.size() / 16;
+  };
+  EXPECT_EQ(runs_per_worker({1, 1, 4096}), 8);  // a chain is cheap to cut anywhere
+  EXPECT_EQ(runs_per_worker({16, 16, 16}), 8);
+  EXPECT_EQ(runs_per_worker({64, 32, 32}), 1);  // each further run would cut two more planes
+}
+
 TEST(Place, FollowsWeights) {
   PlacementHints hints{.weights = std::vector<float>(1000, 1)};
   std::fill_n(hints.weights.begin() + 500, 100, 11);

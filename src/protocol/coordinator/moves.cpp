@@ -13,13 +13,12 @@ namespace {
 using namespace std::chrono_literals;
 
 // Equal work costs this much more on one worker than on the average for no lasting reason: two
-// workers may share a core for a while. Short of `beyond_doubt`, it must also last.
+// workers may share a core for a while. Even a greater gap must last, since fresh memory is slow.
 constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
-constexpr double beyond_doubt = 2.5;
 constexpr Duration lasting = 2s;
 
-// The job stands still for the commit, and then for the restoring. Asking for twice that leaves
+// The job stands still for the commit, and then for the restoring. Asking for more than that leaves
 // room for the letters that a move sends across more machines.
 constexpr double commits_to_repay = 3;
 constexpr int most_doublings = 10;
@@ -41,9 +40,7 @@ bool Coordinator::move_pays(const Progress& total) {
   const double at_best = std::max(load.total_seconds / workers, load.heaviest_block_seconds);
   const double within_reach = at_best * (has_idle_machine ? noise_with_an_idle_machine : noise);
   if (load.busiest_seconds <= within_reach) even_at_ = context_.now;
-  const bool is_certain = has_idle_machine || load.busiest_seconds > at_best * beyond_doubt ||
-                          context_.now - even_at_ >= lasting;
-  if (!is_certain) return false;
+  if (!has_idle_machine && context_.now - even_at_ < lasting) return false;
 
   const Seconds gain((load.busiest_seconds - within_reach) * load.laps_left);
   // Each try raises the bar, so that a cause which moving cannot cure costs little.

@@ -5,8 +5,6 @@
 namespace bw {
 namespace {
 
-constexpr std::size_t most_reused_bytes = 1024;
-
 class ExchangeRound final : public Pattern {
  public:
   explicit ExchangeRound(const detail::Exchange& exchange) : exchange_(exchange) {}
@@ -17,8 +15,7 @@ class ExchangeRound final : public Pattern {
 
   void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
     const std::span<const BlockId> targets = exchange_.links.targets(block.id());
-    if (answering_ != block.id()) bodies_.clear();
-    answering_.reset();
+    bodies_.clear();
     bodies_.resize(targets.size());
     detail::Drafts drafts(targets, bodies_);
     exchange_.send(data.state.get(), drafts, block);
@@ -35,23 +32,11 @@ class ExchangeRound final : public Pattern {
     check_letters(
         std::ranges::equal(letters, exchange_.links.partners(block.id()), {}, &Letter::from));
     exchange_.receive(data.state.get(), letters, block);
-
-    static const bool off = std::getenv("BW_TRY_NO_REPLY") != nullptr;
-    if (off) return;
-    // A small letter is answered in its own buffer, which is in the cache. Each link then keeps to
-    // two buffers, and a sweep of the blocks goes through memory in the order it was first taken.
-    answering_ = block.id();
-    bodies_.resize(letters.size());
-    for (std::size_t i = 0; i < letters.size(); ++i) {
-      bodies_[i] = std::move(letters[i].body);
-      bodies_[i].clear(most_reused_bytes);
-    }
   }
 
  private:
   const detail::Exchange& exchange_;
-  mutable std::optional<BlockId> answering_;
-  mutable std::vector<Bytes> bodies_;  // all empty between calls
+  mutable std::vector<Bytes> bodies_;  // kept only for its capacity
 };
 
 }  // namespace

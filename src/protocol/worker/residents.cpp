@@ -5,6 +5,13 @@
 #include "core/require.hpp"
 
 namespace bw {
+namespace {
+
+// How many rounds deep a worker takes some blocks while others could run. Deeper gains little
+// more, and delays a commit, whose cut is at the furthest round.
+constexpr std::uint64_t rounds_in_band = 16;
+
+}  // namespace
 
 void Mailbox::put(Letter&& letter, Round now) {
   BW_REQUIRE(letter.round >= now);
@@ -40,7 +47,6 @@ void Residents::on_epoch(const Decomposition& decomposition, const Placement& pl
     for (BlockId id = run.blocks.first; id < run.blocks.end; id = id + 1) {
       if (run.since > known) {
         fresh.blocks_.push_back({.id = id, .phase = phase, .round = next});
-        fresh.blocks_.back().mailbox.reserve(6);
       } else {
         BW_REQUIRE(find(id) != nullptr);
         fresh.blocks_.push_back(std::move(*find(id)));
@@ -64,8 +70,7 @@ void Residents::on_epoch(const Decomposition& decomposition, const Placement& pl
 void Residents::rank_blocks(const Decomposition& decomposition) {
   std::vector<BlockId> ids;
   for (const Resident& block : blocks_) ids.push_back(block.id);
-  if (!std::getenv("BW_TRY_BY_ID")) ids = morton_order(decomposition, std::move(ids));
-  for (const BlockId id : ids) {
+  for (const BlockId id : morton_order(decomposition, std::move(ids))) {
     by_rank_.push_back(find(id));
     by_rank_.back()->rank = by_rank_.size() - 1;
   }
@@ -80,7 +85,6 @@ Resident* Residents::find(BlockId block) {
 
 void Residents::wake(Resident& block, bool first) {
   if (std::exchange(block.queued, true)) return;
-  static const int rounds_in_band = std::getenv("BW_TRY_BAND") ? std::atoi(std::getenv("BW_TRY_BAND")) : 16;
   if (!block.loaded()) {
     loadable_.push_back(&block);
   } else if (first) {

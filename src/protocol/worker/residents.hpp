@@ -16,7 +16,6 @@ class Mailbox {
  public:
   // `now` is the round that the block is in.
   void put(Letter&& letter, Round now);
-  void reserve(std::size_t letters) { current_.reserve(letters); next_.reserve(letters); }
   std::vector<Letter>& current() { return current_; }
   // Drops the current letters; the block has gone on to `now`.
   void turn_to(Round now);
@@ -57,19 +56,23 @@ class Residents {
  public:
   // Takes the blocks that `placement` gives to `self`. Those that have not been restored since
   // epoch `known` stay as they are; the rest start over in round `next`, in `phase`.
-  void on_epoch(const Decomposition& decomposition, const Placement& placement, WorkerId self, Epoch known, Round next,
-                Resident::Phase phase);
+  void on_epoch(const Decomposition& decomposition, const Placement& placement, WorkerId self,
+                Epoch known, Round next, Resident::Phase phase);
 
   std::span<Resident> all() { return blocks_; }
   std::size_t size() const { return blocks_.size(); }
   Resident* find(BlockId block);
 
-  // The queue of blocks that may be able to run. Loaded blocks go first: they are in the cache,
-  // and others may be waiting for them. A block that carries a partial value goes `first` of all,
-  // so that values are folded as they are made, and do not pile up.
+  // The queue of blocks that may be able to run. Loaded blocks go first, since others may be
+  // waiting for them, and the lowest in Morton order first among them. That takes a corner of the
+  // grid through several rounds while it is in the cache, and neighboring workers through the same
+  // corner together. A block that carries a partial value goes `first` of all, so that values are
+  // folded as they are made, and do not pile up.
   void wake(Resident& block, bool first = false);
   Resident* next();
-  bool idle() const { return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty(); }
+  bool idle() const {
+    return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty();
+  }
 
   // Queues a block behind all other work, and by `rank` among its like. True once its turn has
   // come.

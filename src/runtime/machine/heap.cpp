@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <cstdint>
-#include <cstdlib>
 
 namespace bw {
 namespace {
@@ -31,7 +30,7 @@ Heap::Heap() : advised_end_(end_of_heap()) {
 void Heap::advise() {
   char* end = end_of_heap();
   // Only advice: a kernel without huge pages refuses it, and nothing is lost.
-  if (end > advised_end_ && !std::getenv("BW_TRY_NO_HUGE")) madvise(advised_end_, end - advised_end_, MADV_HUGEPAGE);
+  if (end > advised_end_) madvise(advised_end_, end - advised_end_, MADV_HUGEPAGE);
   advised_end_ = end;
 }
 

@@ -98,7 +98,7 @@ class NodeProcess final : public NodeHost {
     if (!dialer) dialer = dial(node, lane);
     Frame frame = make_frame(job_.secret.job(), message);
     if (dialer->queued_bytes() > most_queued_bytes(lane, frame.bytes())) return;
-    const bool is_one_of_many = std::holds_alternative<BlobGiven>(message) && !std::getenv("BW_TRY_NO_BATCH");
+    const bool is_one_of_many = std::holds_alternative<BlobGiven>(message);
     dialer->send(std::move(frame), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 

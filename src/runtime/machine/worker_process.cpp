@@ -19,8 +19,7 @@ namespace bw {
 namespace {
 
 // How long blocks run before their letters go out and the sockets are read.
-const Clock::duration slice =
-    1us * (std::getenv("BW_TRY_SLICE") ? std::atoi(std::getenv("BW_TRY_SLICE")) : 400);
+constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks.
@@ -47,9 +46,8 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void run() {
-    if (std::getenv("BW_TRY_NO_HEAP") == nullptr) heap_.emplace();
     while (!io_.stopped()) {
-      if (heap_) heap_->advise();
+      heap_.advise();
       const bool more = worker_.step(slice);
       meter_.read(worker_);
       const std::optional<Time> wake = worker_.flush();
@@ -78,8 +76,7 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void tell_node(FromWorker message) override {
-    const bool is_one_of_many =
-        std::holds_alternative<Saved>(message) && !std::getenv("BW_TRY_NO_BATCH");
+    const bool is_one_of_many = std::holds_alternative<Saved>(message);
     node_->send(make_frame(job_.secret.job(), message),
                 is_one_of_many ? Haste::batched : Haste::at_once);
   }
@@ -143,7 +140,7 @@ class WorkerProcess final : public WorkerHost {
   Listener remote_;
   Listener local_;
   std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
-  std::optional<Heap> heap_;
+  Heap heap_;
   Worker worker_;
 };
 

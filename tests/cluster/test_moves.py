@@ -1,0 +1,47 @@
+"""Blocks move while the job runs, when the load is uneven. Each job crawls until they have."""
+
+from probe import BLOCKS, Probe
+
+
+def blocks_on(status, name):
+    return sum(machine["blocks"] for machine in status["machines"] if machine["name"] == name)
+
+
+def check_answer(probe, *launchers):
+    probe.clear("slow")
+    outcomes = [launcher.outcome() for launcher in launchers]
+    outcome, = (outcome for outcome in outcomes if "answer" in outcome)
+    assert outcome["answer"] == probe.answer()
+    assert outcome["blocks_moved"] > 0 and outcome["recoveries"] == 0
+
+
+def test_hot_blocks_that_share_a_worker_are_parted(jobs):
+    probe = Probe(jobs, mischief="hot").set("slow")
+    job = probe.start("--machines 3 --processes 2")
+    status = job.wait_for(lambda status: status["blocks_moved"] > 0)
+    assert status["blocks_moved"] == 1
+    check_answer(probe, job)
+
+
+def test_an_even_load_stays_where_it_is(jobs):
+    probe = Probe(jobs).set("slow")
+    job = probe.start("--machines 3 --processes 2")
+    assert job.wait_for_round(50)["blocks_moved"] == 0
+
+
+def test_a_machine_that_joins_late_takes_a_share(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    nodes = [start_node(name, probe.command("--json"), machines=2) for name in ["ash", "birch"]]
+    nodes[0].wait_for_round(2)
+    nodes.append(start_node("cedar", probe.command("--json"), machines=2))
+    nodes[0].wait_for(lambda status: blocks_on(status, "cedar") >= BLOCKS // 4)
+    check_answer(probe, *nodes)
+
+
+def test_a_machine_that_is_four_times_slower_sheds_blocks(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    nodes = [start_node(name, probe.command("--json")) for name in ["ash", "birch"]]
+    nodes.append(start_node("cedar", probe.command("--json"), environment=["PROBE_SLOW_MACHINE=1"]))
+    status = nodes[0].wait_for(lambda status: status["blocks_moved"] > 0)
+    assert blocks_on(status, "cedar") < BLOCKS // 3
+    check_answer(probe, *nodes)
