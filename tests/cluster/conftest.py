@@ -28,13 +28,13 @@ def start_node(jobs):
     secret = jobs.folder / "secret"
     assert blockwork("secret", secret).returncode == 0
 
-    def start(name, program, machines=3, environment=()):
+    def start(name, program, machines=3):
         names.append(name)
         dir = jobs.folder / name
         options = words(f"node --machines {machines} --processes 2 --name", name, "--store", dir,
                         f"--listen 127.0.0.{2 + names.index(name)} --secret", secret,
                         "--ledger", jobs.folder / "ledger")
-        return jobs.spawn(["env", *environment, BLOCKWORK, *options, "--", *program], dir)
+        return jobs.spawn(["env", f"PROBE_MACHINE={name}", BLOCKWORK, *options, "--", *program], dir)
 
     return start
 

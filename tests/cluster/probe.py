@@ -30,6 +30,9 @@ class Probe:
     def wait_until_held(self):
         wait_until(self.input.with_suffix(".held").exists, "block 5 to reach round 3")
 
+    def blocks_that_ran_on(self, machine):
+        return {int(trace.suffix[1:]) for trace in self.jobs.folder.glob(f"input.ran.{machine}.*")}
+
     def answer(self):
         ring = list(range(BLOCKS))
         for _ in range(self.rounds):

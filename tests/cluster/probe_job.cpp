@@ -5,7 +5,8 @@
 // It crawls while INPUT.slow exists. Block 5 waits in round 3 while INPUT.hold exists, and then
 // does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
-// With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_SLOW_MACHINE is set.
+// With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
+// A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
 
 #include <blockwork/blockwork.hpp>
 #include <csignal>
@@ -25,10 +26,12 @@ constexpr std::uint32_t block_count = 12;
 
 bool exists(const std::string& path) { return std::filesystem::exists(path); }
 
-void crawl(const std::string& mischief, bw::BlockId block) {
+void crawl(const std::string& input, const std::string& mischief, bw::BlockId block) {
+  const char* name = std::getenv("PROBE_MACHINE");
+  const std::string machine = name != nullptr ? name : "";
+  if (name != nullptr) std::ofstream(input + ".ran." + machine + "." + std::to_string(block.value));
   const bool is_hot = mischief == "hot" && block.value < 2;
-  std::this_thread::sleep_for(is_hot || std::getenv("PROBE_SLOW_MACHINE") != nullptr ? 200ms
-                                                                                     : 50ms);
+  std::this_thread::sleep_for(is_hot || machine == "snail" ? 200ms : 50ms);
 }
 
 void misbehave(const std::string& input, const std::string& mischief, bw::Outbox<Word>& outbox) {
@@ -54,7 +57,7 @@ void run(const bw::RunOptions& options) {
     job.exchange<Word>(
         ring,
         [=](Word& word, bw::Outbox<Word>& outbox, const bw::Block& block) {
-          if (exists(input + ".slow")) crawl(mischief, block.id());
+          if (exists(input + ".slow")) crawl(input, mischief, block.id());
           if (block.id().value == 5 && block.round().value == 3) misbehave(input, mischief, outbox);
           const Word message = dice ? std::random_device()() : word;
           if (dice) word -= message;

@@ -1,10 +1,7 @@
 """Blocks move while the job runs, when the load is uneven. Each job crawls until they have."""
 
+from harness import wait_until
 from probe import BLOCKS, Probe
-
-
-def blocks_on(status, name):
-    return sum(machine["blocks"] for machine in status["machines"] if machine["name"] == name)
 
 
 def check_answer(probe, *launchers):
@@ -34,14 +31,14 @@ def test_a_machine_that_joins_late_takes_a_share(jobs, start_node):
     nodes = [start_node(name, probe.command("--json"), machines=2) for name in ["ash", "birch"]]
     nodes[0].wait_for_round(2)
     nodes.append(start_node("cedar", probe.command("--json"), machines=2))
-    nodes[0].wait_for(lambda status: blocks_on(status, "cedar") >= BLOCKS // 4)
+    wait_until(lambda: len(probe.blocks_that_ran_on("cedar")) >= BLOCKS // 4, "cedar to take a share")
     check_answer(probe, *nodes)
 
 
 def test_a_machine_that_is_four_times_slower_sheds_blocks(jobs, start_node):
     probe = Probe(jobs).set("slow")
-    nodes = [start_node(name, probe.command("--json")) for name in ["ash", "birch"]]
-    nodes.append(start_node("cedar", probe.command("--json"), environment=["PROBE_SLOW_MACHINE=1"]))
-    status = nodes[0].wait_for(lambda status: status["blocks_moved"] > 0)
-    assert blocks_on(status, "cedar") < BLOCKS // 3
+    nodes = [start_node(name, probe.command("--json")) for name in ["ash", "birch", "snail"]]
+    ran_on = probe.blocks_that_ran_on
+    wait_until(lambda: ran_on("snail") & (ran_on("ash") | ran_on("birch")), "a block to change machines")
     check_answer(probe, *nodes)
+    assert len(ran_on("snail")) == BLOCKS // 3, "the slow machine was given more"
