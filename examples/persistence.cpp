@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <iostream>
 #include <map>
+#include <stdexcept>
 #include <unordered_map>
 
 // GUDHI 3.7 needs <iostream> before it.
@@ -40,14 +41,14 @@ struct Node {
 
 struct Join {
   float height;  // at and below which the two are connected
+  Cell rank;     // breaks ties, so that a tree does not depend on how its blocks were grouped
   Cell a, b;
 };
 
 struct Tree {
   std::map<Cell, Node> nodes;
   std::vector<Join> joins;
-  Diagram finished;
-  std::size_t most_nodes = 0;  // in any pruned tree on the way here
+  Diagram finished;  // sorted
 };
 
 // Union-find over the nodes of a tree, in which an island is named by its peak.
@@ -75,7 +76,7 @@ class Islands {
 Tree prune(Tree tree) {
   Islands islands(tree);
   std::vector<Join> joins = std::exchange(tree.joins, {});
-  std::ranges::stable_sort(joins, std::greater(), &Join::height);
+  std::ranges::sort(joins, std::greater(), [](Join j) { return std::pair(j.height, j.rank); });
   const auto rank = [&](Cell cell) { return std::pair(tree.nodes.at(cell).height, cell); };
   for (const Join& join : joins) {
     Islands::Island* elder = &islands.of(join.a);
@@ -83,7 +84,7 @@ Tree prune(Tree tree) {
     if (elder == younger) continue;
     if (rank(elder->peak) < rank(younger->peak)) std::swap(elder, younger);
     if (younger->touches_edge) {
-      tree.joins.push_back({join.height, younger->peak, elder->peak});
+      tree.joins.push_back({join.height, join.rank, younger->peak, elder->peak});
       elder->touches_edge = true;
     } else {
       const float birth = tree.nodes.extract(younger->peak).mapped().height;
@@ -91,7 +92,8 @@ Tree prune(Tree tree) {
     }
     younger->peak = elder->peak;
   }
-  tree.most_nodes = std::max(tree.most_nodes, tree.nodes.size());
+  std::ranges::sort(tree.finished);
+  if (tree.nodes.size() >= 2 * (rows + columns)) throw std::logic_error("a tree outgrew its edge");
   return tree;
 }
 
@@ -121,10 +123,12 @@ Tree tree_of(const Tile& tile, const bw::Block& block) {
       const float height = tile.height(y, x);
       tree.nodes[cell] = {height, sharers(0, y) * sharers(1, x)};
       if (y > box.lower[0]) {
-        tree.joins.push_back({std::min(height, tile.height(y - 1, x)), cell, cell - columns});
+        tree.joins.push_back(
+            {std::min(height, tile.height(y - 1, x)), 2 * cell, cell, cell - columns});
       }
       if (x > box.lower[1]) {
-        tree.joins.push_back({std::min(height, tile.height(y, x - 1)), cell, cell - 1});
+        tree.joins.push_back(
+            {std::min(height, tile.height(y, x - 1)), 2 * cell + 1, cell, cell - 1});
       }
     }
   }
@@ -138,7 +142,6 @@ Tree glue(Tree tree, const Tree& other) {
   }
   tree.joins.insert(tree.joins.end(), other.joins.begin(), other.joins.end());
   tree.finished.insert(tree.finished.end(), other.finished.begin(), other.finished.end());
-  tree.most_nodes = std::max(tree.most_nodes, other.most_nodes);
   return prune(std::move(tree));
 }
 
@@ -180,8 +183,6 @@ int main(int argc, char** argv) {
   Diagram expected = diagram_by_gudhi();
   std::ranges::sort(tree.finished);
   std::ranges::sort(expected);
-  std::printf("%zu maxima, and GUDHI finds %zu; no tree kept more than %zu of the %ld cells\n",
-              tree.finished.size(), expected.size(), tree.most_nodes, rows * columns);
-  const bool stayed_small = tree.most_nodes < 2 * (rows + columns);
-  return tree.finished == expected && stayed_small ? 0 : 1;
+  std::printf("%zu maxima, and GUDHI finds %zu\n", tree.finished.size(), expected.size());
+  return tree.finished == expected ? 0 : 1;
 }

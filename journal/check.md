@@ -18,6 +18,7 @@ numbers aside, and Python has a pickler that does. The same mode sorts unordered
 ## What failed
 - The persistence example is right, and is still reported: its value holds a list whose order depends on the grouping. No
   check can know that the order means nothing. That finding first ended the check; now the other runs go on.
+  (The example has since been [made to pass](first-users.md).)
 - The first test of lost state in Python found nothing, and rightly: a loaded state is passed through a pickle at once, so a field
   that is lost from the start is lost in every run. Only one that a later step sets can differ.
 

@@ -3,6 +3,8 @@
 #include <blockwork/grid.hpp>
 #include <blockwork/serialize.hpp>
 #include <span>
+#include <stdexcept>
+#include <string>
 #include <vector>
 
 namespace bw {
@@ -19,6 +21,7 @@ struct Cells {
 
 // A value for each cell of a box, in C order, indexed by the coordinates of the whole grid.
 // Make it over Block::ghost_bounds() to use it with Job::swap_ghosts.
+// Indices are checked only in a program that is compiled with -DBLOCKWORK_CHECK_BOUNDS.
 template <class T>
 class Array {
  public:
@@ -41,6 +44,9 @@ class Array {
   static_assert(detail::is_packed<T>(), "cells are numbers (not bool) or structs without padding");
 
   std::int64_t offset(const auto& cell) const {
+#ifdef BLOCKWORK_CHECK_BOUNDS
+    check(cell);
+#endif
     std::int64_t offset = 0;
     for (int axis = 0; axis < static_cast<int>(cell.size()); ++axis) {
       offset = offset * (box_.upper[axis] - box_.lower[axis]) + (cell[axis] - box_.lower[axis]);
@@ -49,6 +55,21 @@ class Array {
   }
   std::int64_t offset_of(auto... cell) const {
     return offset(std::array{static_cast<std::int64_t>(cell)...});
+  }
+
+  void check(const auto& cell) const {
+    const auto axes = static_cast<int>(cell.size());
+    if (axes != static_cast<int>(box_.lower.size())) {
+      throw std::out_of_range("an Array of " + std::to_string(box_.lower.size()) +
+                              " axes was indexed with " + std::to_string(axes));
+    }
+    for (int axis = 0; axis < axes; ++axis) {
+      if (cell[axis] >= box_.lower[axis] && cell[axis] < box_.upper[axis]) continue;
+      throw std::out_of_range(
+          "index " + std::to_string(cell[axis]) + " on axis " + std::to_string(axis) +
+          " is outside an Array from " + std::to_string(box_.lower[axis]) + " to " +
+          std::to_string(box_.upper[axis] - 1) + ": use the whole grid's coordinates");
+    }
   }
 
   Box box_;

@@ -49,7 +49,7 @@ class Job {
   // void work(State&)
   void each(auto work) {
     add(detail::Work{
-        [work](void* held, const Block& block) { detail::call(work, block, state(held)); }});
+        [work](void* held, const Block& block) { detail::update(work, block, state(held)); }});
   }
 
   // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
@@ -63,7 +63,7 @@ class Job {
     const auto swap = std::make_shared<const detail::GhostSwap>(decomposition(), neighbors);
     const auto arrays = [all = as_tuple(members)](void* held) {
       return std::apply(
-          [&](auto... member) { return std::array{(state(held).*member).cells()...}; }, all);
+          [&](auto... member) { return std::array{cells_of(state(held).*member)...}; }, all);
     };
     add(detail::Exchange{
         swap->links(),
@@ -92,7 +92,7 @@ class Job {
     detail::Merge step = plain_merge<T>(value_of, combine);
     step.scan = {to_bytes(initial), [receive](void* held, const Bytes& bytes, const Block& block) {
                    T before = from_bytes<T>(bytes);
-                   detail::call(receive, block, state(held), before);
+                   detail::update(receive, block, state(held), before);
                  }};
     return add_merge<T>(std::move(step), std::move(hints));
   }
@@ -121,7 +121,7 @@ class Job {
     step.array->keep = [keep](void* held, std::size_t first, const Bytes& bytes,
                               const Block& block) {
       const auto share = detail::elements_in<const Element>(bytes);
-      detail::call(keep, block, state(held), first, share);
+      detail::update(keep, block, state(held), first, share);
     };
     step.array->result_bytes = 0;
     add_merge<void>(std::move(step), std::move(hints));
@@ -133,7 +133,7 @@ class Job {
   void redistribute(auto send, auto receive, std::uint32_t ways = 8) {
     const auto collect = [send](void* held, const Block& block) {
       Postbox<Message> postbox;
-      detail::call(send, block, state(held), postbox);
+      detail::update(send, block, state(held), postbox);
       return postbox.empty_out(block.id(), block.decomposition().block_count());
     };
     add(detail::Route{ways, collect, receiver<Message>(receive)});
@@ -191,6 +191,7 @@ class Job {
   // Runs the job, and returns only a complete answer: otherwise it says why and exits.
   // `finish` may write output files and add notes before the outcome is printed.
   Result run(const std::function<void(Result&)>& finish = nullptr) const {
+    options_.exit_if_asked_for_help();
     return detail::or_exit<Result>([&] { return try_run(finish); });
   }
 
@@ -223,11 +224,17 @@ class Job {
     }
   }
 
+  static detail::Cells cells_of(auto& array) {
+    static_assert(
+        requires { array.cells(); }, "swap_ghosts takes members of type bw::Array");
+    return array.cells();
+  }
+
   template <class Message>
   static auto sender(auto send) {
     return [send](void* held, detail::Drafts& drafts, const Block& block) {
       Outbox<Message> outbox(drafts);
-      detail::call(send, block, state(held), outbox);
+      detail::update(send, block, state(held), outbox);
     };
   }
 
@@ -235,12 +242,13 @@ class Job {
   static auto receiver(auto receive) {
     return [receive](void* held, std::span<const detail::Letter> letters, const Block& block) {
       Inbox<Message> inbox(letters);
-      detail::call(receive, block, state(held), inbox);
+      detail::update(receive, block, state(held), inbox);
     };
   }
 
   template <class T>
   static detail::Merge plain_merge(auto value_of, auto combine) {
+    static_assert(!std::is_void_v<T>, "value_of must return the value to merge");
     const auto encode = [value_of](void* held, const Block& block) {
       return to_bytes(detail::call(value_of, block, state(held)));
     };

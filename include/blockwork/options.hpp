@@ -42,6 +42,8 @@ struct RunOptions {
   // Picks the run options out of a command line. Throws BadInput.
   static RunOptions parse(int argc, const char* const* argv);
   static std::string help();
+  void warn_of_misspellings() const;    // such as --machine, which the program may well ignore
+  void exit_if_asked_for_help() const;  // prints it, if --help is the program's only argument
 };
 
 }  // namespace bw

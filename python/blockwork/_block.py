@@ -20,6 +20,9 @@ class Merged(Generic[T]):
         self._grid = grid
         self._index = index
 
+    def __repr__(self) -> str:
+        return f"<merge {self._index + 1}: read it with job.run().get(...) or block.get(...)>"
+
     def _parts(self, grid: Grid, holder: Any) -> list[bytearray]:
         if grid is not self._grid:
             raise LookupError("that merged value is another job's; read it from that job's result")
@@ -102,6 +105,8 @@ class Block(Moment):
         if isinstance(own, np.ma.MaskedArray):
             own = np.ma.filled(own.astype(np.result_type(own.dtype, np.float32)), np.nan)
         own = np.asarray(own)
+        if own.dtype.kind in "biu" and np.any(fill != fill):
+            raise ValueError(f"an array of {own.dtype} cannot hold NaN: give another fill")
         array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
         array[self.interior] = own
         return array

@@ -16,7 +16,15 @@ Field = str | Callable[[Any], np.ndarray]
 def find(field: Field, state: Any) -> np.ndarray:
     if callable(field):
         return field(state)
-    return state[field] if isinstance(state, Mapping) else getattr(state, field)
+    is_mapping = isinstance(state, Mapping)
+    try:
+        return state[field] if is_mapping else getattr(state, field)
+    except (KeyError, AttributeError) as error:
+        names = list(state if is_mapping else getattr(state, "__dict__", ()))
+        error.add_note(f"The state has no field {field!r}; it has {names}." if names else
+                       f"The state is a {type(state).__name__}: it is what load returned, or the "
+                       "last thing other than None that each or receive returned.")
+        raise
 
 
 @functools.lru_cache(maxsize=256)

@@ -53,6 +53,7 @@ class Job:
         self._identity: list[str] = []
         self._outputs: list[Any] = []
         self._open_scopes = 0
+        self._unused_scopes = 0
 
     def order(self, blocks: Sequence[int] | Literal["morton"]) -> None:
         """The order in which merges see the blocks: a permutation of their ids. C by default."""
@@ -83,6 +84,9 @@ class Job:
         """
         if callable(source):
             make = with_block(source, self.grid, 0)
+        elif not hasattr(source, "shape"):
+            raise BadInput(f"load takes a function or one array, not a {type(source).__name__}; "
+                           "pick a variable, or call block.read for each in a function")
         else:
             make = with_block(lambda block: block.read(source), self.grid, 0)
             rereadable = source if rereadable is None else rereadable
@@ -109,6 +113,8 @@ class Job:
         array in it. With none, the state is the array. Its shape starts with `block.ghost_shape`.
         Ghost cells outside the grid are left as they are, and with "faces" so are the corners.
         """
+        if not any(self.grid.ghost):
+            raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         self._plan.swap_ghosts(_fields.ghost_arrays(fields, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
@@ -145,7 +151,8 @@ class Job:
         so it may build the result in one of them. `schedule` overrides --schedule for this merge.
         """
         call = with_block(value_of, self.grid, 1)
-        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state), combine,
+        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state),
+                                                  _merging.explained(combine),
                                                   _merging.hints(schedule)))
 
     def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
@@ -157,7 +164,7 @@ class Job:
         """
         call, tell = with_block(value_of, self.grid, 1), with_block(receive, self.grid, 2)
         return Merged(self.grid, self._plan.scan(
-            lambda state, lent: call(lent, state), initial, combine,
+            lambda state, lent: call(lent, state), initial, _merging.explained(combine),
             lambda state, before, lent: _new_or(state, tell(lent, state, before)),
             _merging.hints(schedule)))
 
@@ -241,6 +248,8 @@ class Job:
         """
         if self._open_scopes > 0:
             raise BadInput("call run() after the `with` statements, once all steps are declared")
+        if self._unused_scopes > 0:
+            raise BadInput("repeat, repeat_while and when need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(options)
         identity = repr((_identity.hash_of_code(), self._identity))
         for output in self._outputs:
@@ -277,12 +286,17 @@ class Job:
                       end: Callable, spread: bool, hints: Any) -> int:
         call = with_block(value_of, self.grid, 1)
         return self._plan.merge_arrays(
-            elements.count, elements.dtype.itemsize,
+            elements.count, elements.dtype.itemsize, elements.piece,
             lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
             end, spread, hints)
 
+    def _scope(self, close: Callable, *details: Any) -> contextlib.AbstractContextManager[None]:
+        self._unused_scopes += 1
+        return self._enter(close, *details)
+
     @contextlib.contextmanager
-    def _scope(self, close: Callable, *details: Any) -> Iterator[None]:
+    def _enter(self, close: Callable, *details: Any) -> Iterator[None]:
+        self._unused_scopes -= 1
         begin = self._plan.open_scope()
         self._open_scopes += 1
         yield  # after an exception the scope stays open, and so the half-made plan cannot run

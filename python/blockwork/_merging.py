@@ -16,6 +16,21 @@ def hints(schedule: Sequence[int], split: bool | None = None) -> Any:
     return _engine.MergeHints(whole_numbers(schedule), _engine.Split[name])
 
 
+def explained(combine: Callable) -> Callable:
+    """The error of a built-in `combine`, such as `sum`, has no line of the script to point to."""
+    def both(earlier: Any, later: Any) -> Any:
+        try:
+            return combine(earlier, later)
+        except Exception as error:
+            advice = ("Did it forget to return its result?" if earlier is None or later is None
+                      else "It takes two values, as operator.add and max do.")
+            error.add_note(f"A merge called combine({type(earlier).__name__}, "
+                           f"{type(later).__name__}). {advice}")
+            raise
+
+    return both
+
+
 class Elements:
     """The shape and type of a merge's arrays. The dtype "4f4" makes four numbers one element."""
 

@@ -47,8 +47,8 @@ nb::object fold_pieces(std::span<const bw::Bytes> pieces, nb::handle combine) {
 
 // `end` is called with the whole array, or with each block's share if the array is `spread`.
 std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_bytes,
-                           Callback value_of, Callback combine, Callback end, bool spread,
-                           const bw::MergeHints& hints) {
+                           Callback elements_in, Callback value_of, Callback combine, Callback end,
+                           bool spread, const bw::MergeHints& hints) {
   bw::detail::ArrayMerge array{count, element_bytes};
   if (spread) {
     array.result_bytes = 0;
@@ -66,9 +66,16 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
     return from_python(call_for(block, value_of, Job::state(held).object));
   };
   const auto fold = [combine](auto pieces) { return from_python(fold_pieces(pieces, combine)); };
+  const auto dissect = [elements_in](const bw::Bytes& bytes) {
+    return bw::detail::dissect(Value{call_back(elements_in, to_python(bytes))});
+  };
   const std::uint32_t index = job.plan().merge_count++;
-  job.plan().steps.emplace_back(bw::detail::Merge{
-      .index = index, .value_of = make, .fold = fold, .hints = hints, .array = array});
+  job.plan().steps.emplace_back(bw::detail::Merge{.index = index,
+                                                  .value_of = make,
+                                                  .fold = fold,
+                                                  .hints = hints,
+                                                  .array = array,
+                                                  .dissect = dissect});
   return index;
 }
 

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 #include <blockwork/options.hpp>
+#include <cstdlib>
 #include <functional>
 #include <map>
 #include <string_view>
 
+#include "runtime/system.hpp"
 #include "runtime/words.hpp"
 
 namespace bw {
@@ -114,6 +116,25 @@ RunOptions RunOptions::parse(int argc, const char* const* argv) {
     }
   }
   return options;
+}
+
+void RunOptions::warn_of_misspellings() const {
+  for (Text word : arguments) {
+    if (word == "--") return;
+    const std::string given = word.substr(0, word.find('='));
+    for (const auto& [name, setter] : setters()) {
+      if (name == given + "s" || name == given + "es" || given == name + "s") {
+        say(fmt::format("{} is no run option, and is left to the program; did you mean {}?", given,
+                        name));
+      }
+    }
+  }
+}
+
+void RunOptions::exit_if_asked_for_help() const {
+  if (arguments.size() != 1 || (arguments[0] != "--help" && arguments[0] != "-h")) return;
+  fmt::print("{}", help());
+  std::exit(0);
 }
 
 std::string RunOptions::help() {

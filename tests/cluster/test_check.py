@@ -45,6 +45,12 @@ def test_the_first_job_passes(jobs):
     passes(jobs.start("--check", program=BLOCKWORK.parent / "first_job"))
 
 
+def test_the_persistence_example_passes(jobs):
+    job = jobs.start("--check", program=BLOCKWORK.parent / "persistence")
+    assert job.wait() == 0 and "check passed" in job.stderr, job.stderr
+    assert "m1 killed" in job.stderr and "no machine was lost" not in job.stderr
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("options", ["--blocks 4,2,2 --rounds 9 --merge-every 2", "--blocks 7,1,1 --rounds 3"])
 def test_the_drill_passes_and_gives_its_answer(jobs, options):

@@ -69,6 +69,16 @@ def test_equal_values_that_pickle_differently_pass(run, value, combine):
     run(job_of(value=value, combine=combine)[0], check=True)
 
 
+def test_merges_of_arrays_are_checked(run):
+    job, _ = job_of()
+    merged = job.merge_arrays(3, float, lambda state: state, np.add)
+    job.spread_arrays(3, float, lambda state: state, np.maximum, lambda state, first, share: None)
+    assert np.allclose(run(job, check=True).get(merged), sum(1 / (block + 3) for block in range(16)))
+    job.merge_arrays(3, float, lambda state: state, lambda a, b: (a + b) / 2)
+    with pytest.raises(bw.JobFailed, match=re.escape("step 5 (a merge) is not associative, beyond rounding")):
+        run(job, check=True)
+
+
 @pytest.mark.parametrize("example", ["first_job.py", "connected_regions.py"])
 def test_the_examples_pass(jobs, example):
     job = jobs.start(EXAMPLES / example, "--check", program=sys.executable)

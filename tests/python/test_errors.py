@@ -70,6 +70,12 @@ def swap_after(change):
     (lambda job: job.merge(lambda tile: lambda: 0, operator.add), "pickle|local object"),
     (lambda job: job.merge(len, lambda earlier, later: earlier[0]), "not subscriptable"),
     (lambda job: job.merge_arrays(4, float, lambda tile: tile, np.add), r"\(4,\), not \(6,\)"),
+    (lambda job: job.merge(len, sum), r"(?s)not iterable.*combine\(int, int\). It takes two values"),
+    (lambda job: job.merge(lambda tile: None, list.extend), "forget to return"),
+    (lambda job: job.merge_arrays(6, float, lambda tile: tile, np.add, int), "TypeError"),
+    (lambda job: (job.each(lambda tile: {"heat": tile}), job.swap_ghosts("Heat")), r"it has \['heat'\]"),
+    (lambda job: (job.each(lambda tile: tile.mean()), job.swap_ghosts("heat")), "The state is a float64"),
+    (lambda job: job.each(lambda tile, block: block.read(np.arange(8), np.nan)), "int64 cannot hold NaN"),
     (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
     (lambda job: job.exchange(job.grid.adjacent(), lambda tile, outbox: outbox.send(7, 0), print),
      "block 7, which is not one of its links"),
@@ -92,6 +98,18 @@ def test_a_mistake_in_the_plan_or_the_options_is_bad_input(run):
     with pytest.raises(bw.BadInput, match="--machine=3 is no run option"):
         run(job, machine=3)
     with job.repeat(2), pytest.raises(bw.BadInput, match="after the `with`"):
+        run(job)
+
+
+def test_a_step_that_would_do_nothing_is_refused(run):
+    job = bw.Job(cells=8, blocks=2)
+    with pytest.raises(bw.BadInput, match="pick a variable"):
+        job.load({"heat": np.zeros(8)})
+    job.load(np.zeros(8))
+    with pytest.raises(bw.BadInput, match="ghost=1"):
+        job.swap_ghosts()
+    job.repeat(3)
+    with pytest.raises(bw.BadInput, match="need `with`"):
         run(job)
 
 

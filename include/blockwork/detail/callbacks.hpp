@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <blockwork/detail/plan.hpp>
+#include <functional>
 #include <type_traits>
 #include <utility>
 
@@ -14,8 +15,35 @@ decltype(auto) call(const auto& callback, const Block& block, auto&... arguments
   if constexpr (std::is_invocable_v<decltype(callback), decltype(arguments)..., const Block&>) {
     return callback(arguments..., block);
   } else {
+    static_assert(std::is_invocable_v<decltype(callback), decltype(arguments)...>,
+                  "a callback is not `mutable`, and takes State&, then what its step gives it, "
+                  "and then, if it likes, const bw::Block&");
     return callback(arguments...);
   }
+}
+
+template <class First, class Returned, class... Rest>
+void starts_with(const std::function<Returned(First, Rest...)>&);
+
+template <class Callback, class... Parameters>
+concept Spells = requires {
+  static_cast<void (Callback::*)(Parameters...) const>(&Callback::operator());
+};
+
+// Whether `Callback` takes its first argument by value, and so would change only a copy. One with
+// `auto` parameters has no signature to read, so the likely ones are tried.
+template <class Callback, class First, class... Rest>
+concept TakesCopy = requires(Callback callback) {
+  starts_with<First>(std::function(callback));
+}
+|| Spells<Callback, First, Rest&...> || Spells<Callback, First, Rest&..., const Block&>;
+
+// Calls a callback that may change the state.
+template <class Callback, class State, class... Rest>
+void update(const Callback& callback, const Block& block, State& state, Rest&... rest) {
+  static_assert(!TakesCopy<Callback, State, Rest...>,
+                "take the state by reference (State&): changes to a copy would be lost");
+  call(callback, block, state, rest...);
 }
 
 template <class Callback, class State>
@@ -23,13 +51,17 @@ using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declv
                                            std::declval<State&>()))>;
 
 // `earlier` then `later`, by a `combine` that either returns the result or updates `earlier`.
-template <class T>
-void combine_into(T& earlier, T later, const auto& combine) {
+template <class T, class Combine>
+void combine_into(T& earlier, T later, const Combine& combine) {
   if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
     earlier = combine(std::move(earlier), std::move(later));
+  } else if constexpr (TakesCopy<Combine, T, const T> || Spells<Combine, T, T>) {
+    static_assert(sizeof(T) == 0, "combine must return the result, or take `earlier` as T&");
   } else if constexpr (std::is_invocable_v<decltype(combine), T&, T>) {
     combine(earlier, std::move(later));
   } else {
+    static_assert(std::is_invocable_v<decltype(combine), T&, T&>,
+                  "combine takes two of the merged values: T combine(T earlier, T later)");
     combine(earlier, later);
   }
 }

@@ -31,10 +31,10 @@ auto fields_of(T& value) {
   constexpr std::size_t count = count_fields<std::remove_const_t<T>>();
   static_assert(count <= max_fields, "give this struct a serialize(archive) member");
   if constexpr (std::is_empty_v<T>) return std::tie();
-#define BW_FIELDS(n, ...)            \
-  else if constexpr (count == (n)) { \
-    auto& [__VA_ARGS__] = value;     \
-    return std::tie(__VA_ARGS__);    \
+#define BW_FIELDS(n, ...)                                                       \
+  else if constexpr (count == (n)) {                                            \
+    auto& [__VA_ARGS__] = value; /* a C array or base class? Add serialize() */ \
+    return std::tie(__VA_ARGS__);                                               \
   }
   BW_FIELDS(1, a)
   BW_FIELDS(2, a, b)

@@ -207,6 +207,7 @@ Result check_and_deliver(const detail::Plan& plan, const RunOptions& options,
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
   note_inherited_files();
+  options.warn_of_misspellings();
   std::optional<Result> result;
   try {
     if (options.check) return check_and_deliver(plan, options, finish);

@@ -34,7 +34,8 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
   }
   for (const Fault& fault : options.faults) {
     if (fault.machine < 0 || fault.machine >= file.machines) {
-      throw BadInput(fmt::format("there is no machine m{} to fail", fault.machine));
+      throw BadInput(fmt::format("there is no machine m{} to fail: give --machines {} or more",
+                                 fault.machine, fault.machine + 1));
     }
   }
   return file;

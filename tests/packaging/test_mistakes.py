@@ -1,0 +1,86 @@
+"""A beginner's mistake in C++ is named by the first error, or when the job runs."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+BUILD = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).parents[1]
+PROGRAM = """
+#include <blockwork/blockwork.hpp>
+struct Tile { bw::Array<double> heat; std::vector<int> list; };
+int main(int argc, char** argv) {
+  bw::Job<Tile> job(argc, argv, {.cells = {8, 8}, .blocks = {2, 1}, .ghost = 1});
+  const auto links = bw::Links::adjacent(job.decomposition(), bw::Neighbors::all);
+  job.load([](const bw::Block& block) { return Tile{bw::Array<double>(block.ghost_bounds())}; });
+  %s;
+  job.run();
+}
+"""
+
+
+def run(*command, **options):
+    return subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
+
+
+def compile_with(steps, *flags):
+    return run("g++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", *flags, input=PROGRAM % steps)
+
+
+def first_error(compiled):
+    return next(line for line in compiled.stderr.splitlines() if "error: " in line)
+
+
+@pytest.mark.parametrize("steps, remedy", [
+    ("job.each([](Tile tile) { tile.list.clear(); })", "by reference"),
+    ("job.exchange<int>(links, [](Tile&, auto&) {}, [](Tile, auto&, const bw::Block&) {})", "by reference"),
+    ("job.merge([](Tile&) { return 1; }, [](int a, int b) { a += b; })", "must return the result"),
+    ("job.merge([](Tile&) { return 1; }, [](auto a, const auto& b) { a += b; })", "must return the result"),
+    ("job.merge([](Tile& tile) { return tile.list; }, std::plus())", "two of the merged values"),
+    ("job.merge([](Tile&) {}, std::plus())", "must return the value"),
+    ("job.each([](const bw::Block&, Tile&) {})", "takes State&, then"),
+    ("job.swap_ghosts(&Tile::list)", "bw::Array"),
+])
+def test_the_first_error_names_the_remedy(steps, remedy):
+    error = first_error(compile_with(steps, "-fsyntax-only"))
+    assert "static assertion failed" in error and remedy in error
+
+
+def test_an_older_standard_is_named():
+    assert "needs -std=c++20" in first_error(compile_with("", "-fsyntax-only", "-std=c++17"))
+
+
+def test_every_sound_form_of_callback_compiles():
+    compiled = compile_with("""
+        job.each([](const Tile&) {});
+        job.each([](auto& tile, const auto&) { tile.list.clear(); });
+        job.each([](auto&& tile) { tile.list.clear(); });
+        job.each(+[](Tile&) {});
+        job.merge([](Tile) { return 1; }, [](int& a, int b) { a += b; });
+        job.merge([](Tile&) { return 1; }, [](auto& a, const auto& b) { a += b; })""", "-fsyntax-only")
+    assert compiled.returncode == 0, compiled.stderr
+
+
+@pytest.fixture(scope="module")
+def stray_job(tmp_path_factory):
+    """Indexes its array as if each block began at 0, or with too few axes."""
+    path = tmp_path_factory.mktemp("stray") / "job"
+    steps = "job.each([&](Tile& t) { (job.options().arguments.empty() ? t.heat(0, 0) : t.heat(4)) = 1; })"
+    compiled = compile_with(steps, "-DBLOCKWORK_CHECK_BOUNDS", f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lblockwork",
+                            "-o", path)
+    assert compiled.returncode == 0, compiled.stderr
+    return path
+
+
+@pytest.mark.parametrize("words, status, said", [
+    ("", 1, "index 0 on axis 0 is outside an Array from 3 to 8"),
+    ("flat", 1, "an Array of 2 axes was indexed with 1"),
+    ("--machine 3", 1, "did you mean --machines?"),
+    ("--kill m1@5", 2, "give --machines 2 or more"),
+    ("--help", 0, "Run options:"),
+])
+def test_what_a_job_says(stray_job, tmp_path, words, status, said):
+    done = run(stray_job, "--processes", "1", *words.split(), cwd=tmp_path)
+    assert done.returncode == status and said in done.stdout + done.stderr, done.stderr
