@@ -164,7 +164,7 @@ TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
       const Stages stages = Stages::choose(desk, {16, 1, cut, cut}, smooth);
       const std::int64_t last_passes = smooth - stages.early_swaps * stages.ghost_width;
       EXPECT_LE(stages.ghost_width,
-                std::max<std::int64_t>(std::min<std::int64_t>(512 / cut, 33), 4));
+                std::max<std::int64_t>(std::min<std::int64_t>(512 / cut, 17), 4));
       EXPECT_GE(last_passes, 0);
       EXPECT_LT(last_passes, stages.ghost_width);
     }

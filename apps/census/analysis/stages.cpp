@@ -12,10 +12,8 @@ constexpr std::int64_t widest_single_layer = 48;
 constexpr double most_single_share = 0.75;     // ghosts for each cell of a block
 constexpr double negligible_ghosts = 1 << 21;  // in all blocks together
 constexpr std::int64_t narrowest_layer = 4;
-constexpr std::int64_t widest_layer = 33;
-constexpr std::int64_t least_batches = 8;
-constexpr std::int64_t most_batches = 64;
-constexpr std::int64_t batch_cells = 1 << 15;
+constexpr std::int64_t widest_layer = 17;
+constexpr std::int64_t most_batches = 16;
 
 const Components<Encoding> plain_floats{};
 
@@ -67,9 +65,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
     return {.ghost_width = reach};
   }
 
-  const std::int64_t slices = extent(time_axis) * extent(depth_axis);
-  const std::int64_t by_size = slices * extent(y_axis) * extent(x_axis) / batch_cells;
-  const std::int64_t batches = std::min(slices, std::clamp(by_size, least_batches, most_batches));
+  const std::int64_t batches = std::min(extent(time_axis) * extent(depth_axis), most_batches);
   // A batch and its ghosts are held at once, so with few batches there is less room for ghosts.
   const double most_share = batches > 2 ? 1 : 0.4;
   std::int64_t width = widest_layer;
