@@ -53,5 +53,5 @@ The sum of every process's own peak resident size, mapped file included; `--smoo
 | the same as 268 MB of int16 | 4,1,8,8 | 2 x 1 | 273 | 552 |
 | the same deflated, 537 MB when inflated | 4,1,8,8 | 4 x 4 | 994 | 1,435 |
 
-Ghosts are held whole, so a cut much finer than the smoothing is wide does pass the allowance.
+For a cut much finer than the smoothing is wide, see census-deep-smoothing.md.
 Times are from a busy shared host.

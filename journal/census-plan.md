@@ -48,7 +48,8 @@ packed form also serves the NetCDF catalog and the map. Starting the disk while 
 step from 0.16 and 0.20 s to 0.14 and 0.15 s for 406,000 rows, which is within this host's noise.
 The launcher is serial in the end: the estimate for 3 million rows on one core is 1 to 2 s.
 
-The price is that `x`, `y`, `depth`, `area` and `mean_vorticity` pass through float32. They are good
+The price is that `x`, `y`, `depth` and `mean_vorticity` pass through float32 (`area` did too, until
+census-input.md). They are good
 to 6e-8, against the 1e-6 that census.md asks, and the last two of their nine digits mean little.
 
 Times are from a busy shared host.
