@@ -9,7 +9,7 @@ of its plug-in. Seven cases differed, all with a partly written variable and unl
 
 | found | now |
 | --- | --- |
-| NetCDF 4.9.0 scrambles a variable that stops short along an unlimited axis other than its first | refused; one short of records is left to the library |
+| NetCDF 4.9.0 misreads a variable that stops short of its axes, if an inner one is unlimited | refused; one that is only short of records is left to the library |
 | With fill turned off, a chunk that was never written kept the cells of the chunk read before it | it is land (the reference reads stale memory) |
 | An area outside float32's range became 0 or infinite | it travels as a double: 4 more bytes a row |
 | A regional grid stored as (longitude, latitude) was taken at its word | refused, if both units say so |

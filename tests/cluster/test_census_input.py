@@ -90,14 +90,15 @@ def test_a_damaged_chunk(jobs):
     assert "ocean.nc: cannot be read" in job.stderr and not (jobs.folder / "c.csv").exists()
 
 
-def test_a_variable_cut_short_along_an_inner_unlimited_axis(refused, tmp_path):
+@pytest.mark.parametrize("rows, columns", [(9, 6), (6, 9)])
+def test_a_variable_cut_short_with_an_inner_unlimited_axis(refused, tmp_path, rows, columns):
     with netCDF4.Dataset(tmp_path / "short.nc", "w") as file:
         for name in "yx":
             file.createDimension(name, None)
             file.createVariable(name, "f8", name).units = "m"
             file[name][:] = np.arange(9)
         file.createVariable("u", "f4", ("y", "x"))[:9, :9] = np.ones((9, 9))
-        file.createVariable("v", "f4", ("y", "x"))[:9, :6] = np.ones((9, 6))
+        file.createVariable("v", "f4", ("y", "x"))[:rows, :columns] = np.ones((rows, columns))
     assert "'v' stops short" in refused("census short.nc -o c.csv")
 
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
 #include <utility>
@@ -82,6 +83,14 @@ std::size_t NetcdfFile::dimension_length(int dimension) const {
   std::size_t length = 0;
   check(nc_inq_dimlen(id_, dimension, &length));
   return length;
+}
+
+bool NetcdfFile::is_unlimited(int dimension) const {
+  int count = 0;
+  check(nc_inq_unlimdims(id_, &count, nullptr));
+  std::vector<int> unlimited(count);
+  check(nc_inq_unlimdims(id_, &count, unlimited.data()));
+  return std::count(unlimited.begin(), unlimited.end(), dimension) > 0;
 }
 
 nc_type NetcdfFile::attribute_type(int variable, const char* attribute) const {

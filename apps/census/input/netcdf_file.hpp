@@ -30,6 +30,7 @@ class NetcdfFile {
   std::vector<int> dimensions(int variable) const;
   std::string dimension_name(int dimension) const;
   std::size_t dimension_length(int dimension) const;
+  bool is_unlimited(int dimension) const;
 
   // Attributes; empty where there is none.
   std::string text(int variable, const char* attribute) const;

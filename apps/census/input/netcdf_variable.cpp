@@ -111,17 +111,16 @@ bool is_whole(const Hdf5Dataset& dataset, const Variable& variable, const Netcdf
   const std::vector<std::size_t> extent = dataset.extent();
   if (extent.size() != axes.stored.size()) return false;
   const bw::Coords shape = axes.axes.shape();
-  const auto is_short = [&](std::size_t i) {
-    return std::cmp_less(extent[i], shape[axes.stored[i]]);
-  };
-  // The library fills in missing records, but along a later axis it scrambles the rest (in 4.9.0).
-  for (std::size_t i = 1; i < extent.size(); ++i) {
-    if (!is_short(i)) continue;
-    file.refuse(fmt::format(
-        "'{}' stops short of the end of its unlimited axis '{}'; write all of it", variable.name,
-        file.dimension_name(file.dimensions(variable.storage.variable)[i])));
+  const auto length = [&](Axis axis) { return static_cast<std::size_t>(shape[axis]); };
+  if (std::ranges::equal(extent, axes.stored, {}, {}, length)) return true;
+  // The library fills in missing records, but not reliably if an inner axis is unlimited (4.9.0).
+  const std::vector<int> dimensions = file.dimensions(variable.storage.variable);
+  if (std::any_of(dimensions.begin() + 1, dimensions.end(),
+                  [&](int dimension) { return file.is_unlimited(dimension); })) {
+    file.refuse(fmt::format("'{}' stops short of the end of its unlimited axes; write all of it",
+                            variable.name));
   }
-  return !is_short(0);
+  return false;
 }
 
 void inspect_netcdf4(Variable& variable, const NetcdfFile& file, const FileAxes& axes) {
