@@ -20,6 +20,10 @@ struct NodeContext {
   Time now{};
   Time host_time{};
 
+  // The longest that another machine has lately taken to send a copy, and when.
+  Duration slowest_answer{};
+  Time slowest_answer_at{};
+
   void wind_clock() {
     const Time latest = host.now();
     now += std::clamp<Duration>(latest - host_time, Duration::zero(), pace::heartbeat);

@@ -8,6 +8,8 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t window_bytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t overhead_bytes = 2048;  // so that the window bounds the count as well
 constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
+constexpr Duration slow_answer_counts_for = 30s;
+constexpr Duration longest_learned_patience = 8s;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ void Transfer::ask() {
   if (sources_.empty() || context_.now < resume_at_) return;
   if (bytes_asked_ + bytes_in_sink_ > window_bytes / 2) return;
   if (asked_.empty()) heard_at_ = context_.now;
+  if (asked_.empty() && failures_in_a_row_ == 0) waiting_since_ = context_.now;
 
   BlobsWanted request{context_.self.address, {}};
   while (!to_ask_.empty() && bytes_asked_ + bytes_in_sink_ < window_bytes) {
@@ -56,6 +59,11 @@ void Transfer::on_blob(const BlobGiven& given) {
   asked_.erase(given.hash);
   bytes_asked_ -= bytes;
   bytes_in_sink_ += bytes;
+  const Duration wait = context_.now - std::exchange(waiting_since_, context_.now);
+  if (sources_.size() == 1 && wait > slowest_answer()) {
+    context_.slowest_answer = wait;
+    context_.slowest_answer_at = context_.now;
+  }
   heard_at_ = context_.now;
   failures_in_a_row_ = 0;
   sink_(given.hash, *given.blob, lifeline_.guard([this, bytes] {
@@ -79,7 +87,15 @@ void Transfer::tick() {
 // Grows with each failure, so that a very slow source is not asked for the same thing for ever.
 Duration Transfer::patience() const {
   const Duration once = 1s + std::chrono::seconds(bytes_asked_ / slowest_bytes_per_second);
-  return once * std::min<std::size_t>(failures_in_a_row_ + 1, 10);
+  // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
+  const Duration learned =
+      sources_.size() == 1 ? std::min(3 * slowest_answer(), longest_learned_patience) : 0s;
+  return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10);
+}
+
+Duration Transfer::slowest_answer() const {
+  const bool is_recent = context_.now - context_.slowest_answer_at < slow_answer_counts_for;
+  return is_recent ? context_.slowest_answer : Duration();
 }
 
 void Transfer::try_next_source() {

@@ -29,6 +29,7 @@ class Transfer {
  private:
   void try_next_source();
   Duration patience() const;
+  Duration slowest_answer() const;
 
   NodeContext& context_;
   Sink sink_;
@@ -41,6 +42,7 @@ class Transfer {
   std::uint64_t bytes_asked_ = 0;
   std::uint64_t bytes_in_sink_ = 0;
   Time heard_at_{};
+  Time waiting_since_{};  // unlike heard_at_, through tries that failed
   Time resume_at_{};
   Lifeline lifeline_;
 };

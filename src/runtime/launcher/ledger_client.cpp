@@ -60,7 +60,9 @@ bool LedgerClient::refresh(Clock::duration patience) {
 }
 
 void LedgerClient::learn(Record record) {
-  if (!latest_.record || record.version > latest_.record->version) latest_ = {std::move(record)};
+  if (latest_.record && record.version <= latest_.record->version) return;
+  if (latest_.pulse && latest_.pulse->epoch < record.view->epoch) latest_.pulse.reset();
+  latest_.record = std::move(record);
 }
 
 void LedgerClient::beat() {
