@@ -107,6 +107,7 @@ class Allocation {
       std::this_thread::sleep_for(100ms);
       reap();
       ledger.refresh();
+      if (!ledger.latest().ended()) exited_early_ = last_to_exit_;
       const bw::Status status = bw::status_of(ledger.latest());
       if (const Step* last = step_that_ends_it(ledger.latest())) {
         const bool stopped = bw::StopSignals::count() > 0 && !ledger.latest().ended();
@@ -196,8 +197,11 @@ class Allocation {
     Words awaited;
     if (ledger.ended()) {
       const bw::Record& record = *ledger.record;
-      if (record.ending->verdict != bw::Verdict::done) return last_to_exit_;
-      awaited = record.delivered_by.empty() ? result_holders(record) : Words{record.delivered_by};
+      if (record.ending->verdict == bw::Verdict::done) {
+        awaited = record.delivered_by.empty() ? result_holders(record) : Words{record.delivered_by};
+      } else if (last_to_exit_ != exited_early_) {
+        return last_to_exit_;
+      }
     }
     const Step* last = last_to_exit_;
     for (const Step& step : steps_) {
@@ -249,6 +253,7 @@ class Allocation {
   std::vector<Step> steps_;
   bw::JobDir dir_;
   const Step* last_to_exit_ = nullptr;
+  const Step* exited_early_ = nullptr;  // before the ending, so it cannot say why the job failed
   std::string shown_;
   bw::Clock::time_point shown_at_;
 };

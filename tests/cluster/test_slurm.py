@@ -1,8 +1,10 @@
 """`blockwork slurm` and examples/job.sbatch, on a real Slurm."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
@@ -65,6 +67,17 @@ def test_a_job_survives_the_death_of_a_node(slurm):
     page = slurm.dir / "report.html"
     assert blockwork("report", batch.dir, "-o", page).returncode == 0
     assert '"unheard":[]' in page.read_text()
+
+
+def test_a_failure_is_told_by_a_machine_that_lived_to_see_it(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm))
+    status = wait_for(batch, lambda status: status["round"] > 10)
+    os.kill(status["machines"][1]["pids"][0], signal.SIGKILL)  # its step ends
+    recovered = wait_for(batch, lambda status: status["recoveries"] > 0)
+    wait_for(batch, lambda status: status["round"] > recovered["round"] + 100)
+    (slurm.dir / "gate").symlink_to("gate")  # looking for it throws
+    assert batch.wait() == "FAILED"
+    assert "symbolic links" in json.loads(batch.output("out"))["reason"]
 
 
 @pytest.mark.parametrize("warned", [True, False], ids=["warned", "at-the-limit"])
