@@ -91,6 +91,7 @@ class Coordinator {
   Time generation_began_at_;
   Time saved_at_;  // or when the job last started from what was saved
   std::optional<Time> copying_since_;
+  std::optional<Time> result_seen_at_;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};
   Time even_at_ = context_.now;  // when the load was last not known to be uneven

@@ -56,6 +56,7 @@ void Coordinator::on_record(const Record& before) {
     cut_ = {};
     errands_.clear();
     copying_since_.reset();
+    result_seen_at_.reset();
     generation_began_at_ = context_.now;
   }
   if (before.tally.commits != record().tally.commits || view().rolled_back == view().epoch) {

@@ -11,7 +11,11 @@ Copies::Copies(const Roll& roll, const View& view, Generation generation)
     present_.emplace(i, &contact);
     for (const Hash manifest : report.holds) holders_[manifest].emplace_back(i);
     up_to_date_[i] = report.progress.generation == generation;
-    if (!view.members[i].alive || !report.takes_copies || roll.hopeless(contact)) continue;
+    if (!view.members[i].alive || !report.takes_copies) continue;
+    if (roll.hopeless(contact)) {
+      hopeless_.emplace_back(i);
+      continue;
+    }
     keepers_.emplace_back(i);
     if (!roll.shunned(contact)) preferred_.emplace_back(i);
   }
@@ -31,6 +35,15 @@ bool Copies::secure(Part& part, std::size_t needed, std::size_t index, std::size
   if (part.holders.size() >= needed) return true;
   if (needed > 1 && present_.contains(origin)) send_for(part.manifest, origin, index, count);
   return false;
+}
+
+bool Copies::ask_the_hopeless(Hash manifest, MachineId source) {
+  std::erase(hopeless_, source);
+  if (hopeless_.empty() || !present_.contains(source)) return false;
+  for (const MachineId machine : hopeless_) {
+    errands_[machine].push_back({manifest, {present_.at(source)->node.address}});
+  }
+  return true;
 }
 
 void Copies::repair(const Part& part) {

@@ -19,6 +19,9 @@ class Copies {
     return keepers_.size() > 1 || (keepers_.size() == 1 && keepers_.front() != machine);
   }
 
+  // Sends for a copy on the machines that keep being cut off. False if there are none.
+  bool ask_the_hopeless(Hash manifest, MachineId source);
+
   // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
   // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
   bool secure(Part& part, std::size_t needed, std::size_t index, std::size_t count);
@@ -39,6 +42,7 @@ class Copies {
   std::vector<bool> up_to_date_;      // by machine: it knows this generation
   std::vector<MachineId> keepers_;    // rising
   std::vector<MachineId> preferred_;  // those of them that are not shunned
+  std::vector<MachineId> hopeless_;   // would be keepers, but keep being cut off
   Errands errands_;
 };
 

@@ -122,6 +122,14 @@ TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
   EXPECT_GT(pauses, 0);
 }
 
+// Two worker cuts and a full disk get one of two machines given up on, and all of them heal. It
+// takes ten faults, so this is the seed that found it.
+TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
+  sim::Run run(draw_scenario(524514), false);
+  EXPECT_FALSE(run.finish().violation);
+  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
