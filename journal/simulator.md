@@ -65,6 +65,8 @@ and 11. After those fixes the four passed, and so did 130,000 seeds, 100,000 of 
 - It took the rollback that follows a callback's failure after a replay for a needless one.
 - The model counted the rounds of an array merge wrongly beyond 64 blocks.
 
+A reviewer found most of these excuses wider than they had to be, and narrowed them: see [the audit](../docs/audit.md).
+
 ## At full scale
 65,536 blocks on 4,096 workers: two exchanges and two merges by 16,16,16,16, a commit every 2 rounds,
 and a silent death in the first merge's third level. The most that any one process sent and received:
