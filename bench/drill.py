@@ -11,6 +11,7 @@ LAYOUT = "--machines 4 --processes 4"
 HEAVY = "--blocks 16,16,16 --rounds 200 --state-bytes 262144 --passes 4 --merge-every 20"
 FINE = "--blocks 64,32,32 --rounds 600 --ghost-bytes 256 --state-bytes 1024"
 HOT = "--blocks 16,16,16 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot"
+TRIVIAL = "--blocks 1,4,4 --rounds 1"
 PLAIN = "--blocks 8,16,16 --rounds 100 --state-bytes 32768 --passes 128 --merge-every 20"
 
 
@@ -48,7 +49,7 @@ def against_mpi(drill, target):
 
 
 def launch():
-    ours, = alternate(lambda: on_blockwork("--blocks 1,4,4 --rounds 1"))
+    ours, = alternate(lambda: on_blockwork(TRIVIAL))
     row("launch to exit of a trivial job", ours, "under 0.3 s", ours.worst < 0.3)
 
 

@@ -18,13 +18,13 @@ REFERENCE = [sys.executable, ROOT / "reference/census.py"]
 SMALL, DESK = "4,8,1024,2048", "16,16,1024,2048"
 DESK_OPTIONS = "--smooth 8 --blocks 16,1,8,8 --machines 4 --processes 4"
 LEAST_SECONDS_FOR_A_DEATH = 15
+SEED = random.randrange(10**6)  # new data for each run of the benchmarks
 
 
 @functools.cache
 def ocean(size):
-    """New data for each run of the benchmarks."""
     file = SCRATCH / f"ocean-{size}.nc"
-    timed([BLOCKWORK, "synth", size, "--seed", random.randrange(10**6), "-o", file])
+    timed([BLOCKWORK, "synth", size, "--seed", SEED, "-o", file])
     return file
 
 
@@ -40,11 +40,12 @@ class Judge:
     """Checks catalogs against the reference's, which takes minutes and so is made on a spare core."""
 
     def __init__(self, file):
+        self.file = file
         self.expected = ProcessPoolExecutor(1).submit(expected_catalog, file)
         self.catalogs = []
 
     def next_catalog(self):
-        self.catalogs.append(SCRATCH / f"catalog-{len(self.catalogs)}.csv")
+        self.catalogs.append(self.file.with_suffix(f".{len(self.catalogs)}.csv"))
         return self.catalogs[-1]
 
     def check(self):

@@ -59,45 +59,44 @@ def timed(command, meanwhile=None):
         return seconds, out.read()
 
 
-def run_job(words, meanwhile=None):
-    """Runs a blockwork command: its seconds and its outcome. `meanwhile` also gets the job's folder."""
+def run_job(words, meanwhile=None, program=BLOCKWORK):
+    """Runs a blockwork command: its seconds and its outcome."""
     folder = Path(tempfile.mkdtemp(dir=SCRATCH))
     try:
-        seconds, out = timed([BLOCKWORK, *words, "--json", "--dir", folder],
-                             meanwhile and (lambda process, start: meanwhile(process, start, folder)))
+        seconds, out = timed([program, *words, "--json", "--dir", folder], meanwhile)
         return seconds, json.loads(out)
     finally:
         shutil.rmtree(folder)
 
 
-def status(folder):
-    shown = subprocess.run([BLOCKWORK, "status", folder, "--json"], capture_output=True, text=True)
-    return json.loads(shown.stdout) if shown.returncode == 0 else {"machines": []}
+def children(pid):
+    """In the order in which they were forked."""
+    with contextlib.suppress(OSError):
+        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    return []
+
+
+def family(pid):
+    return [pid, *(member for child in children(pid) for member in family(child))]
 
 
 def stop_machine(index, after_seconds):
     """A silent death: its sockets stay open, and nothing tells the others."""
-    def act(process, start, folder):
+    def act(process, start):
         time.sleep(max(0, start + after_seconds - time.monotonic()))
-        for pid in status(folder)["machines"][index]["pids"]:
+        for pid in family(children(process.pid)[index]):
             os.kill(pid, signal.SIGSTOP)
     return act
 
 
 def watch_memory(peaks):
     """Appends the peak proportional set size of the launcher and all below it, and how many they were."""
-    def family(pid):
-        with contextlib.suppress(OSError):
-            children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-            return [pid, *(member for child in children for member in family(child))]
-        return []
-
     def size(pid):
         with contextlib.suppress(OSError, IndexError):
             return 1024 * int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0])
         return 0
 
-    def act(process, start, folder):
+    def act(process, start):
         peak = (0, 0)
         while process.poll() is None:
             pids = family(process.pid)

@@ -1,0 +1,48 @@
+"""This build against an earlier one, whose command BENCH_BASELINE names."""
+import functools
+import os
+
+from drill import LAYOUT, TRIVIAL, answer
+from eddies import DESK, DESK_OPTIONS, SEED, SMALL, judge, ocean
+from harness import BLOCKWORK, alternate, expect, row, run_job, stop_machine
+
+BASELINE = os.environ.get("BENCH_BASELINE")
+
+
+def trivial(program):
+    seconds, outcome = run_job(["drill", *TRIVIAL.split(), *LAYOUT.split()], program=program)
+    expect(outcome["answer"] == answer(TRIVIAL), f"{program} on {TRIVIAL}")
+    return seconds
+
+
+def census(size, source, options, program, meanwhile=None):
+    words = ["census", *source, "-o", judge(size).next_catalog(), *options.split()]
+    seconds, outcome = run_job(words, meanwhile, program)
+    expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries by {program}")
+    return seconds
+
+
+def side_by_side(what, job, size=None):
+    """`job` takes the command to run. Returns the median of each command."""
+    before, now = alternate(lambda: job(BASELINE), lambda: job(BLOCKWORK))
+    if size:
+        judge(size).check()
+    row(what, f"{now}; baseline {before}; {before.median / now.median:.2f} times")
+    return {BASELINE: before.median, BLOCKWORK: now.median}
+
+
+def calm_and_struck(what, source):
+    job = functools.partial(census, DESK, source, DESK_OPTIONS)
+    calm = side_by_side(what, job, DESK)
+    side_by_side("the same, m2 stopped halfway",
+                 lambda program: job(program, stop_machine(2, calm[program] / 2)), DESK)
+
+
+def compare():
+    if not BASELINE:
+        return row("against the baseline", "not measured: BENCH_BASELINE is not set")
+    side_by_side("trivial job", trivial)
+    small = functools.partial(census, SMALL, [ocean(SMALL)], "--smooth 8 --machines 2 --processes 1")
+    side_by_side("census of 537 MB", small, SMALL)
+    calm_and_struck("census at desk size, from a file", [ocean(DESK)])
+    calm_and_struck("census at desk size, synthetic", ["--synthetic", DESK, "--seed", SEED])
