@@ -8,7 +8,9 @@ failed. Figures belong to the commit and the machine that the page names.
 | --- | --- |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
-| [placement](placement.md) | One stretch of blocks for each machine, a few runs for each worker, and lost blocks spread over all. |
+| [placement](placement.md) | One stretch for each machine, and as many runs for each worker as the links allow. |
+| [moving-blocks](moving-blocks.md) | Blocks move only for a lasting cause, and by a whole commit. |
+| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep, on huge pages. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
 

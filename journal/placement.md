@@ -13,26 +13,36 @@ machines of 4 workers; the sizes are for 65,536 blocks on 128 machines of 32.
 | --- | --- | --- | --- | --- |
 | 1 | 33% | 6.28 | 66 KB | 8 KB |
 | 2 | 36% | 6.28 | 131 KB | 17 KB |
-| **4** | 13% | 6.73 | 262 KB | 33 KB |
+| 4 | 13% | 6.73 | 262 KB | 33 KB |
 | 8 | 22% | 3.75 | 524 KB | 66 KB |
 | 16 | 40% | 2.25 | 1,049 KB | 131 KB |
 
-We give each worker up to 4 runs, of at least 4 blocks. Two guesses were wrong:
+At first we gave each worker up to 4 runs, of at least 4 blocks. Two guesses were wrong:
 
 - We expected more runs always to cut more links. Here 4 runs cut fewer than 1, because a lap round
   the workers is exactly one plane, so a block's neighbors above and below land on its own worker.
-  That is luck of this shape: `place` does not know the links.
+  That is luck of this shape: `place` did not know the links.
 - We expected 4 runs to spread the drill's hot blocks. They do not: its 64 hot blocks are exactly
   one run. A job that knows its heat gives `weights` or `stripe`; otherwise only moving blocks helps.
 
-We also timed that drill (30 rounds, 16 KiB messages, set through `stripe`) twice for each choice.
-The host was badly overloaded, with a load average of 300 to 700 on 32 cores, and two runs of one
-choice differ as much as the choices do. So these settle nothing, and want repeating on a quiet host.
+Then we timed it, on idle machines (see [worker-speed](worker-speed.md)). These are single runs of
+cb5cb32, d38e0e9 and 4876249, in seconds, on several hosts.
 
-| runs | 1 | 4 | 8 | 16 |
-| --- | --- | --- | --- | --- |
-| even, seconds | 2.8, 3.0 | 6.1, 2.7 | 4.0, 2.9 | 4.1, 2.0 |
-| `--hot fixed`, seconds | 8.1, 7.5 | 11.0, 7.7 | 14.1, 7.5 | 11.5, 8.7 |
+| runs | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| `--hot fixed` | | | 6.3, 6.3, with a move | 4.7, 5.3, 6.3 | 5.4 |
+| `--hot moving` | | | 4.4, 4.5 | 4.4, 4.6, 5.4 | 6.0 |
+| HEAVY | | | 8.8, 9.7 | 8.8, 9.0 | |
+| FINE, 150 rounds | 1.79, 1.79 | 1.93, 1.93 | | | |
+
+![Seconds against runs for each worker](placement.png)
+
+No one number suits all, so `place` now counts the links of the plan's exchanges that would leave a
+worker with 1, 2, 4 and 8 runs. It takes the most runs that cut at most a quarter of the links and
+512 for each worker, or else at most 1.25 times the fewest. That gives 8 for 16x16x16 blocks and 1
+for FINE. The limits were fitted to these drills, and we have no other timed load to confirm them
+by, except that the synthetic census also likes few runs: 0.63 s and 950 MB with 1, 0.64 s and
+1,055 MB with 4, 0.69 s and 1,190 MB with 8. A plan with no exchange keeps 4.
 
 As plain structs a run takes 16 bytes, and etcd takes 1.5 MiB at most. Packed it takes 2: a size and
 a slot, with the machine and epoch only where they change. Gaps and overlaps cannot be expressed.

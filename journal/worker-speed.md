@@ -1,0 +1,104 @@
+# The worker's speed: the order of blocks matters most
+
+**Problem.** The engine should run the drill as fast as `reference/drill_mpi.cpp` over TCP. At
+153a436 it took 1.3 times as long on large blocks (HEAVY in `bench/drill.py`), and over 3 times as
+long on 65,536 small ones (FINE).
+
+All figures are seconds for the whole process, 4 stand-in machines of 4 workers, on otherwise idle
+32-core AMD EPYC virtual machines. Each table or row of runs had a fresh one, whose host had other
+tenants: compare within a table only. The trials were switched on by `BW_TRY_*` variables in the
+commits named.
+
+## Where it stands
+At c0543b9, alternating with MPI, three runs each (MPI's hot fixed once). **All four targets are
+missed in this run**, the hot ones narrowly.
+
+| | Blockwork | MPI | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| HEAVY | 9.7-9.8 | 7.6-8.2 | 1.28 | 1.05 |
+| FINE | 7.2-7.9 | 3.4-3.8 | 2.08 | 1.5 |
+| hot fixed | 5.1-5.4 | 8.7 | 0.61 | 0.6 |
+| hot moving | 4.6-5.5 | 7.1-8.0 | 0.62 | 0.6 |
+
+On another host 4876249 gave 0.45 for hot fixed (5.3 against 11.8) and 0.55 for hot moving (4.4
+against 7.9), in one run each.
+
+HEAVY has two speeds, and we do not know why. Nearly the same code, for 80 rounds on another host,
+took 2.5-2.8 against MPI's 3.3-3.4. About 70% of it is the drill's own sweep, and the slow speed
+also appears with the old order of blocks (9.2-9.6 at e6385ad). In the build above the sweep's loop
+of 30 bytes straddles two cache lines, so the next trial is `-falign-loops=32` for both programs.
+Against that guess, e6385ad once ran in 7.3 with only the order changed.
+
+## Memory, not instructions
+With one worker and 256 small blocks, which fit the cache, a block took 0.65 us a round against
+MPI's 0.45; with 4,096, 1.3 to 2.7 against 0.8. The drill's own `receive` was 29% of the profile and
+its sweep 11%: cache misses, where MPI streams through one buffer. Three runs each, at 6a18595:
+
+| | HEAVY | FINE | hot fixed | hot moving |
+| --- | --- | --- | --- | --- |
+| MPI | 7.2-8.4 | 3.4-4.4 | 11.0-11.9 | 8.7-10.1 |
+| the baseline, 153a436 | 9.7-10.1 | 13.3-14.4 | 7.7-8.5 | 4.6-4.8 |
+| blocks may move | 7.1-7.6 | 14.4-21.8 | 6.6-9.6 | 4.3-5.0 |
+| and freed buffers are used again (kept) | 6.9-7.7 | 12.1-13.8 | 6.2-7.4 | 4.8-4.9 |
+| and the block woken last runs first | 6.7-9.2 | 12.2-16.7 | 6.2-7.1 | 3.7-3.8 |
+| and malloc keeps its memory (kept) | 6.7-7.6 | 12.4-13.8 | 6.6-7.3 | 3.4-3.8 |
+
+## The order of blocks
+FINE for 150 rounds, one run of blocks for each worker, no moves. MPI took 1.2 to 1.4.
+
+| which runnable block goes next | b109d3c | cb5cb32 | d38e0e9 |
+| --- | --- | --- | --- |
+| the longest waiting, with 4 runs for each worker | 2.77-2.85 | | |
+| the longest waiting | 2.51-2.84 | 2.37, 2.70 | |
+| the one woken last | 2.38-2.57 | 2.08, 2.37 | |
+| the next by id, round and round | 2.35-2.62 | 2.11, 2.28 | |
+| the same, prefetching its letters | 2.24-2.71 | 1.96, 2.32 | |
+| the lowest id | | 2.01, 2.13 | 2.05, 2.10 |
+| the lowest in Morton order, one round at a time | | | 2.26, 2.27 |
+| the same, up to 4 rounds deep | | | 1.81, 1.88 |
+| **the same, up to 16 rounds deep** | | | 1.79, 1.79 |
+| the same, up to 64 rounds deep | | | 1.74, 1.75 |
+
+Always taking the lowest block that can run makes a wavefront: a corner of the grid goes through
+several rounds while it is in the cache. By id that fails, because a worker's first plane waits for
+its neighbor's last. In Morton order neighboring workers start at the same corner. The depth is
+bounded because a commit's cut is at the furthest round, and waits for all the others.
+
+Putting the block woken last ahead of that order (one line, not committed) gave 1.60 on FINE and
+5.9 on hot moving, in one run each, and no change on HEAVY. It has no bound on depth, so we left it.
+
+## What else was tried
+| trial | with | without | |
+| --- | --- | --- | --- |
+| huge pages for the worker's heap: FINE | 1.79, 1.79 | 1.85, 1.98 | kept |
+| the same: hot moving | 5.4, 4.4 | 4.8, 4.9 | |
+| answering a small letter in its own buffer (cb5cb32) | 1.70-1.90 | 1.72-1.99 | removed |
+| slices of 100 us, not 400 | 1.89, 2.01 | 1.79, 1.79 | removed |
+| slices of 800 us | 1.72-1.81 | 1.70-1.90 | removed |
+| no replay log, to see its cost | 1.95, 2.27 | 2.11, 2.28 | |
+| one merge rather than 15, to see their cost | 1.46, 1.67 | 1.79, 1.79 | |
+
+Two guesses were wrong: that prefetching would cure the misses, and that letters which keep their
+places in memory would (the second gained 4 to 9% in a sweep by id, and nothing clear in Morton
+order). Both hide latency, and neither moves fewer bytes. We suspect memory bandwidth, but did not
+measure it. What is left of FINE is flat: the drill's own code is 35% of the profile, `Mailbox::put`
+6%, and no other function over 4%.
+
+## Commits of many small blocks
+FINE with `--commit 20` makes 8 commits of 65,536 blocks. With a system call for each block on each
+hop it took 3.76 and 3.85; with those frames batched, 3.21 and 3.47; with no commits, 1.8. That is
+still 0.19 s for a commit, or 12 us for each of a machine's blocks. So `auto` prices a block at 512
+bytes more than its size, and does not take a commit of tiny blocks for free.
+
+## What it cost the census
+`census --synthetic 16,16,1024,2048 --smooth 8 --blocks 16,1,8,8` at d38e0e9, twice each. Memory is
+the machine's anonymous pages, sampled every 50 ms.
+
+| | seconds | peak MB |
+| --- | --- | --- |
+| malloc as it comes | 0.78, 0.78 | 1,016, 1,015 |
+| it keeps its memory | 0.73, 0.70 | 1,000, 1,000 |
+| and has huge pages | 0.63, 0.64 | 1,054, 1,057 |
+| the same, one round at a time | 0.71, 0.56 | 1,091, 1,028 |
+
+A worker now keeps up to 1 GiB that it has freed, and 32 MiB of buffers.
