@@ -14,6 +14,8 @@ if(NOT CMAKE_BUILD_TYPE AND NOT BLOCKWORK_SANITIZE)
 endif()
 # Position-independent code would otherwise forbid inlining a file's own functions.
 add_compile_options(-fno-semantic-interposition -Wall -Wextra -Wno-missing-field-initializers)
+# A short loop that happens to straddle two cache lines can take a third longer.
+add_compile_options(-falign-loops=32)
 
 if(BLOCKWORK_SANITIZE)
   string(REPLACE address address,undefined sanitizers -fsanitize=${BLOCKWORK_SANITIZE})

@@ -23,7 +23,8 @@ def answer(drill):
 @functools.cache
 def mpi_program():
     program = SCRATCH / "drill_mpi"
-    subprocess.run(["mpicxx", "-O3", "-std=c++20", ROOT / "reference/drill_mpi.cpp", "-o", program], check=True)
+    flags = ["-O3", "-falign-loops=32", "-std=c++20"]  # as in CMakeLists.txt
+    subprocess.run(["mpicxx", *flags, ROOT / "reference/drill_mpi.cpp", "-o", program], check=True)
     return program
 
 
