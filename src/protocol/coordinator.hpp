@@ -49,6 +49,8 @@ class Coordinator {
   // coordinator/commits.cpp
   std::optional<Record> finish(Copies& copies, const Progress& total);
   std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
+  void agree_on_cut(const Copies& copies, const Progress& total);
+  std::optional<Commit> secure_cut(Copies& copies, std::size_t needed);
   std::optional<Record> repair(Copies& copies);
   std::size_t copies_needed(std::size_t keepers) const;
   bool is_asked_to_save() const;

@@ -52,24 +52,12 @@ std::size_t Coordinator::copies_needed(std::size_t keepers) const {
 }
 
 std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Progress>& total) {
-  using Stage = Cut::Stage;
   if (!total) return std::nullopt;
+  if (cut_.stage != Cut::Stage::saving) {
+    agree_on_cut(copies, *total);
+    return std::nullopt;
+  }
   const std::size_t needed = copies_needed(copies.keepers());
-  if (cut_.stage == Stage::none || cut_.stage == Stage::never) {
-    if (!roll_.absences(view()).silent.empty()) return std::nullopt;
-    cut_.stage = needed == 0 ? Stage::never : Stage::none;
-    cut_.hold = needed > 0 && move_pays(*total);
-    if (cut_.hold || (needed > 0 && commit_is_due(copies, *total))) cut_.stage = Stage::asking;
-    cut_.urgent = cut_.stage == Stage::asking && is_asked_to_save();
-    return std::nullopt;
-  }
-  if (cut_.stage == Stage::asking) {
-    if (!total->limit) return std::nullopt;
-    cut_.stage = Stage::saving;
-    cut_.round = *total->limit;
-    context_.host.note("cut", fmt::format("after round {}", cut_.round.value));
-    return std::nullopt;
-  }
   if (needed == 0) return std::nullopt;
   // A cut of `--commit N` is announced up to N rounds ahead. Only a new generation can drop it.
   if (context_.settings.commit_every > 1 && !cut_.urgent && total->slowest < cut_.round &&
@@ -80,6 +68,44 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     return next;
   }
 
+  std::optional<Commit> commit = secure_cut(copies, needed);
+  if (!commit) return std::nullopt;
+
+  // Until the last block reached the cut the job was simply running, so only the copying is timed.
+  // Writing the first copy took about as long.
+  if (const std::uint64_t bytes = largest_state_bytes(); bytes >= least_bytes_to_time) {
+    save_seconds_per_byte_ =
+        2 * Seconds(context_.now - *copying_since_).count() / static_cast<double>(bytes);
+  }
+  context_.host.note("commit", fmt::format("round {}", cut_.round.value));
+  Record next = record();
+  next.generation = next.generation + 1;
+  next.commit = std::make_shared<Commit>(std::move(*commit));
+  next.replayed = false;
+  ++next.tally.commits;
+  if (cut_.hold) move_blocks(next);
+  return next;
+}
+
+// Takes at most one step toward announcing a cut.
+void Coordinator::agree_on_cut(const Copies& copies, const Progress& total) {
+  using Stage = Cut::Stage;
+  if (cut_.stage == Stage::asking) {
+    if (!total.limit) return;
+    cut_.stage = Stage::saving;
+    cut_.round = *total.limit;
+    return context_.host.note("cut", fmt::format("after round {}", cut_.round.value));
+  }
+  if (!roll_.absences(view()).silent.empty()) return;
+  const bool can_save = copies_needed(copies.keepers()) > 0;
+  cut_.stage = can_save ? Stage::none : Stage::never;
+  cut_.hold = can_save && move_pays(total);
+  if (cut_.hold || (can_save && commit_is_due(copies, total))) cut_.stage = Stage::asking;
+  cut_.urgent = cut_.stage == Stage::asking && is_asked_to_save();
+}
+
+// The announced cut, once every part has enough holders. Until then it sends for copies.
+std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed) {
   Commit commit{record().generation, cut_.round, needed > 1, {}};
   bool all_saved = true;
   bool all_secure = true;
@@ -94,22 +120,7 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     }
   }
   if (all_saved && !copying_since_) copying_since_ = context_.now;
-  if (!all_saved || !all_secure) return std::nullopt;
-
-  // Until the last block reached the cut the job was simply running, so only the copying is timed.
-  // Writing the first copy took about as long.
-  if (const std::uint64_t bytes = largest_state_bytes(); bytes >= least_bytes_to_time) {
-    save_seconds_per_byte_ =
-        2 * Seconds(context_.now - *copying_since_).count() / static_cast<double>(bytes);
-  }
-  context_.host.note("commit", fmt::format("round {}", cut_.round.value));
-  Record next = record();
-  next.generation = next.generation + 1;
-  next.commit = std::make_shared<Commit>(std::move(commit));
-  next.replayed = false;
-  ++next.tally.commits;
-  if (cut_.hold) move_blocks(next);
-  return next;
+  return all_saved && all_secure ? std::optional(std::move(commit)) : std::nullopt;
 }
 
 bool Coordinator::is_asked_to_save() const {
