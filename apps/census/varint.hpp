@@ -5,6 +5,7 @@
 
 #include <blockwork/bytes.hpp>
 #include <blockwork/errors.hpp>
+#include <blockwork/varint.hpp>
 #include <concepts>
 #include <cstdint>
 
@@ -17,8 +18,7 @@ class Packer {
   explicit Packer(std::size_t most_bytes) : buffer_(most_bytes), next_(buffer_.data()) {}
 
   void whole(std::uint64_t number) {
-    for (; number >= 0x80; number >>= 7) *next_++ = static_cast<std::byte>(number | 0x80);
-    *next_++ = static_cast<std::byte>(number);
+    bw::write_varint(number, [this](std::uint8_t byte) { *next_++ = std::byte{byte}; });
   }
   void real(std::floating_point auto number) {
     std::memcpy(next_, &number, sizeof number);
@@ -41,12 +41,7 @@ class Unpacker {
   bool done() const { return next_ == end_; }
 
   std::uint64_t whole() {
-    std::uint64_t number = 0;
-    for (int shift = 0;; shift += 7) {
-      const auto byte = static_cast<std::uint64_t>(*take(1));
-      number |= (byte & 0x7f) << (shift & 63);
-      if (byte < 0x80) return number;
-    }
+    return bw::read_varint([this] { return *take(1); });
   }
   template <std::floating_point Real>
   Real real() {

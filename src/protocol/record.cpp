@@ -44,4 +44,10 @@ void validate(const Record& record) {
   if (record.ending) check_part(record.ending->result);
 }
 
+Record decode_record(const Bytes& bytes) {
+  auto record = from_bytes<Record>(bytes);
+  validate(record);
+  return record;
+}
+
 }  // namespace bw

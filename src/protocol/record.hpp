@@ -137,6 +137,7 @@ struct Record {
 
 // Throws Malformed unless the ids in it refer to things that it has.
 void validate(const Record& record);
+Record decode_record(const Bytes& bytes);  // and validates it
 
 enum class JobState : std::uint8_t { starting, running, recovering, paused, done, failed };
 

@@ -40,7 +40,6 @@ void Keeper::on_record(const Record& record) {
   if (record.commit) {
     for (const Part& part : record.commit->parts) named.insert(part.manifest);
   }
-  if (record.ending) named.insert(record.ending->result.manifest);
   std::erase_if(holdings_, [&](const auto& entry) { return !named.contains(entry.first); });
   for (auto& [manifest, holding] : holdings_) {
     if (holding.origin == Holding::Origin::own) holding.origin = Holding::Origin::found;
@@ -222,7 +221,7 @@ void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 
 void Keeper::tick() {
   store_.tick();
-  if (has_garbage_ && fenced_ && !record_.ending) collect_garbage();
+  if (has_garbage_ && fenced_) collect_garbage();
   if (probe_at_ && context_.now >= *probe_at_) probe();
 }
 

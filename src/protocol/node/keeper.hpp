@@ -14,6 +14,7 @@ class Keeper {
   Keeper(NodeContext& context, std::function<void()> changed)
       : context_(context), store_(context), changed_(std::move(changed)) {}
 
+  // Not called once the job has ended, nor is tick(), so the result is never taken for garbage.
   void on_record(const Record& record);
 
   // Stores a blob that a part of this generation will name.

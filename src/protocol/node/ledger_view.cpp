@@ -51,8 +51,7 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
   if (entry.version > record_.version) {
     Record record;
     try {
-      record = from_bytes<Record>(entry.record);
-      validate(record);
+      record = decode_record(entry.record);
       if (record.version != entry.version) throw Malformed("it is not the version it claims to be");
     } catch (const Malformed& error) {
       return context_.host.refuse(

@@ -52,7 +52,7 @@ void Transfer::ask() {
 }
 
 void Transfer::on_blob(const BlobGiven& given) {
-  if (!awaits(given.hash)) return;
+  if (!asked_.contains(given.hash)) return;
   if (!given.blob) return try_next_source();
 
   const std::uint64_t bytes = wanted_.extract(given.hash).mapped();

@@ -19,9 +19,7 @@ class Transfer {
   void set_sources(std::vector<Address> sources);
   void want(Hash hash, std::uint64_t bytes);
   void ask();  // call after want()
-  bool idle() const { return wanted_.empty() && bytes_in_sink_ == 0; }
 
-  bool awaits(Hash hash) const { return asked_.contains(hash); }
   void on_blob(const BlobGiven& given);
   void on_broken(const Address& node);
   void tick();

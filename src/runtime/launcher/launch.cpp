@@ -120,8 +120,7 @@ class Launcher {
     if (record && record->fingerprint != job_.file.fingerprint) {
       throw BadInput(
           "the ledger holds a job with another program, plan, arguments, secret or input (the "
-          "sizes "
-          "and times of input files count); use another ledger or --job");
+          "sizes and times of input files count); use another ledger or --job");
     }
     if (record && std::exchange(seen_version_, record->version) != record->version) {
       try {

@@ -19,12 +19,6 @@ std::optional<Pulse> decode_pulse(const Bytes& bytes, const std::optional<Record
 
 }  // namespace
 
-Record decode_record(const Bytes& bytes) {
-  auto record = from_bytes<Record>(bytes);
-  validate(record);
-  return record;
-}
-
 LedgerClient::LedgerClient(const LedgerPlace& place)
     : ledger_(open_ledger(place, [this](std::function<void()> completion) {
         asio::post(io_, std::move(completion));

@@ -15,8 +15,6 @@ struct Snapshot {
   bool ended() const { return record && record->ending; }
 };
 
-Record decode_record(const Bytes& bytes);  // throws Malformed
-
 // The ledger for those who may wait for it: launchers and commands. It has threads, so its owner
 // does not fork.
 class LedgerClient {

@@ -46,16 +46,16 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
 
   const auto channel = std::make_shared<Channel>(io_, job_.secret.job());
   processes_.push_back({pid, channel});
-  channel->open(adopt(io_, std::move(ours)),
-                {[this, slot](const Bytes& body) {
-                   handlers_.on_message(slot, from_bytes<FromWorker>(body));
-                 },
-                 [this, slot](std::string_view) {
-                   processes_[slot].hung_up = true;
-                   kill(processes_[slot].pid,
-                        SIGKILL);  // in case it lives: an exit keeps its own status
-                   check_exit(slot);
-                 }});
+  channel->open(adopt(io_, std::move(ours)), {[this, slot](const Bytes& body) {
+                                                handlers_.on_message(slot,
+                                                                     from_bytes<FromWorker>(body));
+                                              },
+                                              [this, slot](std::string_view) {
+                                                processes_[slot].hung_up = true;
+                                                // In case it lives. An exit keeps its own status.
+                                                kill(processes_[slot].pid, SIGKILL);
+                                                check_exit(slot);
+                                              }});
   return bound_port(sockets.remote);
 }
 
