@@ -30,6 +30,7 @@ failed. Figures belong to the commit and the machine that the page names.
 | [python](python.md) | State stays a live object, pickled only for a commit, and the interpreter is forked. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [report](report.md) | Costs and times reach the launcher through shared memory. |
+| [first-users](first-users.md) | What tripped someone who had read only the documents, and what changed. |
 
 ## The census
 | page | decision |
@@ -37,6 +38,8 @@ failed. Figures belong to the commit and the machine that the page names.
 | [census-plan](census-plan.md) | A fixed number of rounds, however many blocks an eddy crosses. |
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
+| [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
+| [census-input](census-input.md) | What random files showed against the reference, and which are now refused. |
 
 ## Testing
 | page | decision |
