@@ -90,3 +90,7 @@ one stream that is an estimated 0.9 s and 8 s, on the connections that carry hea
 go down a tree 16 wide (20372b8), and the coordinator tells directly only a node that is still behind
 after half a second. The price is a hop or two for each record, and the megabytes in the node rows.
 Up to 17 machines, the tree is the same star as before.
+
+**A seed meant different things to different compilers.** A story that is pinned to a seed passed with GCC and failed
+with Clang. Two draws were arguments of one call, and the compilers evaluate those in opposite orders. With the draws in
+sequence the story passes unchanged, and 61 seeds give the same trace, line for line, from both.

@@ -7,7 +7,9 @@ namespace {
 
 Hardware draw_hardware(Random& random) {
   Hardware hardware;
-  hardware.crews.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), random.between(1, 3));
+  // Two draws never share a call: compilers evaluate arguments in different orders.
+  const std::uint16_t workers = random.between(1, 3);
+  hardware.crews.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), workers);
   // Only many machines bring several parts each, deep trees, and decisions made once a tick.
   if (random.one_in(100)) hardware.crews.assign(random.between(10, 40), 1);
   if (random.one_in(3)) {
