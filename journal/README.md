@@ -10,7 +10,7 @@ failed. Figures belong to the commit and the machine that the page names.
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
 | [placement](placement.md) | One stretch for each machine, and as many runs for each worker as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move only for a lasting cause, and by a whole commit. |
-| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep, on huge pages. |
+| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
 

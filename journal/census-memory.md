@@ -20,7 +20,7 @@ Sixteen processes touching 256 MiB each took 0.17 to 0.19 s with small pages. Wi
 took 0.08 s if another run had just ended, and 0.66 s after eight idle seconds. This machine reports
 free huge pages to its host, which takes them back; we take that to be the cause. A job mostly starts
 on an idle machine, so the census does not ask for them. The cure that works anywhere is to touch less.
-(Workers have since come to ask for them for their heap, on other figures: [worker-speed](worker-speed.md).)
+(Workers asked for them for a while, and this held: [worker-speed](worker-speed.md).)
 
 ## What we did
 - **Cells are used where they lie** (ec75dd9, "Read the census's cells where they lie, inflate shared

@@ -70,7 +70,7 @@ Putting the block woken last ahead of that order (one line, not committed) gave 
 ## What else was tried
 | trial | with | without | |
 | --- | --- | --- | --- |
-| huge pages for the worker's heap: FINE | 1.79, 1.79 | 1.85, 1.98 | kept |
+| huge pages for the worker's heap: FINE | 1.79, 1.79 | 1.85, 1.98 | removed later, below |
 | the same: hot moving | 5.4, 4.4 | 4.8, 4.9 | |
 | answering a small letter in its own buffer (cb5cb32) | 1.70-1.90 | 1.72-1.99 | removed |
 | slices of 100 us, not 400 | 1.89, 2.01 | 1.79, 1.79 | removed |
@@ -102,3 +102,18 @@ the machine's anonymous pages, sampled every 50 ms.
 | the same, one round at a time | 0.71, 0.56 | 1,091, 1,028 |
 
 A worker now keeps up to 1 GiB that it has freed, and 32 MiB of buffers.
+
+## Huge pages went out again
+The runs above followed one another closely, but a job mostly starts on an idle machine, where
+[huge pages can be slow to get](census-memory.md). So we timed f9ccb4a, the last commit that asks for
+them, with the kernel's huge pages on and off for the job, in turn. This was another host (32 Intel
+cores, load 5 to 10), with 4 machines of 4 workers. Seconds:
+
+| | with | without |
+| --- | --- | --- |
+| desk census from a file, after 9 idle seconds | 0.65, 0.66, 0.77 | 0.55, 0.56, 0.57 |
+| the same, run after run | 0.51 to 0.73 | 0.47 to 0.55 |
+| hot moving | 3.71, 3.91, 5.58 | 3.83, 3.85, 3.88 |
+| FINE, 200 rounds | 1.52, 1.64, 1.80 | 1.74, 1.77, 1.94 |
+
+They help FINE by about 7%, and cost the main job a sixth and the worst runs more. We removed them.

@@ -1,6 +1,7 @@
 #include "runtime/machine/worker_process.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -10,7 +11,6 @@
 #include "protocol/worker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
-#include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
@@ -47,7 +47,6 @@ class WorkerProcess final : public WorkerHost {
 
   void run() {
     while (!io_.stopped()) {
-      heap_.advise();
       const bool more = worker_.step(slice);
       meter_.read(worker_);
       const std::optional<Time> wake = worker_.flush();
@@ -140,9 +139,18 @@ class WorkerProcess final : public WorkerHost {
   Listener remote_;
   Listener local_;
   std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
-  Heap heap_;
   Worker worker_;
 };
+
+// What a round frees, the next wants again, and fresh pages are dear. See journal/worker-speed.md.
+void keep_freed_memory() {
+  constexpr int stride_bytes = 64 << 20;
+  constexpr int most_idle_bytes = 1 << 30;
+  constexpr int least_mapped_bytes = 32 << 20;  // the most that glibc allows
+  mallopt(M_TOP_PAD, stride_bytes);
+  mallopt(M_TRIM_THRESHOLD, most_idle_bytes);
+  mallopt(M_MMAP_THRESHOLD, least_mapped_bytes);
+}
 
 void start_beating(Vitals& vitals) {
   std::thread([&vitals] {
@@ -175,6 +183,7 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   yield_to_nodes(job.workers_per_core);
   if (job.plan.on_worker_start) job.plan.on_worker_start();
   vitals.in_callback = false;
+  keep_freed_memory();
   const BufferCache buffers;
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals).run();
 }
