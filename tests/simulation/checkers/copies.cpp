@@ -25,18 +25,23 @@ class Copies : public Checker {
     }
   }
 
-  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive. Where some
-  // disks are full, the others count only if the result can reach them.
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  bool is_full(const Machine& machine) const {
+    const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
+    const std::optional<Time> refusal = machine.disk.last_refusal();
+    return refusal && world_.now() <= *refusal + notice;
+  }
+
+  // While some disks are full, the others count only if the result can reach them.
   bool has_other_disk(const View& view, const Part& result) const {
     Machine& holder = world_.machine_named(view.member(result.holders.front()).node.name);
-    const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
+    const bool any_is_full =
+        std::ranges::any_of(world_.machines, [&](const Machine& one) { return is_full(one); });
     return std::ranges::any_of(view.members, [&](const Member& member) {
       Machine& other = world_.machine_named(member.node.name);
-      const std::optional<Time> refusal = other.disk.last_refusal();
       const bool reachable = world_.network.passes(*holder.node(), other, nullptr) &&
                              world_.network.passes(*other.node(), holder, nullptr);
-      return member.alive && &other != &holder && (!refusal || world_.now() > *refusal + notice) &&
-             (reachable || !truth_.faults.has_struck("full-disk"));
+      return member.alive && &other != &holder && !is_full(other) && (reachable || !any_is_full);
     });
   }
 
