@@ -94,3 +94,7 @@ Up to 17 machines, the tree is the same star as before.
 **A seed meant different things to different compilers.** A story that is pinned to a seed passed with GCC and failed
 with Clang. Two draws were arguments of one call, and the compilers evaluate those in opposite orders. With the draws in
 sequence the story passes unchanged, and 61 seeds give the same trace, line for line, from both.
+
+**One seed in a million, at c61a9dd (247875).** A result was reported with one copy, and said so, beside a machine whose
+full disk had been freed five seconds earlier. That machine had been paused, and the wait before it tries its disk again
+counted only time awake. It now counts all time, and a result with one copy waits 2 s while another member lives.

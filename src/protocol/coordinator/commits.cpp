@@ -15,7 +15,8 @@ constexpr Duration least_commit_cost = 20ms;
 constexpr Duration commit_cost_for_each_machine = 1ms;
 constexpr std::uint64_t least_bytes_to_time = 4 << 20;
 constexpr Duration between_holder_updates = 500ms;
-// A cut may have healed. If it has not, this is too short for anyone to be evicted over it again.
+// A cut may have healed, or a disk. If not, this is too short for anyone to be evicted over it
+// again.
 constexpr Duration last_try_for_a_copy = 2s;
 
 }  // namespace
@@ -33,7 +34,7 @@ std::optional<Record> Coordinator::finish(Copies& copies, const Progress& total)
     if (!copies.secure(result, is_alone ? 1 : 2, 0, 1)) return std::nullopt;
     if (!result_seen_at_) result_seen_at_ = context_.now;
     if (result.holders.size() < 2 && context_.now - *result_seen_at_ < last_try_for_a_copy &&
-        copies.ask_the_hopeless(result.manifest, MachineId(i))) {
+        (copies.ask_the_hopeless(result.manifest, MachineId(i)) || view().count_alive() > 1)) {
       return std::nullopt;
     }
     Record next = record();

@@ -181,7 +181,7 @@ void Keeper::give_up(Hash manifest) {
 void Keeper::on_write_failed() {
   if (std::exchange(writable_, false)) {
     context_.host.note("store-failing", "cannot write to " + context_.self.store);
-    probe_at_ = context_.now + between_probes;
+    probe_at_ = context_.host_time + between_probes;
   }
   std::erase_if(holdings_, [&](const auto& entry) {
     const Holding& holding = entry.second;
@@ -222,7 +222,7 @@ void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 void Keeper::tick() {
   store_.tick();
   if (has_garbage_ && fenced_) collect_garbage();
-  if (probe_at_ && context_.now >= *probe_at_) probe();
+  if (probe_at_ && context_.host_time >= *probe_at_) probe();
 }
 
 void Keeper::probe() {
@@ -232,7 +232,7 @@ void Keeper::probe() {
     store_.sync([this, written](bool synced) {
       failed_syncs_ += synced ? 0 : 1;
       writable_ = written && synced;
-      if (!writable_) probe_at_ = context_.now + between_probes;
+      if (!writable_) probe_at_ = context_.host_time + between_probes;
       // Copies that a failure made it drop may be whole after all.
       if (writable_) look_for_copies();
       changed_();

@@ -69,7 +69,7 @@ class Keeper {
   bool spoiled_ = false;  // this generation's own parts cannot be completed
   bool writable_ = true;
   std::uint64_t failed_syncs_ = 0;
-  std::optional<Time> probe_at_;
+  std::optional<Time> probe_at_;  // on the host's clock: a disk may be mended during a pause
 };
 
 // The addresses of `machines`: this node's first, and then those of the living.

@@ -130,6 +130,13 @@ TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
+// A full disk is freed while its machine is paused, and the job ends just after that one wakes.
+TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
+  sim::Run run(draw_scenario(247875), false);
+  EXPECT_FALSE(run.finish().violation);
+  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
