@@ -23,13 +23,18 @@ constexpr double recycled_bytes = 32 << 20;
 constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
-constexpr double split_crowding = 1.5;
+constexpr double byte_crowding = 1.5;
+constexpr double message_crowding = 4;
 constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
+// If several streams together are this much faster than one, the wire was not what held them back.
+constexpr double gain_with_room_to_spare = 2.5;
 // A wire carries both ways at once, and a processor does not. Anything slower than this is a wire.
 constexpr double slowest_processor_bytes_per_second = 300e6;
 
 // Below this, splitting could save less than a noisy measurement can promise.
 constexpr std::uint64_t least_split_bytes = 16 << 10;
+// Splitting runs further behind its prediction than not splitting, so it must win by this much.
+constexpr double split_handicap = 1.1;
 constexpr std::uint32_t widest_fan_out = 64;
 
 // One round as its busiest worker, or machine, sees it.
@@ -45,13 +50,17 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
                                network.intake_bytes_per_second);
   const double further_messages = std::max(traffic.sources - 1, 0.0) * (1 - sending_excess) +
                                   std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
-  const double overhead = std::min(peers, 1.0) * (network.latency_seconds + waking_seconds) +
-                          further_messages * network.message_seconds;
+  const double latency = std::min(peers, 1.0) * (network.latency_seconds + waking_seconds);
+  const double messages = further_messages * network.message_seconds;
   const double on_wire = traffic.bytes / rate;
-  if (traffic.sources == 0 || traffic.targets == 0) return overhead + on_wire;
+  if (traffic.sources == 0 || traffic.targets == 0) return latency + messages + on_wire;
+
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
-  const double collisions = 1 + collision_share * traffic.sources;
-  return split_crowding * overhead + std::max(on_wire, split_crowding * handling) * collisions;
+  const double on_processor = message_crowding * messages + byte_crowding * handling;
+  const bool wire_is_full =
+      network.intake_bytes_per_second < gain_with_room_to_spare * network.stream_bytes_per_second;
+  const double collisions = 1 + (wire_is_full ? collision_share * traffic.sources : 0);
+  return latency + std::max(on_wire * collisions, on_processor);
 }
 
 // The cost of holding `bytes` at once, beyond the two values that any fold needs.
@@ -237,7 +246,9 @@ MergeChoice CostModel::choose(const MergeHints& hints) {
     }
   }
   if (must_split && choices.size() > 1) choices.erase(choices.begin());
-  MergeChoice best = std::ranges::min(choices, {}, &MergeChoice::predicted_seconds);
+  MergeChoice best = std::ranges::min(choices, {}, [](const MergeChoice& choice) {
+    return choice.predicted_seconds * (choice.split_levels > 0 ? split_handicap : 1);
+  });
   best.automatic = hints.schedule.empty();
   return best;
 }

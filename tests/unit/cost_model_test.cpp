@@ -76,6 +76,17 @@ TEST(CostModel, SplitsLargeArraysOnceTheyLeaveTheirWorkers) {
   EXPECT_EQ(choice({MergeKind::plain, {4 << 20}}, narrow, placed(512, 32)).split_levels, 0U);
 }
 
+// The speeds are as 32 separate machines measured them, and the choices what was fastest there.
+TEST(CostModel, SplitsAsSeparateMachinesWant) {
+  const auto chosen = [](std::uint64_t bytes, const NetworkSpeed& network) {
+    const MergeChoice best = choice({MergeKind::gathered, {bytes}, 8}, network, placed(32, 32));
+    return describe(best.schedule, best.split_levels);
+  };
+  EXPECT_EQ(chosen(64 << 10, {0.42e-3, 22e-6, 69e6, 257e6}), "4,8");
+  EXPECT_EQ(chosen(64 << 10, {0.49e-3, 39e-6, 44e6, 173e6}), "4,8");
+  EXPECT_EQ(chosen(2 << 20, {20.9e-3, 72e-6, 2e6, 6e6}), "32 split");
+}
+
 TEST(CostModel, KeepsToTheHints) {
   const MergeFacts facts{MergeKind::gathered, {4 << 20}};
   const MergeChoice fixed = choice(facts, narrow, placed(30, 30), {{5, 6}, Split::never});
