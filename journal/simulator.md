@@ -98,3 +98,7 @@ sequence the story passes unchanged, and 61 seeds give the same trace, line for 
 **One seed in a million, at c61a9dd (247875).** A result was reported with one copy, and said so, beside a machine whose
 full disk had been freed five seconds earlier. That machine had been paused, and the wait before it tries its disk again
 counted only time awake. It now counts all time, and a result with one copy waits 2 s while another member lives.
+
+**And one in the next million (135200), where the checker was wrong.** A result with one copy was proposed while the other
+disk really was full, and that swap landed 5.7 s late, when it no longer was. The checker now asks whether the disk was
+full when the swap was sent.

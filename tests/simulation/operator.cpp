@@ -54,7 +54,7 @@ void Operator::start_over() {
   Record record = *world_.ledger.record();
   record.start_over = true;
   const std::uint64_t expected_version = record.version++;
-  world_.ledger.swap(expected_version, to_bytes(record));
+  world_.ledger.swap(expected_version, to_bytes(record), world_.now());
 }
 
 }  // namespace bw::sim

@@ -25,11 +25,12 @@ class Copies : public Checker {
     }
   }
 
-  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive. A swap
+  // cannot be called back, so one that lands late is judged by when it was sent.
   bool is_full(const Machine& machine) const {
     const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
     const std::optional<Time> refusal = machine.disk.last_refusal();
-    return refusal && world_.now() <= *refusal + notice;
+    return refusal && world_.ledger.record_sent_at() <= *refusal + notice;
   }
 
   // While some disks are full, the others count only if the result can reach them.

@@ -6,8 +6,9 @@
 
 namespace bw::sim {
 
-bool LedgerService::swap(std::uint64_t expected_version, const Bytes& record) {
+bool LedgerService::swap(std::uint64_t expected_version, const Bytes& record, Time sent_at) {
   if (expected_version != entry_.version) return false;
+  record_sent_at_ = sent_at;
   entry_.record = record;
   ++entry_.version;
   largest_record_bytes_ = std::max(largest_record_bytes_, record.size());
@@ -52,8 +53,8 @@ void LedgerClient::swap(std::uint64_t expected_version, Bytes record,
                         std::function<void(Swap)> done) {
   ++node_.traffic.ledger_calls;
   world_.event("ledger:swap-sent", &node_.machine);
-  const auto land = [=, this](std::string_view event) {
-    const bool won = world_.ledger.swap(expected_version, record);
+  const auto land = [=, this, sent_at = world_.now()](std::string_view event) {
+    const bool won = world_.ledger.swap(expected_version, record, sent_at);
     world_.event(won ? event : "ledger:swap-lost", &node_.machine);
     return won ? Swap::won : Swap::lost;
   };

@@ -21,7 +21,8 @@ class LedgerService {
   const std::optional<Pulse>& pulse() const { return pulse_; }
   std::size_t largest_record_bytes() const { return largest_record_bytes_; }
 
-  bool swap(std::uint64_t expected_version, const Bytes& record);
+  bool swap(std::uint64_t expected_version, const Bytes& record, Time sent_at);
+  Time record_sent_at() const { return record_sent_at_; }
   void write_pulse(const Bytes& pulse);
   const Ledger::Entry& entry() const { return entry_; }
 
@@ -29,6 +30,7 @@ class LedgerService {
   World& world_;
   Ledger::Entry entry_;
   std::optional<Record> record_;
+  Time record_sent_at_{};
   std::optional<Pulse> pulse_;
   std::size_t largest_record_bytes_ = 0;
 };
