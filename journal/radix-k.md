@@ -30,6 +30,25 @@ A spread result is dealt out in a last round, so block p of N always gets the p-
 that round the shares would depend on the schedule, and so on the weather. Even a spread merge ends by
 handing back an empty value: otherwise a block with an empty share could run any number of merges ahead.
 
+## On 32 separate machines
+4 MiB on each of 32 one-core virtual machines, whose speeds differ by up to a factor of two and vary between
+runs; [the cost model](merge-cost-model.md#on-32-separate-machines) describes them. Every answer was checked.
+Times are medians in ms. Gains are over the best unsplit way tried (pairs; 4,2,2,2; and, unless capped, 4,4,2
+and 8,4), as median / worst of the runs. The target is 2.
+
+| network | runs | best unsplit | `auto`, gathered | gain | `auto`, spread | gain |
+| --- | --- | --- | --- | --- | --- | --- |
+| plain | 4 | 180 (4,4,2 or pairs) | 87 (4,8) | 2.1 / 2.0 | 69 | 2.6 / 2.6 |
+| 20 ms added each way | 2 | 302 (4,4,2) | 154 (32) | **1.96 / 1.90** | 118 | 2.6 / 2.5 |
+| 100 Mbit/s | 3 | 1,728 (pairs) | 1,086 (4,8) | **1.6 / 1.5** | 1,085 | **1.6 / 1.4** |
+
+So a gathered merge just meets the target on the plain network, just misses it with latency (the best fixed
+split way gained 2.1 to 2.2), and misses it when capped. Plain sockets reached 3.4, on 64 machines and without gathering.
+
+A capped link could give 2.5: pairs carry five values in turn, and radix-k two. Pairs do run at the link's
+speed. Split rounds do not, and are erratic: for 2 MiB, groups of 16 took 0.8 to 4.2 s. We suspect that
+competing streams overflow the link's queue, but did not count lost packets.
+
 ## The scan and the redistribution
 A scan goes up the merge's own tree, each leader keeping its group's values, and then down. A prefix
 takes in one left branch of the fixed tree after another, so it too has the same bits for every
