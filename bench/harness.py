@@ -84,8 +84,9 @@ def stop_machine(index, after_seconds):
     """A silent death: its sockets stay open, and nothing tells the others."""
     def act(process, start):
         time.sleep(max(0, start + after_seconds - time.monotonic()))
-        for pid in family(children(process.pid)[index]):
-            os.kill(pid, signal.SIGSTOP)
+        if nodes := children(process.pid):  # otherwise the job has ended, and its caller says how
+            for pid in family(nodes[index]):
+                os.kill(pid, signal.SIGSTOP)
     return act
 
 

@@ -3,6 +3,8 @@
 Why Blockwork is as it is. Each page gives the problem, the options with what was measured, and what
 failed. Figures belong to the commit and the machine that the page names.
 
+Start with [results](results.md): each target, met or missed, and the gain since the baseline.
+
 ## The protocol
 | page | decision |
 | --- | --- |

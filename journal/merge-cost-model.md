@@ -86,6 +86,18 @@ chose this, but `--schedule 32` can, and a merge of long lists brings as much to
 The constants were fitted on the machines that then judged them. Asking a gain of 25% also stopped
 16 stand-ins from splitting 2 MiB, which gave 1.22 to 1.68 on a busy host, against 1.25 to 1.47 when they split.
 
+## On one idle host
+16 stand-in machines on 32 cores, at 12d327c, before the corrections above. Medians in ms of one run;
+[results](results.md) has the machine and the other rivals.
+
+| value | auto | predicted | best fixed | ratio | auto, not split | predicted | best not split |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64 B | 0.27 (16) | 0.46 | 0.23 (4,4) | **1.15** | 0.26 (16) | 0.46 | 0.23 |
+| 64 KiB | 0.62 (4,4) | 0.81 | 0.61 (4,4) | 1.01 | 0.61 (4,4) | 0.81 | 0.61 |
+| 2 MiB | 5.35 (16 split) | 5.93 | 5.20 (8,2 split) | 1.03 | 6.54 (pairs) | 8.18 | 6.69 |
+
+Here the model is high, by 11 to 77%. The one miss is 0.04 ms behind the best.
+
 ## Its errors on one host
 ![predicted against measured](merge-cost-model.png)
 

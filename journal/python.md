@@ -1,6 +1,6 @@
 # The Python layer
 
-All figures are from a 32-core host that was shared and busy (load 30 to 90). Python 3.11, NumPy 2.4.
+Unless said, figures are from a 32-core host that was shared and busy (load 30 to 90). Python 3.11, NumPy 2.4.
 
 ## What it costs
 
@@ -26,11 +26,16 @@ use up the whole allowance.
 | 75 to 88 | 7 | 9.89 s | 8.96 s | +10.4%, a miss |
 | 57 to 68 | 5 | 9.62 s | 9.89 s | -2.7% |
 
-The bare loop alone ranged from 7.5 to 10.9 s, so these say little: **it has yet to be run on an idle
-host.** The benchmark therefore also times the stencil inside the job. In the last series, all the
+The bare loop alone ranged from 7.5 to 10.9 s, so these say little.
+The benchmark therefore also times the stencil inside the job. In the last series, all the
 rest (launch, load, ghost copies and the library) came to 7.8% of that, and 11.1% at worst. The bare loop
 pays for the load and the copies too. After the first series, both sides were given an allocator that
 keeps freed memory, so that page faults on temporaries cannot hide our cost.
+
+**On an idle host the aim is missed** (12d327c; the machine is B of [results](results.md)). In three pairs
+the job took 4.30 s (worst 4.90) and the bare loop 3.68 s (worst 4.91): +16.9%. The time outside the
+stencil was 13.7% of the time inside it, and 14.4% at worst. The stencil is about twice as fast there,
+so the same overhead weighs more; we have not profiled it.
 
 65,536 tiny blocks, ten swaps and a killed machine took 2.6 s on eight workers.
 

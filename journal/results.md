@@ -1,0 +1,94 @@
+# Results on one idle host
+
+**What was measured.** Commit 12d327c, "Record what made the worker faster, when blocks move, and the placements
+timed", with `bench/run.py`. Later commits align loops, drop huge pages and price split merges anew; they are not in
+these figures unless a table says so. For separate machines, see [scale](scale.md).
+
+**The machines.** Two virtual machines, A and B, that ran nothing else, though their hosts had other tenants: 32 cores of
+AMD EPYC (family 25, model 1; no AVX-512). A had 125 GiB, GCC 12.2, Open MPI 4.1.4 and Dask 2022.12. Tables are from A
+unless they say B.
+
+Times are seconds from launch to exit, as the **median (worst) of three**, alternating with the peer, on 4 stand-in
+machines of 4 workers unless said. Input is in the page cache. Every answer was checked against the references, except that
+the long census's catalogs had only to equal the undisturbed one. One spare core made the reference's catalog during
+the first minutes of those runs.
+
+## Against the targets
+| what | Blockwork | peer | result | target | |
+| --- | --- | --- | --- | --- | --- |
+| census of 537 MB, 2 machines of 1 worker | 0.49 (0.50) | reference 21.72 (22.75) | 44 times | 24 | met |
+| census at desk size, 4.3 GB | 0.81 (0.81) | Dask 29.10 (29.34) | 36 times | 10 | met |
+| long census, m5 stops at 40% | 18.79 (21.58) | undisturbed 16.08 (16.83) | adds 2.7 (5.5) | 6.22 | met |
+| m0, the coordinator, stops at 60% | 19.84 (22.57) | the same | adds 3.8 (6.5) | 6.22 | **worst run missed** by 0.27 s |
+| m3 stops at 80% | 19.08 (21.55) | the same | adds 3.0 (5.5) | 6.22 | met |
+| drill HEAVY | 9.85 (10.37) | MPI 7.79 (7.86) | 1.27 | 1.05 | **missed** by 1.7 s |
+| drill FINE | 7.29 (7.81) | MPI 3.34 (3.41) | 2.19 | 1.5 | **missed** by 2.3 s |
+| drill, hot fixed | 5.12 (5.25) | MPI 8.76 (8.94) | 0.58 | 0.6 | met, narrowly |
+| drill, hot moving | 4.49 (4.65) | MPI 7.63 (7.78) | 0.59 | 0.6 | met, narrowly |
+| trivial job | 0.06 (0.06) | | | 0.3 | met |
+| peak memory at desk size, 21 processes | 2.93 GB at worst | | | 7.07 GB | met |
+
+The drills' options are in `bench/drill.py`. The long census is desk size with `--smooth 292`, on 8 machines of 1 worker;
+a machine stops by `SIGSTOP`, so no connection closes. Memory is the sum of proportional set sizes.
+
+- **A death** costs about 1.5 s to notice, and then the replay of 128 blocks on seven workers. In each of the three
+  cases the worst run was 2.5 to 2.8 s over the median, and we did not find out why.
+- **HEAVY** is about 70% the drill's own sweep, which has a fast and a slow speed; we suspected its alignment.
+  **FINE** has a flat profile, with 35% in the drill's own code. See [worker-speed](worker-speed.md).
+- **The hot drills** are within the noise of their target: a series on another machine gave 0.61 and 0.62.
+- The Dask version is our own, `bench/dask_census.py`, with 16 workers.
+
+## Merges and Python (B)
+Medians in ms on 16 stand-in machines, from one run of 300, 120 and 12 merges for each way; the worst was not kept.
+
+| value | `auto` | best fixed | ratio | if none may split | pairwise | one receiver | target 1.1 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64 B | 0.27 (16) | 0.23 (4,4) | 1.15 | 1.13 | 0.26 | 0.26 | **missed**, by about 0.01 ms |
+| 64 KiB | 0.62 (4,4) | 0.61 (4,4) | 1.01 | 1.00 | 0.68 | 0.67 | met |
+| 2 MiB | 5.35 (16 split) | 5.20 (8,2 split) | 1.03 | 0.98 | 6.69 | 12.90 | met |
+
+On 32 separate machines `auto` mostly misses its target: see [merge-cost-model](merge-cost-model.md) and [radix-k](radix-k.md).
+
+A NumPy stencil on 1 MB blocks took 4.30 (4.90) as a job and 3.68 (4.91) as a bare loop: 17% more, where the aim is 10%.
+**Missed**; see [python](python.md).
+
+## The two paths of recovery
+| long census, m3 stops at 80% | seconds | adds |
+| --- | --- | --- |
+| undisturbed | 16.08 (16.83) | |
+| `--recovery replay` | 19.08 (21.55) | 3.0 (5.5) |
+| `--recovery rollback` | 32.74 (34.89) | 16.7 (18.8) |
+
+## The cost of commits
+The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds. On B it took 6.02 (6.17) with `auto`, the default, and
+15.52 (16.20) with `--commit every`: about 0.1 s for a commit. These two series did not alternate, and B's cores were
+waiting for its host at the time (65 s in all, over 129 s).
+
+**The rest of that series is lost.** The benchmark crashed when it came to stop a machine after 3.6 s and found that the job
+had fewer than three nodes left. We do not know whether the job had finished early or had failed; the benchmark now says
+which. Its traceback pushed the figure for `--commit 10` out of the output that was kept.
+
+## The baseline
+Commit 153a436, "Test the census against its reference, through deaths and on bad input, and add the demo", is the first at
+which the census and the drill were right through a death in each round. The two commits ran in turn.
+`BENCH_BASELINE=its/blockwork bench/run.py baseline` repeats the first six rows.
+
+| | 153a436 | 12d327c | times as fast |
+| --- | --- | --- | --- |
+| trivial job | 0.07 (0.07) | 0.07 (0.07) | 1.01 |
+| census of 537 MB, 2 machines of 1 worker | 0.59 (0.60) | 0.54 (0.55) | 1.11 |
+| census at desk size, from a file | 0.96 (0.96) | 0.81 (0.81) | 1.18 |
+| the same, m2 stops halfway | 2.35 (2.39) | 2.16 (2.17) | 1.09 |
+| census at desk size, synthetic | 0.83 (0.83) | 0.72 (0.73) | 1.15 |
+| the same, m2 stops halfway | 2.30 (2.34) | 2.25 (2.25) | 1.02 |
+| drill HEAVY (B) | 9.12 (9.32) | 9.60 (10.00) | **0.95** |
+| drill FINE (B) | 14.05 (15.87) | 5.87 (10.09) | 2.39 |
+| drill, hot fixed (B) | 6.60 (6.63) | 4.60 (4.62) | 1.44 |
+| drill, hot moving (B) | 5.01 (5.14) | 4.85 (4.92) | 1.03 |
+
+The census gained little, because the baseline already had the fused sweep and replay. With a death at this size, most of the
+time is the wait to notice it. Each step's own gain is in [census-speed](census-speed.md) and [worker-speed](worker-speed.md).
+
+## Not measured
+Reading from a cold disk or a parallel file system; real ocean data; the long census at the baseline; and, on an idle
+host, `--commit 10` and the two paths of recovery under the drill.
