@@ -100,5 +100,5 @@ full disk had been freed five seconds earlier. That machine had been paused, and
 counted only time awake. It now counts all time, and a result with one copy waits 2 s while another member lives.
 
 **And one in the next million (135200), where the checker was wrong.** A result with one copy was proposed while the other
-disk really was full, and that swap landed 5.7 s late, when it no longer was. The checker now asks whether the disk was
-full when the swap was sent.
+disk really was full, and that swap landed 5.7 s late, when it no longer was. The checker now judges the whole excuse when
+the swap is sent. Our first change moved only one comparison there, and a reviewer showed that this excused more than before.

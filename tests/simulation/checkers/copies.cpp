@@ -11,6 +11,15 @@ class Copies : public Checker {
   explicit Copies(const Truth& truth) : Checker(truth, "copies") {}
 
  private:
+  // A swap cannot be called back and may land late, so its excuse is judged when it is sent.
+  void on_proposal(const Record& next) override {
+    if (!next.ending || next.ending->verdict != Verdict::done) return;
+    const Part& result = next.ending->result;
+    if (result.holders.size() == 1 && !has_other_disk(*next.view, result)) {
+      sent_alone_.emplace(world_.now(), result.holders.front());
+    }
+  }
+
   void on_record(const Record* before, const Record& after) override {
     if (is_new_commit(before, after)) {
       expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one copy");
@@ -18,19 +27,20 @@ class Copies : public Checker {
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
       const Part& result = after.ending->result;
-      const bool alone = result.holders.size() == 1 && !has_other_disk(*after.view, result);
+      const bool alone =
+          result.holders.size() == 1 &&
+          sent_alone_.contains({world_.ledger.record_sent_at(), result.holders.front()});
       adopt({result}, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
     }
   }
 
-  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive. A swap
-  // cannot be called back, so one that lands late is judged by when it was sent.
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
   bool is_full(const Machine& machine) const {
     const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
     const std::optional<Time> refusal = machine.disk.last_refusal();
-    return refusal && world_.ledger.record_sent_at() <= *refusal + notice;
+    return refusal && world_.now() <= *refusal + notice;
   }
 
   // While some disks are full, the others count only if the result can reach them.
@@ -105,6 +115,7 @@ class Copies : public Checker {
     }
   }
 
+  std::set<std::pair<Time, MachineId>> sent_alone_;
   std::set<Hash> needed_;
   std::size_t least_ = 0;  // copies of each
 };

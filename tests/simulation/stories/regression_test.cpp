@@ -137,6 +137,11 @@ TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
+// A result with one copy is proposed beside a full disk, and lands after that has been freed.
+TEST(Story, AnEndingLandsLate) {
+  EXPECT_FALSE(sim::Run(draw_scenario(135200), false).finish().violation);
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);

@@ -51,6 +51,7 @@ void LedgerClient::read(std::uint64_t known_version,
 
 void LedgerClient::swap(std::uint64_t expected_version, Bytes record,
                         std::function<void(Swap)> done) {
+  world_.tell(&Observer::on_proposal, from_bytes<Record>(record));
   ++node_.traffic.ledger_calls;
   world_.event("ledger:swap-sent", &node_.machine);
   const auto land = [=, this, sent_at = world_.now()](std::string_view event) {

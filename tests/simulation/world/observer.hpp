@@ -27,6 +27,7 @@ class Observer {
 
   // A swap took effect. `before` is null for the first.
   virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
+  virtual void on_proposal(const Record& /*next*/) {}
   virtual void on_pulse(const Pulse& /*pulse*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
   virtual void on_letter(const Letter& /*letter*/, Machine& /*to*/) {}  // as it leaves its worker
