@@ -72,10 +72,12 @@ def commits():
 
 
 def recovery():
-    calm, = alternate(lambda: on_blockwork(PLAIN))
-    row(f"drill `{PLAIN}`, undisturbed", calm)
+    """Each path is also run undisturbed, to show what its log costs."""
     paths = ["replay", "rollback"]
-    death = stop_machine(2, 0.6 * calm.median)
-    runs = alternate(*(functools.partial(on_blockwork, PLAIN, f"{LAYOUT} --recovery {p}", death) for p in paths))
-    for path, figures in zip(paths, runs):
-        row(f"the same, one machine of 4 stopped at 60%, `--recovery {path}`", figures)
+    jobs = [functools.partial(on_blockwork, PLAIN, f"{LAYOUT} --recovery {path}") for path in paths]
+    calm = alternate(*jobs)
+    struck = alternate(*(functools.partial(job, stop_machine(2, figures.median / 2))
+                         for job, figures in zip(jobs, calm)))
+    for path, undisturbed, figures in zip(paths, calm, struck):
+        row(f"drill `{PLAIN}`, `--recovery {path}`, one machine of 4 stopped halfway",
+            f"{figures}; undisturbed {undisturbed}")

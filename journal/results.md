@@ -59,14 +59,28 @@ A NumPy stencil on 1 MB blocks took 4.30 (4.90) as a job and 3.68 (4.91) as a ba
 | `--recovery replay` | 19.08 (21.55) | 3.0 (5.5) |
 | `--recovery rollback` | 32.74 (34.89) | 16.7 (18.8) |
 
-## The cost of commits
-The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds. On B it took 6.02 (6.17) with `auto`, the default, and
-15.52 (16.20) with `--commit every`: about 0.1 s for a commit. These two series did not alternate, and B's cores were
-waiting for its host at the time (65 s in all, over 129 s).
+The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds. These figures are from a **busy shared host** (load 16 to 26
+on 32 cores), at 76c5264:
 
-**The rest of that series is lost.** The benchmark crashed when it came to stop a machine after 3.6 s and found that the job
-had fewer than three nodes left. We do not know whether the job had finished early or had failed; the benchmark now says
-which. Its traceback pushed the figure for `--commit 10` out of the output that was kept.
+| PLAIN, one machine of 4 stops halfway | undisturbed | with the death | adds |
+| --- | --- | --- | --- |
+| `--recovery replay` | 2.87 (2.98) | 6.89 (7.01) | 4.0 |
+| `--recovery rollback` | 2.81 (2.81) | 8.10 (8.25) | 5.3 |
+
+## The cost of commits
+| PLAIN | the busy host, 76c5264 | B, 12d327c |
+| --- | --- | --- |
+| `--commit auto` | 2.74 (4.36) | 6.02 (6.17), in a series of its own |
+| `--commit 10` | 3.09 (3.79) | lost |
+| `--commit every` | 11.01 (11.54) | 15.52 (16.20) |
+
+Committing every round costs 0.08 to 0.1 s a round. In the runs that we looked at, `auto` made no commit in so short a job.
+B's cores were waiting for its host during this series (65 s in all, over 129 s).
+
+**The rest of B's series is lost.** The benchmark crashed when it came to stop a machine after 3.6 s and found too few
+nodes, and its traceback displaced the earlier output. The job had probably finished: on the busy host
+PLAIN took from 2.6 to 6.5 s, and once ended before its machine could be stopped. The benchmark now tells a job that
+ended early from one that failed, and stops the machine at half of the undisturbed time rather than 60%.
 
 ## The baseline
 Commit 153a436, "Test the census against its reference, through deaths and on bad input, and add the demo", is the first at
