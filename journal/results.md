@@ -106,3 +106,12 @@ time is the wait to notice it. Each step's own gain is in [census-speed](census-
 ## Not measured
 Reading from a cold disk or a parallel file system; real ocean data; the long census at the baseline; and, on an idle
 host, `--commit 10` and the two paths of recovery under the drill.
+
+## Later, at 3b19ade
+**HEAVY, with loops aligned to 32 bytes** in both programs, in turn with 12d327c on a third machine like A: 7.97 (8.91)
+against 9.64 (9.88) before, and MPI's 7.35 (7.91). The ratio is now 1.08, which still **misses** 1.05. Huge pages went out
+between these commits too, so the gain is not alignment's alone for certain.
+
+**The NumPy stencil** again, on an idle host of 32 Intel cores: 5.90 (6.20) as a job and 5.59 (5.67) bare, or 5.6% more.
+The job's time outside the stencil's calls was 7.1% of that inside. So the aim of 10% is met there and was missed on B,
+where the bare loop itself varied by a third.

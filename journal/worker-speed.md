@@ -27,7 +27,8 @@ HEAVY has two speeds, and we do not know why. Nearly the same code, for 80 round
 took 2.5-2.8 against MPI's 3.3-3.4. About 70% of it is the drill's own sweep, and the slow speed
 also appears with the old order of blocks (9.2-9.6 at e6385ad). In the build above the sweep's loop
 of 30 bytes straddles two cache lines, so the next trial is `-falign-loops=32` for both programs.
-Against that guess, e6385ad once ran in 7.3 with only the order changed.
+Against that guess, e6385ad once ran in 7.3 with only the order changed. (The flag is now on, and
+HEAVY takes 7.6-8.9: see [results](results.md).)
 
 ## Memory, not instructions
 With one worker and 256 small blocks, which fit the cache, a block took 0.65 us a round against
