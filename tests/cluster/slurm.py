@@ -31,6 +31,10 @@ ReturnToService=2
 PartitionName=all Nodes=ALL Default=YES State=UP
 """
 
+# Any other state passes, such as the SIGNALING that a running job shows for a moment.
+ENDINGS = ("COMPLETED", "FAILED", "TIMEOUT", "CANCELLED", "NODE_FAIL", "OUT_OF_MEMORY", "BOOT_FAIL", "DEADLINE",
+           "PREEMPTED")
+
 
 def why_unavailable():
     if os.geteuid() != 0:
@@ -136,5 +140,4 @@ class Batch:
 
     def wait(self):
         """Slurm's word for how it ended."""
-        wait_until(lambda: self.state() not in ("PENDING", "RUNNING", "COMPLETING"), lambda: self.output("err"))
-        return self.state()
+        return wait_until(lambda: (state := self.state()) in ENDINGS and state, lambda: self.output("err"))

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import BLOCKWORK, ROOT, blockwork, wait_until, words
-from slurm import Slurm, why_unavailable
+from slurm import ENDINGS, Slurm, why_unavailable
 
 SCRIPT = ROOT / "examples/job.sbatch"
 
@@ -38,7 +38,7 @@ def gated_job(slurm):
 
 def wait_for(batch, condition):
     def met():
-        assert batch.state() in ("PENDING", "RUNNING"), batch.output("err")
+        assert batch.state() not in ENDINGS, batch.output("err")
         status = json.loads(blockwork("status --json", batch.dir).stdout or "null")
         return status and condition(status) and status
 
