@@ -39,30 +39,30 @@ Eddy unpack(std::int64_t cell_before, Unpacker& unpacker) {
 
 double Row::radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
 
-void Catalog::add(std::int64_t snapshot, std::span<const Eddy> eddies) {
+Page Page::of(std::int64_t snapshot, std::span<const Eddy> eddies) {
   Packer packer(eddies.size() *
                 (5 * max_varint_bytes + reals.size() * sizeof(float) + sizeof(double)));
   std::int64_t cell = 0;
   for (const Eddy& eddy : eddies) pack(eddy, std::exchange(cell, eddy.first_cell), packer);
-  pages_.push_back({snapshot, std::ssize(eddies), packer.bytes()});
+  return {snapshot, std::ssize(eddies), packer.bytes()};
 }
 
-void Catalog::append(Catalog other) { std::ranges::move(other.pages_, std::back_inserter(pages_)); }
-
-std::int64_t Catalog::size() const {
-  std::int64_t count = 0;
-  for (const Page& page : pages_) count += page.count;
-  return count;
+Catalog::Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t eddies)
+    : pages_(std::move(pages)), size_(eddies) {
+  std::ranges::sort(pages_, {}, &Page::snapshot);
+  std::int64_t next = 0;
+  for (const Page& page : pages_) {
+    if (page.snapshot != next++) throw bw::JobFailed("the catalog lacks a snapshot");
+    eddies -= page.count;
+  }
+  if (next != snapshots || eddies != 0) throw bw::JobFailed("the catalog is not whole");
 }
 
 void Catalog::read(const Axes& axes, const std::function<void(std::span<const Row>)>& visit) const {
-  std::vector<Page> pages = pages_;
-  std::ranges::sort(pages, {}, &Page::snapshot);
-  if (std::ssize(pages) != axes.snapshots) throw bw::JobFailed("the catalog lacks a snapshot");
   const std::int64_t snapshot_cells = axes.shape().product() / axes.snapshots;
   std::vector<Row> rows;
   std::vector<Row> before;
-  for (const Page& page : pages) {
+  for (const Page& page : pages_) {
     rows.swap(before);
     rows.clear();
     rows.reserve(page.count);

@@ -40,26 +40,28 @@ struct Row {
   bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
 };
 
-// The value of the last merge. It travels packed, in about a quarter of the bytes of its text.
+// The eddies of one snapshot as they travel: packed, in about a quarter of the bytes of their text.
+struct Page {
+  std::int64_t snapshot = 0;
+  std::int64_t count = 0;
+  bw::Bytes eddies;
+
+  static Page of(std::int64_t snapshot, std::span<const Eddy> eddies);  // sorted by first cell
+};
+
 class Catalog {
  public:
-  void add(std::int64_t snapshot, std::span<const Eddy> eddies);  // which are sorted by first cell
-  void append(Catalog other);
+  // Throws bw::JobFailed unless there is a page for each snapshot, with so many eddies in all.
+  Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t eddies);
 
-  std::int64_t size() const;
+  std::int64_t size() const { return size_; }
 
   // Calls `visit` with the rows of each snapshot in turn, following the tracks as it goes.
   void read(const Axes& axes, const std::function<void(std::span<const Row>)>& visit) const;
 
-  void serialize(auto& archive) { archive(pages_); }
-
  private:
-  struct Page {
-    std::int64_t snapshot = 0;
-    std::int64_t count = 0;
-    bw::Bytes eddies;
-  };
-  std::vector<Page> pages_;  // in no order
+  std::vector<Page> pages_;  // by snapshot
+  std::int64_t size_;
 };
 
 }  // namespace census

@@ -42,9 +42,6 @@ Patches joined(bw::Inbox<Patches>& inbox) {
   return all;
 }
 
-// A guess, from made-up and real oceans. It only steers the schedule of the catalog's merge.
-constexpr std::int64_t cells_per_catalog_byte = 32;
-
 class Plan {
  public:
   Plan(const Survey& survey, bw::RunOptions options)
@@ -65,8 +62,11 @@ class Plan {
     compare_sides();
     collect();
     link();
-    const bw::Merged<Catalog> catalog = merge_catalog();
-    job_.run([&](bw::Result& result) { finish(result.get(catalog), result); });
+    const bw::Merged<std::int64_t> count = count_eddies();
+    const bw::Gathered<Page> pages = gather_pages();
+    job_.run([&](bw::Result& result) {
+      finish(Catalog(result.get(pages), geometry_.axes.snapshots, result.get(count)), result);
+    });
   }
 
  private:
@@ -230,19 +230,25 @@ class Plan {
     job_.exchange<Roll>(links_to_next_collectors(job_.decomposition()), send, receive);
   }
 
-  bw::Merged<Catalog> merge_catalog() {
-    return job_.merge(
-        [](Tile& tile) {
-          Catalog catalog;
-          for (const auto& [snapshot, collected] : std::exchange(tile.collected, {})) {
-            catalog.add(snapshot, collected.eddies);
-          }
-          return catalog;
-        },
-        [](Catalog& earlier, Catalog later) { earlier.append(std::move(later)); },
-        // Only collectors have rows, so a sample of the values would say that there are none.
-        {.list_bytes =
-             static_cast<std::uint64_t>(survey_.grid.cells.product() / cells_per_catalog_byte)});
+  // Proof that the catalog is whole, by another road than its pages take.
+  bw::Merged<std::int64_t> count_eddies() {
+    const auto count = [](Tile& tile) {
+      std::int64_t eddies = 0;
+      for (const auto& [snapshot, collected] : tile.collected)
+        eddies += std::ssize(collected.eddies);
+      return eddies;
+    };
+    return job_.merge(count, std::plus());
+  }
+
+  bw::Gathered<Page> gather_pages() {
+    return job_.gather([](Tile& tile) {
+      std::vector<Page> pages;
+      for (const auto& [snapshot, collected] : std::exchange(tile.collected, {})) {
+        pages.push_back(Page::of(snapshot, collected.eddies));
+      }
+      return pages;
+    });
   }
 
   const Survey& survey_;

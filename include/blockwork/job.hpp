@@ -127,6 +127,20 @@ class Job {
     add_merge<void>(std::move(step), std::move(hints));
   }
 
+  // For a long list that only main() reads, such as a catalog: joins `std::vector<T>
+  // list_of(State&)` of every block, in the declared order. Unlike a merge, it sends each block's
+  // piece straight to the machines that keep the result. A job has one at most, and it runs after
+  // the last step. If that is a merge, the two overlap, and `list_of` cannot read its result.
+  template <class ListOf, class T = typename detail::ValueOf<ListOf, State>::value_type>
+  Gathered<T> gather(ListOf list_of) {
+    if (plan_.gather) throw std::logic_error("a job can gather only one list");
+    plan_.gather = [list_of](void* held, const Block& block) {
+      const std::vector<T> list = detail::call(list_of, block, state(held));
+      return list.empty() ? Bytes() : to_bytes(list);
+    };
+    return {};
+  }
+
   // An exchange in which any block may send to any other: void send(State&, Postbox<Message>&).
   // Messages are routed, so that in each round a block writes to fewer than `ways` others.
   template <class Message>

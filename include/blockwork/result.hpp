@@ -9,10 +9,15 @@
 
 namespace bw {
 
+// Names what Job::gather brings together.
+template <class T>
+struct Gathered {};
+
 // A complete answer, and how the run went.
 struct Result {
   MergedValues values;
-  double read_seconds = 0;                            // the longest that any worker spent loading
+  std::vector<Bytes> pieces;  // each block's gathered list, unless empty, in the declared order
+  double read_seconds = 0;    // the longest that any worker spent loading
   std::vector<std::vector<std::uint32_t>> schedules;  // for each merge in the plan that ran
   std::vector<MergeReport> merges;                    // the same ones, at more length
   std::uint64_t commits = 0;
@@ -24,6 +29,15 @@ struct Result {
   template <class T>
   const T& get(Merged<T> merged) const {
     return values.get(merged);
+  }
+
+  template <class T>
+  std::vector<T> get(Gathered<T> /*gathered*/) const {
+    std::vector<T> all;
+    for (const Bytes& piece : pieces) {
+      for (T& item : from_bytes<std::vector<T>>(piece)) all.push_back(std::move(item));
+    }
+    return all;
   }
 };
 

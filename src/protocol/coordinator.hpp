@@ -46,8 +46,12 @@ class Coordinator {
   // coordinator/schedules.cpp
   std::optional<Record> choose_schedules();
 
+  // coordinator/result.cpp
+  std::optional<Record> finish(Copies& copies, const std::optional<Progress>& total);
+  bool may_end_with(const std::vector<MachineId>& holders, Copies& copies,
+                    std::span<const Share> shares, MachineId root);
+
   // coordinator/commits.cpp
-  std::optional<Record> finish(Copies& copies, const Progress& total);
   std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
   void agree_on_cut(const Copies& copies, const Progress& total);
   std::optional<Commit> secure_cut(Copies& copies, std::size_t needed);
@@ -94,6 +98,7 @@ class Coordinator {
   Time saved_at_;  // or when the job last started from what was saved
   std::optional<Time> copying_since_;
   std::optional<Time> result_seen_at_;
+  bool has_noted_pieces_ = false;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};
   Time even_at_ = context_.now;  // when the load was last not known to be uneven

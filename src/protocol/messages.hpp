@@ -129,9 +129,14 @@ struct Written {
 using ToWorker = std::variant<Orders, Restored, Written>;
 
 struct Saved {
+  enum class Kind : std::uint8_t {
+    state,   // for the cut
+    result,  // the last bookmark
+    piece,   // of a gathered list
+  };
   Generation generation;
   BlockId block;
-  bool is_result = false;  // the last bookmark, which belongs to no cut
+  Kind kind = Kind::state;
   Hash hash;
   Bytes state;
 };
@@ -148,6 +153,12 @@ using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted>;
 
 // ---- Between nodes
 
+// The manifest of the pieces that one machine's blocks give to a gathered list.
+struct Pieces {
+  Hash manifest;
+  std::uint64_t bytes = 0;
+};
+
 // A node's heartbeat to the coordinator.
 struct Report {
   NodeInfo node;
@@ -161,10 +172,11 @@ struct Report {
       parts;  // its blocks in this generation's cut, once all are saved
   std::vector<BlockCost> costs;
   std::optional<Part> result;
-  std::set<Hash> holds;        // manifests that it has synced, along with all that they name
-  std::set<Hash> needs;        // manifests that its workers are waiting to be restored from
-  std::set<Life> unreachable;  // by its workers, or for copies
-  bool checking = false;       // it is still going through the copies that it found on its disk
+  std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`
+  std::set<Hash> holds;          // manifests that it has synced, along with all that they name
+  std::set<Hash> needs;          // manifests that its workers are waiting to be restored from
+  std::set<Life> unreachable;    // by its workers, or for copies
+  bool checking = false;         // it is still going through the copies that it found on its disk
   bool store_failing = false;
   bool takes_copies = true;  // it may, though a damaged blob has spoiled its own part
   bool save_soon = false;
@@ -175,6 +187,7 @@ struct Report {
 struct Errand {
   Hash manifest;
   std::vector<Address> sources;
+  bool for_pieces = false;  // a replay leaves these as they are, so they outlast the generation
 
   friend bool operator==(const Errand&, const Errand&) = default;
 };

@@ -1,5 +1,6 @@
 #include "protocol/outcome.hpp"
 
+#include "core/require.hpp"
 #include "protocol/worker/itinerary.hpp"
 
 namespace bw {
@@ -48,6 +49,28 @@ MergeReport report_of(const detail::Merge& merge, const Record& record, std::uin
           .measured_seconds = times.contains(merge.index) ? times.at(merge.index) : 0};
 }
 
+// The pieces in the declared order, and then the last bookmark.
+std::optional<std::vector<Bytes>> read_result(const detail::Plan& plan, const Ending& ending,
+                                              const ReadBlobs& read) {
+  std::vector<Hash> hashes = ending.pieces;
+  hashes.push_back(ending.result.manifest);
+  const std::optional<std::vector<Bytes>> manifests = read(hashes);
+  if (!manifests) return std::nullopt;
+
+  const BlockOrder order(plan);
+  std::map<std::uint32_t, Hash> by_position;
+  for (const Bytes& manifest : *manifests) {
+    for (const auto& [block, state, bytes] : from_bytes<Manifest>(manifest)) {
+      const auto position = block.value < order.size() ? order.position_of(block) : order.size();
+      const bool is_first = by_position.emplace(position, state).second;
+      BW_REQUIRE(is_first);
+    }
+  }
+  hashes.clear();
+  for (const auto& [position, state] : by_position) hashes.push_back(state);
+  return read(hashes);
+}
+
 }  // namespace
 
 void check_plan(const detail::Plan& plan, const Settings& settings) {
@@ -77,12 +100,17 @@ Hash fingerprint_of(const detail::Plan& plan) {
     steps.emplace_back(step.index(), hash_of(description));
   }
   return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity,
-                          plan.rereadable.has_value(), steps));
+                          plan.rereadable.has_value(), steps, static_cast<bool>(plan.gather)));
 }
 
-Result result_of(const detail::Plan& plan, const Record& record, const Bytes& bookmark) {
+std::optional<Result> result_of(const detail::Plan& plan, const Record& record,
+                                const ReadBlobs& read) {
+  std::optional<std::vector<Bytes>> blobs = read_result(plan, *record.ending, read);
+  if (!blobs) return std::nullopt;
   Result result;
-  result.values = from_bytes<Bookmark>(bookmark).values;
+  result.values = from_bytes<Bookmark>(blobs->back()).values;
+  blobs->pop_back();
+  result.pieces = std::move(*blobs);
   result.read_seconds = record.ending->read_seconds;
   result.commits = record.tally.commits;
   result.recoveries = record.tally.recoveries;

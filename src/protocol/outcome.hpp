@@ -12,7 +12,11 @@ void check_plan(const detail::Plan& plan, const Settings& settings);
 // Covers the grid, the order, the links, the steps and the identity, but not the callbacks.
 Hash fingerprint_of(const detail::Plan& plan);
 
-// The result of a job that is done. `bookmark` is the one state in the manifest of Ending::result.
-Result result_of(const detail::Plan& plan, const Record& record, const Bytes& bookmark);
+// All of these blobs in turn, or nothing if any cannot be had.
+using ReadBlobs = std::function<std::optional<std::vector<Bytes>>(const std::vector<Hash>&)>;
+
+// Of a job that is done. Nothing if `read` lacks some of it.
+std::optional<Result> result_of(const detail::Plan& plan, const Record& record,
+                                const ReadBlobs& read);
 
 }  // namespace bw

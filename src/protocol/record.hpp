@@ -101,6 +101,7 @@ struct Ending {
   Part result{};         // if done: the last bookmark
   double read_seconds = 0;
   MergeTimes merge_times{};
+  std::vector<Hash> pieces{};  // manifests of a gathered list; each holder of `result` has them all
 };
 
 // A worker process that died inside a callback.

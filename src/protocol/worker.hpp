@@ -93,7 +93,8 @@ class Worker {
   void drop_cut();
   void set_limit();
   bool pass_cut(Resident& block, const Leg& leg);
-  void save(BlockId block, Bytes state, bool is_result);
+  void save(BlockId block, Bytes state, Saved::Kind kind);
+  void save_piece(const Resident& block);
   void on_written(std::uint64_t bytes);
   std::size_t write(const Resident& block, std::byte* out) const;
   Bytes encode(const Resident& block) const;

@@ -91,6 +91,27 @@ class DiskStore final : public Store {
   IoThread thread_;
 };
 
+using Sought = std::map<Hash, std::optional<Bytes>>;
+
+// The owner may move a blob to a new pack while we look, so this looks until the packs hold still.
+void seek(const Path& dir, Sought& sought) {
+  auto lacking = std::ranges::count_if(sought, [](const auto& entry) { return !entry.second; });
+  std::vector<std::uint64_t> searched;
+  for (auto packs = packs_in(dir); packs != searched;
+       searched = std::exchange(packs, packs_in(dir))) {
+    for (const std::uint64_t number : packs) {
+      if (lacking == 0) return;
+      const File pack(dir / numbered_name(pack_prefix, number), O_RDONLY);
+      for (const Extent& extent : scan_pack(pack)) {
+        const auto entry = sought.find(extent.hash);
+        if (entry == sought.end() || entry->second) continue;
+        entry->second = read_extent(pack, extent);
+        lacking -= entry->second ? 1 : 0;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace storage
 
@@ -98,21 +119,18 @@ std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post) {
   return std::make_unique<storage::DiskStore>(dir, std::move(post));
 }
 
-std::optional<Bytes> read_blob(const std::filesystem::path& dir, Hash hash) {
-  using namespace storage;
-  // The owner may move the blob to a new pack while we look, so look until the packs hold still.
-  std::vector<std::uint64_t> searched;
-  for (auto packs = packs_in(dir); packs != searched;
-       searched = std::exchange(packs, packs_in(dir))) {
-    for (const std::uint64_t number : packs) {
-      const File pack(dir / numbered_name(pack_prefix, number), O_RDONLY);
-      for (const Extent& extent : scan_pack(pack)) {
-        if (extent.hash != hash) continue;
-        if (auto blob = read_extent(pack, extent)) return blob;
-      }
-    }
+std::optional<std::vector<Bytes>> read_blobs(const std::vector<std::filesystem::path>& stores,
+                                             const std::vector<Hash>& hashes) {
+  storage::Sought sought;
+  for (const Hash hash : hashes) sought[hash];
+  for (const std::filesystem::path& dir : stores) storage::seek(dir, sought);
+  std::vector<Bytes> blobs;
+  for (const Hash hash : hashes) {
+    const std::optional<Bytes>& blob = sought.at(hash);
+    if (!blob) return std::nullopt;
+    blobs.push_back(*blob);
   }
-  return std::nullopt;
+  return blobs;
 }
 
 }  // namespace bw

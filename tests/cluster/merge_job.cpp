@@ -82,9 +82,13 @@ int main(int argc, char** argv) {
   lists["spread"] = job.merge([](State& state) { return state.share; }, append);
   lists["scan"] = job.merge([](State& state) { return state.before; }, append);
   lists["mail"] = job.merge([](State& state) { return state.mail; }, append);
+  const auto gathered = job.gather([](State&, const bw::Block& block) {
+    return Numbers(block.id().value % 3, term(block.id().value, 0));
+  });
 
   job.run([&](bw::Result& result) {
     result.notes["sums"] = bits_of({result.get(sum), result.get(total)});
+    result.notes["gathered"] = bits_of(result.get(gathered));
     for (const auto& [name, list] : lists) result.notes[name] = bits_of(result.get(list));
   });
 }

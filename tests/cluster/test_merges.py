@@ -49,6 +49,7 @@ def expected(blocks, length, step):
     lists = {"sums": [tree(firsts)] * 2, "split": array, "array": array,
              "spread": [x for a, b in zip(cuts, cuts[1:]) for x in [a, *array[a:b]]],
              "scan": prefixes(0.1, firsts),
+             "gathered": [term(block, 0) for block in order for _ in range(block % 3)],
              "mail": [x for block in order for x in [*mail[block], 0]]}
     return {name: bits_of(numbers) for name, numbers in lists.items()}
 

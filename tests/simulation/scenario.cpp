@@ -57,9 +57,21 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   return settings;
 }
 
+// A list is gathered in the last moments of a job, which few faults would meet by chance.
+void aim_at_the_gathering(Random& random, FaultPlan& faults) {
+  const std::size_t count = std::min<std::size_t>(faults.size(), random.pick({0, 1, 1, 2}));
+  for (Fault& fault : std::span(faults).last(count)) {
+    fault.trigger = random.pick<const char*>({"call:gather", "pieces"});
+    fault.skip = *fault.trigger == "pieces" ? 0 : random.pick({0, 1, 2, 4});
+    fault.round.reset();
+    fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
+    fault.wait += 10s;
+  }
+}
+
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed) {
+Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.crews.size());
@@ -71,6 +83,8 @@ Scenario draw_scenario(std::uint64_t seed) {
     scenario.late[machine] = random.between(0s, random.one_in(4) ? 14s : 2s);
   }
   scenario.faults = draw_faults(random, scenario.job_time);
+  scenario.job.gathers = may_gather && random.one_in(2);
+  if (scenario.job.gathers) aim_at_the_gathering(random, scenario.faults);
   return scenario;
 }
 

@@ -17,7 +17,7 @@ struct Scenario {
   FaultPlan faults;
 };
 
-Scenario draw_scenario(std::uint64_t seed);
+Scenario draw_scenario(std::uint64_t seed, bool may_gather = true);
 
 std::string describe(const Scenario& scenario);
 

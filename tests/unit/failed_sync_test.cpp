@@ -59,7 +59,7 @@ TEST_P(FailedSync, LosesExactlyTheBlobsThatWereNotDurable) {
   ASSERT_TRUE(packs->put({blob_of(1)}) && packs->sync() && packs->put({blob_of(2), blob_of(3)}));
   with_failing(GetParam(), [&] { EXPECT_FALSE(packs->sync()); });
   EXPECT_EQ(packs->lacking(all), unsynced);
-  EXPECT_FALSE(read_blob(dir, all[1])) << "a later process would take it for sound";
+  EXPECT_FALSE(read_one(dir, all[1])) << "a later process would take it for sound";
   ASSERT_TRUE(packs->put({blob_of(2), blob_of(3)}) && packs->sync());
   packs.reset();
   EXPECT_TRUE(open_packs()->lacking(all).empty());

@@ -166,7 +166,7 @@ TEST(PackSet, LosesNothingWhenKilledInTheMiddleOfCompaction) {
       return false;
     });
     ASSERT_TRUE(eventually([&] { return packs_in(dir).back() > newest + life; }));
-    EXPECT_TRUE(read_blob(dir, first[0].hash) == first[0].bytes);
+    EXPECT_TRUE(read_one(dir, first[0].hash) == first[0].bytes);
     owner.kill();
     ASSERT_TRUE(open_packs(dir)->lacking(hashes).empty());
   }

@@ -23,6 +23,11 @@ namespace bw::storage_rig {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+inline std::optional<Bytes> read_one(const fs::path& store, Hash hash) {
+  const auto blobs = read_blobs({store}, {hash});
+  return blobs ? std::optional(blobs->front()) : std::nullopt;
+}
+
 class Scratch {
  public:
   Scratch() {

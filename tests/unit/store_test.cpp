@@ -55,12 +55,12 @@ TEST_F(StoreTest, KeepsBlobsOfEverySizeAcrossAReopening) {
     OpenStore store(dir);
     for (const Blob& blob : blobs) ASSERT_TRUE(store.put(blob));
     ASSERT_TRUE(store.sync());
-    for (const Blob& blob : blobs) EXPECT_TRUE(read_blob(dir, blob.hash) == blob.bytes);
+    for (const Blob& blob : blobs) EXPECT_TRUE(read_one(dir, blob.hash) == blob.bytes);
   }
   OpenStore store(dir);
   for (const Blob& blob : blobs) EXPECT_TRUE(store.get(blob) == blob.bytes);
   EXPECT_FALSE(store.get(one));
-  EXPECT_FALSE(read_blob(dir, one.hash));
+  EXPECT_FALSE(read_one(dir, one.hash));
 }
 
 TEST_F(StoreTest, CallsTakeEffectInTheOrderMade) {
@@ -97,7 +97,7 @@ TEST_F(StoreTest, ASyncFailsOnceAfterTheDirectoryIsDeleted) {
   EXPECT_FALSE(store.sync());
   EXPECT_EQ(store.lacking({one.hash, two.hash}), (Hashes{one.hash, two.hash}));
   ASSERT_TRUE(store.put(one) && store.sync());
-  EXPECT_TRUE(read_blob(dir, one.hash) == one.bytes);
+  EXPECT_TRUE(read_one(dir, one.hash) == one.bytes);
 }
 
 TEST_F(StoreTest, ASyncFailsAfterAPackIsCutShortEvenIfMoreWasPutSince) {
@@ -117,7 +117,7 @@ TEST_F(StoreTest, IgnoresAndSparesForeignFiles) {
   OpenStore store(dir);
   store.store->keep_only({});
   ASSERT_TRUE(store.put(one) && store.sync());
-  EXPECT_TRUE(read_blob(dir, one.hash) == one.bytes);
+  EXPECT_TRUE(read_one(dir, one.hash) == one.bytes);
   EXPECT_EQ(content_of(dir / "pack-notes"), "mine");
 }
 
@@ -134,7 +134,7 @@ TEST_F(StoreTest, ReportsAFullDiskAndGoesOnWhenThereIsRoom) {
   EXPECT_FALSE(fitted);
   EXPECT_EQ(store.lacking({one.hash, two.hash}), Hashes{two.hash});
   ASSERT_TRUE(store.put(two) && store.sync());
-  EXPECT_TRUE(read_blob(dir, two.hash) == two.bytes);
+  EXPECT_TRUE(read_one(dir, two.hash) == two.bytes);
 }
 
 TEST_F(StoreTest, TheLockEndsWithItsOwnerThoughItsChildrenLive) {

@@ -109,6 +109,8 @@ struct Plan {
 
   std::vector<Step> steps;
   std::uint32_t merge_count = 0;
+  // If set, it follows the last step: a block's piece of the result, which may be empty.
+  std::function<Bytes(void* state, const Block&)> gather;
 
   // For an interpreter, which must be made ready for a fork. The first runs in the launcher and
   // calls `fork_nodes`; the second runs in each worker, before any other callback.

@@ -1,5 +1,5 @@
 // A commit: ask how far the blocks have come, announce the cut, see that every part gets two
-// holders, and only then swap the ledger. The result is made safe in the same way.
+// holders, and only then swap the ledger.
 
 #include <fmt/format.h>
 
@@ -15,35 +15,8 @@ constexpr Duration least_commit_cost = 20ms;
 constexpr Duration commit_cost_for_each_machine = 1ms;
 constexpr std::uint64_t least_bytes_to_time = 4 << 20;
 constexpr Duration between_holder_updates = 500ms;
-// A cut may have healed, or a disk. If not, this is too short for anyone to be evicted over it
-// again.
-constexpr Duration last_try_for_a_copy = 2s;
 
 }  // namespace
-
-std::optional<Record> Coordinator::finish(Copies& copies, const Progress& total) {
-  if (!total.finished) return std::nullopt;
-  for (std::size_t i = 0; i < view().members.size(); ++i) {
-    const Report* report = current_report(view().members[i]);
-    if (report == nullptr || !report->result) continue;
-    Part result = *report->result;
-    result.holders = {MachineId(i)};
-    // A machine that has only just fallen silent still counts, until it is evicted.
-    const bool is_alone =
-        !copies.has_keeper_besides(MachineId(i)) && roll_.absences(view()).silent.empty();
-    if (!copies.secure(result, is_alone ? 1 : 2, 0, 1)) return std::nullopt;
-    if (!result_seen_at_) result_seen_at_ = context_.now;
-    if (result.holders.size() < 2 && context_.now - *result_seen_at_ < last_try_for_a_copy &&
-        (copies.ask_the_hopeless(result.manifest, MachineId(i)) || view().count_alive() > 1)) {
-      return std::nullopt;
-    }
-    Record next = record();
-    next.ending =
-        Ending{Verdict::done, "", std::move(result), total.read_seconds, total.merge_times};
-    return next;
-  }
-  return std::nullopt;
-}
 
 // None if no commit can be made. A job that never had a second machine keeps a copy to resume from,
 // but one that has lost all but one must not replace a commit that has two copies.

@@ -57,6 +57,7 @@ void Coordinator::on_record(const Record& before) {
     errands_.clear();
     copying_since_.reset();
     result_seen_at_.reset();
+    has_noted_pieces_ = false;
     generation_began_at_ = context_.now;
   }
   if (before.tally.commits != record().tally.commits || view().rolled_back == view().epoch) {
@@ -101,7 +102,7 @@ std::optional<Record> Coordinator::next_record() {
   Copies copies(roll_, view(), record().generation);
 
   std::optional<Record> next = end_in_failure();
-  if (!next && total) next = finish(copies, *total);
+  if (!next) next = finish(copies, total);
   if (!next && !record().start_over) next = commit(copies, total);
   if (!next) next = change_epoch();
   if (!next) next = choose_schedules();

@@ -1,6 +1,14 @@
 #include "protocol/coordinator/copies.hpp"
 
 namespace bw {
+namespace {
+
+// What one machine fetches at a time: enough to hide the round trips, and no flood for its link.
+constexpr std::size_t least_shares_at_once = 2;
+constexpr std::size_t most_shares_at_once = 32;
+constexpr std::uint64_t most_bytes_at_once = 24 << 20;
+
+}  // namespace
 
 Copies::Copies(const Roll& roll, const View& view, Generation generation)
     : up_to_date_(view.members.size()) {
@@ -37,13 +45,66 @@ bool Copies::secure(Part& part, std::size_t needed, std::size_t index, std::size
   return false;
 }
 
-bool Copies::ask_the_hopeless(Hash manifest, MachineId source) {
-  std::erase(hopeless_, source);
-  if (hopeless_.empty() || !present_.contains(source)) return false;
-  for (const MachineId machine : hopeless_) {
-    errands_[machine].push_back({manifest, {present_.at(source)->node.address}});
+std::vector<MachineId> Copies::holders_of_all(std::span<const Share> shares) const {
+  std::vector<MachineId> common = holders(shares.front().manifest);
+  std::erase_if(common, [&](MachineId machine) {
+    return !up_to_date_[machine.value] || std::ranges::any_of(shares, [&](const Share& share) {
+      return !std::ranges::binary_search(holders(share.manifest), machine);
+    });
+  });
+  return common;
+}
+
+// Whoever has begun goes on, though a death has moved the root or replaced the coordinator.
+void Copies::gather(std::span<const Share> shares, MachineId root, std::size_t others) {
+  std::set<MachineId> begun;
+  std::set<MachineId> cut_off;
+  for (const Share& share : shares) {
+    for (const MachineId holder : holders(share.manifest)) {
+      if (holder != share.maker) begun.insert(holder);
+    }
+    if (const auto maker = present_.find(share.maker); maker != present_.end()) {
+      cut_off.insert(maker->second->cut_from.begin(), maker->second->cut_from.end());
+    }
   }
-  return true;
+  std::set<MachineId> chosen{root};
+  const auto is_free = [&](MachineId one) { return !chosen.contains(one); };
+  const auto is_fit = [&](MachineId one) { return is_free(one) && !cut_off.contains(one); };
+  const auto has_begun = [&](MachineId one) { return is_fit(one) && begun.contains(one); };
+  for (std::size_t index = 0; index < others; ++index) {
+    std::optional<MachineId> next = find_keeper(root, index, others, has_begun);
+    if (!next) next = find_keeper(root, index, others, is_fit);
+    if (!next) next = find_keeper(root, index, others, is_free);
+    if (next) chosen.insert(*next);
+  }
+  for (const MachineId machine : chosen) bring(shares, machine);
+}
+
+bool Copies::ask_the_hopeless(std::span<const Share> shares, MachineId root) {
+  std::erase(hopeless_, root);
+  for (const MachineId machine : hopeless_) bring(shares, machine);
+  return !hopeless_.empty();
+}
+
+void Copies::bring(std::span<const Share> shares, MachineId machine) {
+  std::size_t count = 0;
+  std::uint64_t bytes = 0;
+  for (const Share& share : shares) {
+    const std::vector<MachineId>& have = holders(share.manifest);
+    if (share.maker == machine || std::ranges::binary_search(have, machine)) continue;
+    Errand errand{share.manifest, {}, share.piece_bytes > 0};
+    if (present_.contains(share.maker)) {
+      errand.sources.push_back(present_.at(share.maker)->node.address);
+    }
+    for (const MachineId other : have) {
+      if (other != share.maker) errand.sources.push_back(present_.at(other)->node.address);
+    }
+    if (errand.sources.empty()) continue;
+    errands_[machine].push_back(std::move(errand));
+    bytes += share.piece_bytes;
+    if (++count == most_shares_at_once) return;
+    if (count >= least_shares_at_once && bytes >= most_bytes_at_once) return;
+  }
 }
 
 void Copies::repair(const Part& part) {
@@ -64,26 +125,32 @@ void Copies::mend(const Part& part) {
   }
 }
 
+void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count) {
+  const Contact& from = *present_.at(source);
+  std::optional<MachineId> keeper = find_keeper(
+      source, index, count, [&](MachineId one) { return !from.cut_from.contains(one); });
+  if (!keeper) keeper = find_keeper(source, index, count, [](MachineId) { return true; });
+  if (keeper) errands_[*keeper].push_back({manifest, {from.node.address}});
+}
+
 // Copies go to machines evenly spaced around the roster from their source. Machines thus fall into
 // small groups that back each other up, and neighbors in a rack are in different groups.
-void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count) {
+std::optional<MachineId> Copies::find_keeper(MachineId source, std::size_t index, std::size_t count,
+                                             const std::function<bool(MachineId)>& suits) const {
   const auto others_in = [&](const std::vector<MachineId>& machines) {
     return machines.size() - (std::ranges::binary_search(machines, source) ? 1 : 0);
   };
   const std::vector<MachineId>& ring = others_in(preferred_) > 0 ? preferred_ : keepers_;
   const std::size_t others = others_in(ring);
-  if (others == 0) return;
+  if (others == 0) return std::nullopt;
   const std::size_t after = std::ranges::upper_bound(ring, source) - ring.begin();
   const std::size_t steps =
       std::clamp<std::size_t>((others + 1) * (index + 1) / (count + 1), 1, others);
-  const Contact& from = *present_.at(source);
-  const auto further = [&](std::size_t more) {
-    return ring[(after + steps - 1 + more) % ring.size()];
-  };
-  std::size_t more = 0;
-  while (more < ring.size() && (further(more) == source || from.cut_from.contains(further(more))))
-    ++more;
-  errands_[further(more)].push_back({manifest, {from.node.address}});
+  for (std::size_t more = 0; more < ring.size(); ++more) {
+    const MachineId machine = ring[(after + steps - 1 + more) % ring.size()];
+    if (machine != source && suits(machine)) return machine;
+  }
+  return std::nullopt;
 }
 
 }  // namespace bw

@@ -7,6 +7,13 @@
 
 namespace bw {
 
+// What one machine has made of the result: its pieces, or the last bookmark.
+struct Share {
+  Hash manifest;
+  MachineId maker;
+  std::uint64_t piece_bytes = 0;  // 0 for the bookmark
+};
+
 class Copies {
  public:
   Copies(const Roll& roll, const View& view, Generation generation);
@@ -19,8 +26,14 @@ class Copies {
     return keepers_.size() > 1 || (keepers_.size() == 1 && keepers_.front() != machine);
   }
 
-  // Sends for a copy on the machines that keep being cut off. False if there are none.
-  bool ask_the_hopeless(Hash manifest, MachineId source);
+  // Those that hold every one of `shares`, and will not throw any away.
+  std::vector<MachineId> holders_of_all(std::span<const Share> shares) const;
+
+  // Has the root's machine and so many `others` fetch what they lack of `shares`.
+  void gather(std::span<const Share> shares, MachineId root, std::size_t others);
+
+  // The same for the machines that keep being cut off. False if there are none besides the root's.
+  bool ask_the_hopeless(std::span<const Share> shares, MachineId root);
 
   // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
   // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
@@ -36,6 +49,9 @@ class Copies {
  private:
   void mend(const Part& part);
   void send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count);
+  void bring(std::span<const Share> shares, MachineId machine);
+  std::optional<MachineId> find_keeper(MachineId source, std::size_t index, std::size_t count,
+                                       const std::function<bool(MachineId)>& suits) const;
 
   std::map<Hash, std::vector<MachineId>> holders_;
   std::map<MachineId, const Contact*> present_;

@@ -30,6 +30,7 @@ std::vector<Address> sources_among(const std::vector<MachineId>& machines, const
 
 void Keeper::on_record(const Record& record) {
   const bool is_new_generation = record.generation != record_.generation;
+  const bool is_rollback = record_.view && record_.view->rolled_back != record.view->rolled_back;
   record_ = record;
   if (!is_new_generation) return;
   loose_.clear();
@@ -40,7 +41,9 @@ void Keeper::on_record(const Record& record) {
   if (record.commit) {
     for (const Part& part : record.commit->parts) named.insert(part.manifest);
   }
-  std::erase_if(holdings_, [&](const auto& entry) { return !named.contains(entry.first); });
+  std::erase_if(holdings_, [&](const auto& entry) {
+    return !named.contains(entry.first) && (!entry.second.of_pieces || is_rollback);
+  });
   for (auto& [manifest, holding] : holdings_) {
     if (holding.origin == Holding::Origin::own) holding.origin = Holding::Origin::found;
   }
@@ -101,6 +104,7 @@ void Keeper::on_errands(const std::vector<Errand>& errands) {
     }
     const auto holding = holdings_.find(manifest);
     if (holding != holdings_.end() && holding->second.transfer) {
+      holding->second.of_pieces = errand.for_pieces;
       holding->second.transfer->set_sources(errand.sources);
     }
   }

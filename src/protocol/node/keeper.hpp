@@ -38,6 +38,7 @@ class Keeper {
 
     Origin origin = Origin::found;
     bool held = false;
+    bool of_pieces = false;  // kept until a rollback, whatever the commit names
     std::optional<Manifest> manifest;
     std::optional<Transfer> transfer;  // of an errand
     std::size_t fetching = 0;

@@ -153,7 +153,7 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
   context_.wind_clock();
   if (record().ending) return;
   if (auto* saved = std::get_if<Saved>(&message)) {
-    const bool is_result = saved->is_result;
+    const bool is_result = saved->kind == Saved::Kind::result;
     saver_.on_saved(slot, std::move(*saved));
     if (!is_result) return;
   } else if (const auto* all = std::get_if<AllSaved>(&message)) {
@@ -163,6 +163,7 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
   } else {
     progress_[slot] = std::get<Progress>(std::move(message));
     if (progress_[slot].unreachable.contains(crew_->life)) return on_worker_lost(std::nullopt);
+    saver_.on_progress(progress_);
   }
   report();
 }
@@ -220,6 +221,7 @@ Report Node::make_report() const {
   report.parts = saver_.parts();
   report.costs = saver_.costs();
   report.result = saver_.result();
+  report.pieces = saver_.pieces();
   report.holds = keeper_.holds();
   report.needs = restorer_.needs();
   report.unreachable = std::exchange(report.progress.unreachable, {});

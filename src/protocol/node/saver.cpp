@@ -1,5 +1,7 @@
 #include "protocol/node/saver.hpp"
 
+#include "core/require.hpp"
+
 namespace bw {
 namespace {
 
@@ -24,6 +26,8 @@ void Saver::begin(const Record& record, const Crew& crew) {
   costs_.clear();
   parts_.reset();
   result_.reset();
+  piece_entries_.clear();
+  pieces_.reset();
 }
 
 void Saver::on_saved(std::uint16_t slot, Saved saved) {
@@ -31,11 +35,29 @@ void Saver::on_saved(std::uint16_t slot, Saved saved) {
   if (saved.generation != generation_) return acknowledge(life_, slot, entry.bytes);
   keeper_.put(saved.hash, std::move(saved.state),
               [this, life = life_, slot, bytes = entry.bytes] { acknowledge(life, slot, bytes); });
-  if (saved.is_result) {
-    result_ = hold({&entry, 1});
-  } else {
-    entries_.push_back(entry);
+  switch (saved.kind) {
+    case Saved::Kind::state:
+      entries_.push_back(entry);
+      break;
+    case Saved::Kind::result:
+      result_ = hold({&entry, 1});
+      break;
+    case Saved::Kind::piece:
+      BW_REQUIRE(!pieces_);
+      piece_entries_.push_back(entry);
+      break;
   }
+}
+
+// A worker saves all of its pieces before it says that it has finished.
+void Saver::on_progress(std::span<const Progress> workers) {
+  const auto has_finished = [&](const Progress& worker) {
+    return worker.generation == generation_ && worker.finished;
+  };
+  if (pieces_ || piece_entries_.empty() || !std::ranges::all_of(workers, has_finished)) return;
+  std::ranges::sort(piece_entries_, {}, &ManifestEntry::block);
+  pieces_ = Pieces{keeper_.hold_own(piece_entries_)};
+  for (const ManifestEntry& entry : piece_entries_) pieces_->bytes += entry.bytes;
 }
 
 void Saver::on_all_saved(const AllSaved& all) {

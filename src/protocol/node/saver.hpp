@@ -12,10 +12,12 @@ class Saver {
   void begin(const Record& record, const Crew& crew);
   void on_saved(std::uint16_t slot, Saved saved);
   void on_all_saved(const AllSaved& all);
+  void on_progress(std::span<const Progress> workers);
 
   const std::optional<std::vector<Part>>& parts() const { return parts_; }
   const std::vector<BlockCost>& costs() const { return costs_; }
   const std::optional<Part>& result() const { return result_; }
+  const std::optional<Pieces>& pieces() const { return pieces_; }
 
  private:
   Part hold(std::span<const ManifestEntry> entries);
@@ -31,6 +33,8 @@ class Saver {
   std::vector<BlockCost> costs_;
   std::optional<std::vector<Part>> parts_;
   std::optional<Part> result_;
+  Manifest piece_entries_;
+  std::optional<Pieces> pieces_;
   std::vector<std::uint64_t> unacknowledged_bytes_;  // by slot
 };
 

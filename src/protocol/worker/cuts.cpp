@@ -18,7 +18,12 @@ void Worker::drop_cut() {
   for (Resident& block : residents_.all()) block.in_cut = false;
   in_cut_ = 0;
   told_all_saved_ = false;
-  if (journey_ && !journey_->result.empty()) save(bookmark_id(), journey_->result, true);
+  if (!journey_) return;
+  if (!journey_->result.empty()) save(bookmark_id(), journey_->result, Saved::Kind::result);
+  if (finished_ == 0) return;
+  for (const Resident& block : residents_.all()) {
+    if (block.phase == Resident::Phase::finished) save_piece(block);
+  }
 }
 
 void Worker::set_limit() {
@@ -55,18 +60,22 @@ void Worker::set_limit() {
 bool Worker::pass_cut(Resident& block, const Leg& leg) {
   if (cut_.stage == Cut::Stage::saving && block.round == cut_.round + 1 && !block.in_cut) {
     if (unwritten_bytes_ > most_unwritten_bytes) return false;
-    save(block.id, encode(block), false);
-    if (block.id == order_.root()) save(bookmark_id(), to_bytes(leg.start), false);
+    save(block.id, encode(block), Saved::Kind::state);
+    if (block.id == order_.root()) save(bookmark_id(), to_bytes(leg.start), Saved::Kind::state);
     block.in_cut = true;
     ++in_cut_;
   }
   return !limit_ || block.round <= *limit_;
 }
 
-void Worker::save(BlockId block, Bytes state, bool is_result) {
+void Worker::save(BlockId block, Bytes state, Saved::Kind kind) {
   unwritten_bytes_ += state.size();
   const Hash hash = hash_of(state);
-  host_.tell_node(Saved{generation_, block, is_result, hash, std::move(state)});
+  host_.tell_node(Saved{generation_, block, kind, hash, std::move(state)});
+}
+
+void Worker::save_piece(const Resident& block) {
+  for (const Bytes& piece : block.data.carried) save(block.id, piece, Saved::Kind::piece);
 }
 
 void Worker::on_written(std::uint64_t bytes) {

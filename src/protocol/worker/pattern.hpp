@@ -12,7 +12,8 @@ namespace bw {
 // All that a commit saves of one block.
 struct BlockData {
   detail::State state;
-  std::vector<Bytes> carried;  // between the rounds of one step: partial values, or parcels
+  // Between the rounds of one step: partial values, or parcels. After the last: its piece.
+  std::vector<Bytes> carried;
 
   Bytes take_last() {
     Bytes last = std::move(carried.back());

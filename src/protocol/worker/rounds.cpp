@@ -151,7 +151,13 @@ void Worker::finish(Resident& block, const Leg& leg) {
       last.values.set(leg.merge->index, result);
     }
     journey_->result = to_bytes(last);
-    save(bookmark_id(), journey_->result, true);
+    save(bookmark_id(), journey_->result, Saved::Kind::result);
+  }
+  if (plan_.gather) {
+    BW_REQUIRE(block.data.carried.empty());
+    Bytes piece = plan_.gather(block.data.state.get(), context(block, leg, 0));
+    if (!piece.empty()) block.data.carried.push_back(std::move(piece));
+    save_piece(block);
   }
   block.phase = Phase::finished;
   ++finished_;

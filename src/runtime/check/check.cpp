@@ -196,6 +196,9 @@ class Checker {
       fail(fmt::format("{} is not deterministic: the same values gave another result when run {}",
                        name_of_step(plan_, step, "a merge"), trial.description));
     }
+    if (result.pieces != reference_.result->pieces) {
+      fail("the gathered list is not deterministic: it differed when run " + trial.description);
+    }
   }
 
   [[noreturn]] void fail(const std::string& finding) {

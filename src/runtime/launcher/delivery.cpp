@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "protocol/outcome.hpp"
+
 namespace bw {
 namespace {
 
@@ -42,15 +44,11 @@ std::vector<std::string> result_holders(const Record& record) {
   return names;
 }
 
-std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::string>& machines,
-                                 const Record& record) {
-  for (const std::string& machine : machines) {
-    const auto manifest = read_blob(dir.store(machine), record.ending->result.manifest);
-    if (!manifest) continue;
-    const Hash state = from_bytes<Manifest>(*manifest).at(0).state;
-    if (auto bookmark = read_blob(dir.store(machine), state)) return bookmark;
-  }
-  return std::nullopt;
+std::optional<Result> read_result(const detail::Plan& plan, const Record& record, const JobDir& dir,
+                                  const std::vector<std::string>& machines) {
+  std::vector<fs::path> stores;
+  for (const std::string& machine : machines) stores.push_back(dir.store(machine));
+  return result_of(plan, record, [&](const auto& hashes) { return read_blobs(stores, hashes); });
 }
 
 SignOfLife::SignOfLife(LedgerPlace place)

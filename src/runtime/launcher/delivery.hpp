@@ -11,9 +11,9 @@ namespace bw {
 
 std::vector<std::string> result_holders(const Record& record);
 
-// The last bookmark, from the first of these machines' stores that has it whole.
-std::optional<Bytes> read_result(const JobDir& dir, const std::vector<std::string>& machines,
-                                 const Record& record);
+// Nothing unless the stores of these machines have all of it between them.
+std::optional<Result> read_result(const detail::Plan& plan, const Record& record, const JobDir& dir,
+                                  const std::vector<std::string>& machines);
 
 // While this lives the ledger's pulse goes on, which tells the second holder of the result that the
 // first is still at work on the output.

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "protocol/outcome.hpp"
 #include "runtime/check/check.hpp"
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/machines.hpp"
@@ -159,8 +158,9 @@ class Launcher {
     const std::vector<std::string> holders = result_holders(record);
     const std::optional<NodeOptions>& node = job_.file.node;
     if (node && std::ranges::count(holders, node->name) == 0) return point_elsewhere(record);
-    const auto bookmark = read_result(job_.dir, node ? std::vector{node->name} : holders, record);
-    if (!bookmark) {
+    std::optional<Result> result =
+        read_result(job_.setup.plan, record, job_.dir, node ? std::vector{node->name} : holders);
+    if (!result) {
       throw JobFailed(fmt::format(
           "the job finished, but its result is no longer in a store here (it was on {}); to "
           "compute it again: blockwork resume --from-start {}",
@@ -170,7 +170,7 @@ class Launcher {
       return point_elsewhere(*ledger.latest().record);
     }
     if (holders.size() < 2) say("no second machine could keep it, so the result has only one copy");
-    return result_of(job_.setup.plan, record, *bookmark);
+    return result;
   }
 
   std::nullopt_t point_elsewhere(const Record& record) const {

@@ -30,7 +30,9 @@ class Copies : public Checker {
       const bool alone =
           result.holders.size() == 1 &&
           sent_alone_.contains({world_.ledger.record_sent_at(), result.holders.front()});
-      adopt({result}, *after.view, alone ? 1 : 2);
+      std::vector<Part> parts{result};
+      for (const Hash pieces : after.ending->pieces) parts.push_back({pieces, {}, result.holders});
+      adopt(parts, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
     }

@@ -1,4 +1,5 @@
-// Promise 1: every merged value that a callback or the user sees is the model's.
+// Promise 1: every merged value that a callback or the user sees is the model's, as is a
+// gathered list.
 
 #include "checkers/checker.hpp"
 #include "protocol/outcome.hpp"
@@ -20,15 +21,23 @@ class Merges : public Checker {
   // Whatever was rolled and rolled again, the answer is that of one run of the model.
   void on_record(const Record* before, const Record& after) override {
     if (!is_new_answer(before, after)) return;
-    const Manifest manifest = truth_.manifest(after.ending->result);
-    const Bytes* bookmark = manifest.size() == 1 ? truth_.blob(manifest[0].state) : nullptr;
-    if (!expect(bookmark != nullptr, "the result was never written")) return;
+    const std::optional<Result> result =
+        result_of(truth_.job.plan, after, [&](const auto& hashes) { return read(hashes); });
+    if (!expect(result.has_value(), "the result was never written")) return;
 
-    const Result result = result_of(truth_.job.plan, after, *bookmark);
-    const MergedDigests expected =
-        truth_.job.rolls ? truth_.history_with(result.get(*truth_.job.rolls)).back().merged
-                         : truth_.history.back().merged;
-    compare(Moment(result.values, 0), expected, "the answer");
+    const Phase end = truth_.job.rolls ? truth_.history_with(result->get(*truth_.job.rolls)).back()
+                                       : truth_.history.back();
+    compare(Moment(result->values, 0), end.merged, "the answer");
+    expect(result->pieces == end.pieces, "the gathered list is wrong");
+  }
+
+  std::optional<std::vector<Bytes>> read(const std::vector<Hash>& hashes) const {
+    std::vector<Bytes> blobs;
+    for (const Hash hash : hashes) {
+      if (truth_.blob(hash) == nullptr) return std::nullopt;
+      blobs.push_back(*truth_.blob(hash));
+    }
+    return blobs;
   }
 
   void compare(const Moment& seen, const MergedDigests& expected, std::string_view where) const {

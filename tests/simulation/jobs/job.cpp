@@ -308,7 +308,15 @@ class Author {
     merges_[merged.index] = readable_.back();
   }
 
-  DeclaredJob finish() { return {job_.plan(), merges_, rolls_}; }
+  DeclaredJob finish() {
+    if (shape_.gathers) {
+      job_.gather([](Tile& tile) {
+        const std::uint64_t word = mix(tile.loud, ++tile.silent);
+        return Words(word % 3 == 0 ? 0 : word % 3 + tile.ballast.size() / sizeof word, word);
+      });
+    }
+    return {job_.plan(), merges_, rolls_};
+  }
 
   const JobShape& shape_;
   Mischief& mischief_;

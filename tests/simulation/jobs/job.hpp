@@ -44,6 +44,7 @@ struct JobShape {
   BlockId culprit{};       // the block that misbehaves or lingers
   bool stays_hot = false;  // some blocks do, through a long loop, so that they are moved
   bool lingers = false;    // once, so that the job is still running when all has settled
+  bool gathers = false;  // a list, to which some blocks give nothing, and others their ballast too
 };
 
 struct DeclaredJob {

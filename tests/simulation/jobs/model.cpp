@@ -35,6 +35,10 @@ class Model {
       step_ = std::visit([&](const auto& step) { return take(step); }, plan_.steps[step_]);
     }
     for_each_block(Kind::work, [](void*, const Block&) {});
+    for (std::size_t place = 0; plan_.gather && place < states_.size(); ++place) {
+      const Bytes piece = plan_.gather(states_[at(place).value].get(), block(at(place)));
+      if (!piece.empty()) history_.back().pieces.push_back(piece);
+    }
     return std::move(history_);
   }
 

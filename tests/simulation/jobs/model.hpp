@@ -21,6 +21,7 @@ struct Phase {
   std::vector<std::uint64_t> states;   // as it begins
   std::vector<std::uint64_t> letters;  // for a receive
   MergedDigests merged;
+  std::vector<Bytes> pieces{};  // at the end: of the gathered list, in the declared order
 };
 
 // The last phase stands for the end, with a step beyond the plan's.

@@ -88,6 +88,12 @@ void watch(detail::Plan& plan, World& world, Duration cost) {
     world.event("call:restore", &world.running->machine);
     return restore(saved);
   };
+  if (plan.gather) {
+    plan.gather = [&world, gather = plan.gather](void* state, const Block& block) {
+      world.event("call:gather", &world.running->machine);
+      return gather(state, block);
+    };
+  }
   for (std::uint32_t index = 0; index < plan.steps.size(); ++index) {
     std::visit([&](auto& step) { wrap(step, index, show); }, plan.steps[index]);
   }

@@ -125,21 +125,21 @@ TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
 // Two worker cuts and a full disk get one of two machines given up on, and all of them heal. It
 // takes ten faults, so this is the seed that found it.
 TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
-  sim::Run run(draw_scenario(524514), false);
+  sim::Run run(draw_scenario(524514, false), false);
   EXPECT_FALSE(run.finish().violation);
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
 // A full disk is freed while its machine is paused, and the job ends just after that one wakes.
 TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
-  sim::Run run(draw_scenario(247875), false);
+  sim::Run run(draw_scenario(247875, false), false);
   EXPECT_FALSE(run.finish().violation);
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
 // A result with one copy is proposed beside a full disk, and lands after that has been freed.
 TEST(Story, AnEndingLandsLate) {
-  EXPECT_FALSE(sim::Run(draw_scenario(135200), false).finish().violation);
+  EXPECT_FALSE(sim::Run(draw_scenario(135200, false), false).finish().violation);
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
@@ -179,6 +179,95 @@ TEST(Story, AReplayTakesAnotherWayThroughThePlan) {
   scenario.faults = {
       {.kind = "worker-crash", .wait = 1h, .round = Round(7), .machine = 0, .lasts = 0s}};
   EXPECT_GT(run_seeds(scenario, 200)["rollback"], 0);
+}
+
+// Disks and links are slow enough for a fault to land while the pieces are under way.
+Scenario job_that_gathers(std::size_t machines, std::int64_t blocks) {
+  Scenario scenario = plain_job(machines, blocks);
+  scenario.job.gathers = true;
+  scenario.settings.save_bytes_per_second = 1e-3;
+  scenario.hardware.latency = scenario.hardware.disk_latency = 10ms;
+  return scenario;
+}
+
+TEST(Story, AnyMachineDiesAtAnyMomentOfTheGathering) {
+  Scenario scenario = job_that_gathers(6, 24);
+  for (std::size_t machine = 0; machine < 6; ++machine) {
+    EventCounts reached;
+    for (Duration lag = 0ms; lag < 400ms; lag += 10ms) {
+      scenario.faults = {{.kind = "silent-death",
+                          .wait = 1h,
+                          .trigger = "call:gather",
+                          .lag = lag,
+                          .machine = machine}};
+      for (const auto& [event, count] : run_seeds(scenario, 3)) reached[event] += count;
+    }
+    EXPECT_GT(reached["replay"], 0) << "m" << machine;
+    EXPECT_LT(reached["replay"], reached["fault:silent-death"]) << "m" << machine;
+    EXPECT_EQ(reached["rollback"], 0) << "m" << machine;
+  }
+}
+
+DeclaredJob job_with_one_piece(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block&) { return Tile{}; }, Rereadable{});
+  job.gather(
+      [](Tile&, const Block& block) { return std::vector<int>(block.id().value == 0 ? 1 : 0); });
+  return {job.plan()};
+}
+
+TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
+  Scenario scenario = job_that_gathers(6, 24);
+  scenario.declare = job_with_one_piece;
+  for (std::size_t machine = 2; machine < 6; ++machine) {
+    scenario.faults = {
+        {.kind = "silent-death", .wait = 1h, .trigger = "pieces", .machine = machine}};
+    EventCounts reached = run_seeds(scenario, 10);
+    EXPECT_EQ(reached["fault:silent-death"], 10);
+    EXPECT_EQ(reached["replay"], 0) << "m" << machine;
+  }
+}
+
+TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
+  struct : Observer {
+    void on_discard(const Machine& machine, Hash blob) override {
+      if (fetched.contains({machine.index, blob}))
+        ADD_FAILURE() << machine.name << " let a piece go";
+    }
+    // What m0, the root's machine, has in common with m1 is pieces: nothing is committed.
+    void on_event(std::string_view event, Machine* /*machine*/) override {
+      if (event != "replay") return;
+      const auto& ours = world->machines[0].disk.contents();
+      for (const auto& [blob, content] : world->machines[1].disk.contents()) {
+        if (ours.contains(blob)) fetched.emplace(0, blob);
+      }
+    }
+    World* world = nullptr;
+    std::set<std::pair<std::size_t, Hash>> fetched;
+  } watcher;
+  Scenario scenario = job_that_gathers(4, 32);
+  scenario.faults = {{.kind = "silent-death", .wait = 1h, .trigger = "pieces", .machine = 2}};
+  std::size_t fetched = 0;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    watcher.world = &run.world();
+    watcher.fetched.clear();
+    run.world().add_observer(watcher);
+    EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
+    fetched += watcher.fetched.size();
+  }
+  EXPECT_GT(fetched, 0);
+}
+
+// More machines and more bytes than one holder fetches from at once.
+TEST(Story, ALargeListIsGatheredAFewPiecesAtATime) {
+  Scenario many = job_that_gathers(48, 192);
+  many.faults = {
+      {.kind = "silent-death", .wait = 1h, .trigger = "pieces", .aim = Aim::coordinator}};
+  EXPECT_EQ(run_seeds(many, 3)["fault:silent-death"], 3);
+  Scenario large = job_that_gathers(6, 24);
+  large.job.ballast_bytes = 3 << 20;
+  EXPECT_EQ(run_seeds(large, 1)["pieces"], 1);
 }
 
 // More than a worker may have unwritten, and more than a transfer may have under way.

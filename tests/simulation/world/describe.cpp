@@ -62,7 +62,9 @@ std::string show(const BlobGiven& given) {
 
 std::string show(const Saved& saved) {
   return format("saved g{} block {} {}{}", saved.generation.value, saved.block.value,
-                describe(saved.hash), flag(saved.is_result, "result"));
+                describe(saved.hash),
+                flag(saved.kind == Saved::Kind::result, "result") +
+                    flag(saved.kind == Saved::Kind::piece, "piece"));
 }
 
 std::string show(const Orders& orders) {
@@ -74,10 +76,10 @@ std::string show(const Report& report) {
   const auto parts = [](const Part& part) { return show(part); };
   return format("report v{} {} {}", report.version, describe(report.life), show(report.progress)) +
          (report.parts ? " saved" + list("", *report.parts, parts) : "") +
-         flag(report.result.has_value(), "result") + list("holds", report.holds) +
-         list("needs", report.needs) + list("unreachable", report.unreachable) +
-         flag(report.deaf, "deaf") + flag(report.checking, "checking") +
-         flag(report.store_failing, "store-failing");
+         flag(report.result.has_value(), "result") + flag(report.pieces.has_value(), "pieces") +
+         list("holds", report.holds) + list("needs", report.needs) +
+         list("unreachable", report.unreachable) + flag(report.deaf, "deaf") +
+         flag(report.checking, "checking") + flag(report.store_failing, "store-failing");
 }
 
 std::string show(const Update& update) {

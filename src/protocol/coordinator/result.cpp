@@ -1,0 +1,70 @@
+// A job ends once two machines each hold the whole of its result, so that either can give it alone.
+// The root's machine has the last bookmark. The pieces of a gathered list lie where they were made,
+// and the holders fetch them side by side, beginning with those of the machines that finish first.
+
+#include "protocol/coordinator.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A cut may have healed, or a disk. If not, this is too short for anyone to be evicted over it
+// again.
+constexpr Duration last_try_for_a_copy = 2s;
+
+// In a job of this many, a third machine fetches the pieces too, and the first two to have them all
+// are the holders. So neither a death nor a slow machine makes anyone begin again.
+constexpr std::size_t least_machines_for_a_spare = 5;
+
+}  // namespace
+
+std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Progress>& total) {
+  const BlockId root_block = context_.plan.order.empty() ? BlockId() : context_.plan.order.front();
+  const MachineId root = view().placement.find(root_block).worker.machine;
+  const Report* of_root = current_report(view().member(root));
+  const bool is_complete = total && total->finished && of_root != nullptr && of_root->result;
+
+  std::vector<Share> shares;
+  std::vector<Hash> pieces;
+  if (is_complete) shares.push_back({of_root->result->manifest, root});
+  for (std::size_t i = 0; i < view().members.size(); ++i) {
+    const Report* report = current_report(view().members[i]);
+    if (report == nullptr || !report->pieces) continue;
+    shares.push_back({report->pieces->manifest, MachineId(i), report->pieces->bytes});
+    pieces.push_back(report->pieces->manifest);
+  }
+  if (shares.empty()) return std::nullopt;
+  if (is_complete && !pieces.empty() && !std::exchange(has_noted_pieces_, true)) {
+    context_.host.note("pieces", "every piece of the result has been made");
+  }
+
+  std::vector<MachineId> holders = copies.holders_of_all(shares);
+  if (holders.size() < 2) {
+    const bool has_spare = !pieces.empty() && view().count_alive() >= least_machines_for_a_spare;
+    copies.gather(shares, root, has_spare ? 2 : 1);
+  }
+  if (!is_complete || !may_end_with(holders, copies, shares, root)) return std::nullopt;
+
+  Part result = *of_root->result;
+  if (holders.size() > 2) holders.resize(2);
+  result.holders = std::move(holders);
+  Record next = record();
+  next.ending =
+      Ending{Verdict::done,    "", std::move(result), total->read_seconds, total->merge_times,
+             std::move(pieces)};
+  return next;
+}
+
+// One holder is enough only if no second can be had.
+bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& copies,
+                               std::span<const Share> shares, MachineId root) {
+  if (holders.size() != 1) return holders.size() > 1;
+  // A machine that has only just fallen silent still counts, until it is evicted.
+  if (copies.has_keeper_besides(root) || !roll_.absences(view()).silent.empty()) return false;
+  if (!result_seen_at_) result_seen_at_ = context_.now;
+  return context_.now - *result_seen_at_ >= last_try_for_a_copy ||
+         (!copies.ask_the_hopeless(shares, root) && view().count_alive() == 1);
+}
+
+}  // namespace bw

@@ -1,0 +1,50 @@
+"""The catalog's pieces on their way from the machines that made them to the two that keep them."""
+
+import pytest
+from harness import wait_until
+from shim import FOR_EVER
+
+pytestmark = pytest.mark.parametrize("load", ["census"], indirect=True)
+
+
+def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
+    """Returns once every piece has been made. The `stalled` machines can sync none of them."""
+    load.commits = "--commit 1000"
+    cluster.build(load, machines, options).start()
+    cluster.wait_for(lambda status: sum(one["alive"] for one in status["machines"]) == machines)
+    for name in stalled:
+        cluster.machines[name].shim.slow_syncs(FOR_EVER, "pack-")
+    cluster.release()
+    wait_until(lambda: cluster.events("pieces"), "the pieces")
+    wait_until(lambda: any(machine.shim.syncs_delayed for machine in cluster), "a sync")
+    assert cluster.wait_for(lambda status: True)["state"] != "done"
+    assert not any((machine.home / "catalog.csv").exists() for machine in cluster)
+
+
+def finish_without(cluster, dead):
+    """Two of the others can then give the catalog, each alone."""
+    dead.lose_power()
+    survivors = [machine for machine in cluster if machine is not dead]
+    for machine in survivors:
+        machine.shim.slow_syncs(0)
+    cluster.finish()
+    givers = []
+    for machine in survivors:
+        (machine.home / "catalog.csv").unlink(missing_ok=True)
+        machine.start()
+        givers += cluster.answers([machine])
+    assert len(givers) == 2
+
+
+@pytest.mark.parametrize("recovery", ["replay", "rollback"])
+@pytest.mark.parametrize("victim", ["m0", "m1", "m2"])
+def test_a_death_with_pieces_that_nobody_has_fetched(cluster, load, victim, recovery):
+    everyone = ["m0", "m1", "m2"]
+    hold_up_the_gathering(cluster, load, 3, everyone, f"--recovery {recovery}")
+    finish_without(cluster, cluster.machines[victim])
+
+
+@pytest.mark.parametrize("victim", ["m0", "m1", "m3"])
+def test_a_death_among_three_that_fetch_the_pieces(cluster, load, victim):
+    hold_up_the_gathering(cluster, load, 5, ["m1", "m2", "m3", "m4"])
+    finish_without(cluster, cluster.machines[victim])
