@@ -42,7 +42,8 @@ std::optional<Difference> first_difference(std::span<const Call> reference,
       return {{call, "another way through the plan, so look at the conditions before it"}};
     }
     if (before->output != call.output) {
-      return {{call, call.callback == Callback::value ? "another value" : "other messages"}};
+      const bool is_value = call.callback == Callback::value || call.callback == Callback::gather;
+      return {{call, is_value ? "another value" : "other messages"}};
     }
     if (before->state != call.state) return {{call, "another state"}};
   }
@@ -195,9 +196,6 @@ class Checker {
       if (ours == theirs || (!merge->array && in_a_worker<bool>(is_equal))) continue;
       fail(fmt::format("{} is not deterministic: the same values gave another result when run {}",
                        name_of_step(plan_, step, "a merge"), trial.description));
-    }
-    if (result.pieces != reference_.result->pieces) {
-      fail("the gathered list is not deterministic: it differed when run " + trial.description);
     }
   }
 

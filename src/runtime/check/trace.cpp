@@ -114,6 +114,15 @@ struct Tracer {
     }
   }
 
+  void wrap_gather(detail::Plan& wrapped) const {
+    wrapped.gather = [*this](void* held, const Block& block) {
+      Bytes piece;
+      trace(held, block, Callback::gather,
+            [&](void* state) { return digest_of(piece = plan.gather(state, block)); });
+      return piece;
+    };
+  }
+
   void operator()(auto& /*loop or condition*/) const {}
 };
 
@@ -154,6 +163,7 @@ detail::Plan Trace::wrap(const detail::Plan& plan) const {
   for (; tracer.step < plan.steps.size(); ++tracer.step) {
     std::visit(tracer, wrapped.steps[tracer.step]);
   }
+  if (plan.gather) tracer.wrap_gather(wrapped);
   return wrapped;
 }
 
@@ -181,6 +191,7 @@ std::string name_of_step(const detail::Plan& plan, std::uint32_t step, std::stri
 }
 
 std::string name_of_callback(const detail::Plan& plan, const Call& call) {
+  if (call.callback == Callback::gather) return "gather";
   constexpr std::array kinds = {"load",
                                 "each",
                                 "an exchange's send",

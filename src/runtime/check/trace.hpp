@@ -9,7 +9,7 @@
 
 namespace bw::check {
 
-enum class Callback : std::uint32_t { load, each, send, receive, value, outcome };
+enum class Callback : std::uint32_t { load, each, send, receive, value, outcome, gather };
 
 // One call of a callback.
 struct Call {
