@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -16,6 +17,18 @@ namespace census {
 
 // Land, and anything else that has no value.
 inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
+
+[[gnu::always_inline]] inline float defined_or(float value, float otherwise) {
+  return std::isnan(value) ? otherwise : value;
+}
+
+// Whether a cell with these unpacked velocities is sea.
+[[gnu::always_inline]] inline bool is_sea(float u, float v, bool zero_is_land) {
+  const float land_speed = zero_is_land ? 0 : undefined;  // which equals nothing
+  const float east = std::abs(u);
+  const float north = std::abs(v);
+  return (east < INFINITY) & (north < INFINITY) & (east + north != land_speed);
+}
 
 // Floats in the widest vector. Rows are padded to a multiple, so that loops have no remainder.
 inline constexpr std::int64_t lanes = 16;

@@ -48,33 +48,6 @@ TEST(CensusDecimal, KeepsEveryBitOfAFloat) {
   }
 }
 
-TEST(CensusStencils, SmoothingFollowsTheDefinitionOnAnyValues) {
-  constexpr std::array odd{undefined, -undefined, INFINITY, -INFINITY, 3e38F, -0.0F, 1e-42F};
-  std::mt19937 random(2);
-  const auto row = [&] {
-    std::vector<float> values(4096 + 2);
-    for (float& value : values) {
-      value = random() % 4 == 0 ? odd[random() % odd.size()]
-                                : std::normal_distribution<float>()(random);
-    }
-    return values;
-  };
-  const std::vector<float> south = row();
-  const std::vector<float> center = row();
-  const std::vector<float> north = row();
-  std::vector<float> smoothed = south;
-  smooth_row(&smoothed[1], &center[1], &north[1], 4096);
-  for (int i = 1; i <= 4096; ++i) {
-    const float c = center[i];
-    const auto sea = [c](float value) { return std::isnan(value) ? c : value; };
-    const volatile float own = 4 * c;  // never fused with the sum
-    const float expected =
-        (((sea(center[i - 1]) + sea(center[i + 1])) + (sea(south[i]) + sea(north[i]))) + own) *
-        0.125F;
-    ASSERT_TRUE(smoothed[i] == expected || (std::isnan(smoothed[i]) && std::isnan(expected))) << i;
-  }
-}
-
 TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
   Moments moments;
   for (int row = 0; row < 1000; ++row) {

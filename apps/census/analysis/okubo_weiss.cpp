@@ -1,5 +1,5 @@
-// One sweep from south to north does everything. Each row that is unpacked lets every smoothing
-// pass advance by a row, and then yields a row of W. So only 2 * smooth + 3 rows are live, in
+// One sweep from south to north does everything. The few rows that are unpacked in a step let every
+// smoothing pass advance by as many, and then yield as many rows of W. So all live rows are in
 // cache.
 
 #include "census/analysis/okubo_weiss.hpp"
@@ -9,40 +9,11 @@
 #include <memory>
 
 #include "census/analysis/stencils.hpp"
+#include "census/analysis/window.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 namespace {
-
-// The latest rows of one component. Pass p leaves row j in slot j - p, over the row to its south.
-class Window {
- public:
-  Window(std::int64_t smooth, std::int64_t width)
-      : storage_((2 * smooth + 3) * (width + 2 * lanes) + 2 * lanes, undefined) {
-    const auto misplaced =
-        reinterpret_cast<std::uintptr_t>(storage_.data()) / sizeof(float) % lanes;
-    for (std::int64_t slot = 0; slot < 2 * smooth + 3; ++slot) {
-      slots_.push_back(storage_.data() + 2 * lanes - misplaced + slot * (width + 2 * lanes));
-    }
-  }
-
-  // Drops the oldest slot, and returns it as the newest.
-  float* advance() {
-    float* oldest = slots_.front();
-    std::shift_left(slots_.begin(), slots_.end(), 1);
-    return slots_.back() = oldest;
-  }
-
-  // The three rows that a pass (from 0) reads next, from a column on.
-  Rows rows(std::int64_t pass, std::int64_t column) const {
-    const auto south = slots_.end() - 3 - 2 * pass;
-    return {south[0] + column, south[1] + column, south[2] + column};
-  }
-
- private:
-  std::vector<float> storage_;
-  std::vector<float*> slots_;
-};
 
 // Unpacks rows of a field with their ghosts, one level after another and from south to north.
 class Feed {
@@ -134,45 +105,49 @@ class Smoother {
         passes_(passes),
         zero_is_land_(zero_is_land) {}
 
-  // Calls `visit(row)` for each of the block's rows, from 0, that is not all land, once all passes
-  // have reached `lead` rows beyond it.
+  // Calls `visit(row, u, v)` for each of the block's rows, from 0, that may have sea, once all
+  // passes have reached `lead` rows beyond it. Those are the north rows of `u` and `v`.
   void sweep(std::int64_t level, std::int64_t lead, const auto& visit) {
     feed_.start_level(level);
+    window_.restart();
     const std::int64_t reach = passes_ + lead;
-    std::int64_t land_rows = 0;  // the latest, in a row
-    for (std::int64_t row = -reach; row < own_.rows + reach; ++row) {
-      land_rows = unpack(own_.first_row + row) ? 0 : land_rows + 1;
-      // A pass has nothing to do while it stands, with the row that it overwrites, on land.
-      for (std::int64_t pass = 0; pass < std::min(passes_, (row + reach) / 2); ++pass) {
-        feed_.expect(own_.first_row + row + rows_ahead, pass, passes_);
-        if (land_rows > pass + 2) continue;
-        for (const Window& window : windows_) {
-          const auto [south, center, north] = window.rows(pass, 0);
-          smooth_row(south, center, north, width_);
-        }
+    const std::int64_t end = std::min(own_.first_row + own_.rows + reach, grid_rows_);
+    for (std::int64_t first = -reach; first < own_.rows + reach; first += step_rows) {
+      unpack(own_.first_row + first, end);
+      // A pass starts once the passes before it have left it three rows.
+      const std::int64_t passes = std::min(passes_, (first + reach + step_rows - 1) / 2);
+      for (std::int64_t pass = 0; pass < passes; ++pass) {
+        for (int i = step_rows; i < 2 * step_rows; ++i)
+          feed_.expect(own_.first_row + first + i, pass, passes);
+        window_.smooth(pass);
       }
-      if (row >= reach && land_rows <= reach) visit(row - reach);
+      for (int i = 0; i < step_rows; ++i) {
+        const std::int64_t row = first + i - reach;
+        if (row < 0 || row >= own_.rows || !window_.has_sea(i - reach)) continue;
+        visit(row, window_.smoothed(i, 0, field_.ghost_width),
+              window_.smoothed(i, 1, field_.ghost_width));
+      }
     }
   }
 
-  // The latest rows that are smooth, from the block's first column.
-  Rows rows(int component) const { return windows_[component].rows(passes_, margin_); }
-
  private:
-  static constexpr std::int64_t rows_ahead = 3;
+  static constexpr int step_rows = Window::step_rows;
 
-  // False if the row is all land.
-  bool unpack(std::int64_t row) {
-    const Components<float*> out{windows_[0].advance(), windows_[1].advance()};
-    if (row < 0 || row >= grid_rows_) {
-      for (float* cells : out) std::fill_n(cells - 1, width_ + 2, undefined);
-      return false;
+  void unpack(std::int64_t first, std::int64_t end) {
+    window_.advance();
+    for (int i = 0; i < step_rows; ++i) {
+      const Components<float*> out = window_.newest(i);
+      if (first + i >= 0 && first + i < end) {
+        // Columns outside the grid are undefined from the start, and smoothing keeps them so.
+        feed_.unpack(first + i, out);
+      } else {
+        for (float* cells : out)
+          std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
+      }
     }
-    // Columns outside the grid are undefined from the start, and smoothing keeps them so.
-    feed_.unpack(row, {out[0] - 1, out[1] - 1});
-    const std::int64_t count = width_ + 2 * lanes;
-    if (field_.unpacked) return any_defined(out[0] - lanes, out[1] - lanes, count);
-    return mark_land(out[0] - lanes, out[1] - lanes, count, zero_is_land_);
+    window_.chart(field_.unpacked ? Land::marked
+                  : zero_is_land_ ? Land::also_zero
+                                  : Land::not_finite);
   }
 
   const Field& field_;
@@ -181,10 +156,7 @@ class Smoother {
   bool zero_is_land_;
   Feed feed_{field_};
   Area own_ = Area::of(field_.bounds);
-  // Column 0 of a window is this far west of the block, which is where the first pass starts.
-  std::int64_t margin_ = field_.ghost_width - 1;
-  std::int64_t width_ = round_up(own_.columns + 2 * margin_, lanes);
-  Components<Window> windows_{Window(passes_, width_), Window(passes_, width_)};
+  Window window_{passes_, own_.columns + 2 * field_.ghost_width};
 };
 
 class Sweep {
@@ -202,18 +174,18 @@ class Sweep {
   Slice slice(std::int64_t level) {
     Slice slice{.mask = std::vector<std::uint64_t>(rows_ * words_)};
     Candidate* end = kept_.get();
-    smoother_.sweep(level, 1, [&](std::int64_t row) { end = finish(row, slice, end); });
+    smoother_.sweep(level, 1,
+                    [&](std::int64_t row, Rows u, Rows v) { end = finish(row, u, v, slice, end); });
     slice.candidates.assign(kept_.get(), end);
     return slice;
   }
 
  private:
-  Candidate* finish(std::int64_t row, Slice& slice, Candidate* end) {
+  Candidate* finish(std::int64_t row, Rows u, Rows v, Slice& slice, Candidate* end) {
     const std::int64_t count = round_up(columns_, lanes);
     const RowMetric metric{ax_.data(), geometry_.ay[first_row_ + row],
                            geometry_.cy[first_row_ + row]};
-    okubo_weiss_row(smoother_.rows(0), smoother_.rows(1), metric, count, w_.data(),
-                    vorticity_.data());
+    okubo_weiss_row(u, v, metric, count, w_.data(), vorticity_.data());
     if (!criteria_.threshold) add_moments(w_.data(), count, slice.moments);
     return keep_candidates(w_.data(), vorticity_.data(), words_ * 64, ceiling(slice.moments),
                            &slice.mask[row * words_], end);
@@ -250,11 +222,9 @@ void smooth_only(const Field& field, const Geometry& geometry, const Components<
   Smoother smoother(field, geometry, field.ghost_width, false);
   const Area own = Area::of(field.bounds);
   for (std::int64_t k = 0; k < field.bounds.shape()[depth_axis]; ++k) {
-    smoother.sweep(field.bounds.lower[depth_axis] + k, 0, [&](std::int64_t row) {
-      for (const int c : {0, 1}) {
-        std::copy_n(smoother.rows(c).north, own.columns,
-                    out[c] + (k * own.rows + row) * own.columns);
-      }
+    smoother.sweep(field.bounds.lower[depth_axis] + k, 0, [&](std::int64_t row, Rows u, Rows v) {
+      std::copy_n(u.north, own.columns, out[0] + (k * own.rows + row) * own.columns);
+      std::copy_n(v.north, own.columns, out[1] + (k * own.rows + row) * own.columns);
     });
   }
 }

@@ -12,10 +12,6 @@
 namespace census {
 namespace {
 
-[[gnu::always_inline]] inline float or_center(float neighbor, float center) {
-  return std::isnan(neighbor) ? center : neighbor;
-}
-
 // A bit for each of 64 values.
 [[gnu::always_inline]] inline std::uint64_t below(const float* values, float ceiling) {
   std::uint64_t bits = 0;
@@ -30,57 +26,7 @@ namespace {
   return bits;
 }
 
-CENSUS_KERNEL void smooth_anywhere(float* south, const float* center, const float* north,
-                                   std::int64_t count) {
-#pragma GCC ivdep
-  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
-    const float c = center[i];
-    const float w = or_center(center[i - 1], c);
-    const float e = or_center(center[i + 1], c);
-    const float s = or_center(south[i], c);
-    const float n = or_center(north[i], c);
-    south[i] = (((w + e) + (s + n)) + 4 * c) * 0.125F;
-  }
-}
-
-#ifdef __x86_64__
-// The same, in 10 instructions for 14: AVX-512 has one that does or_center, but no compiler uses
-// it.
-[[gnu::target("avx512f")]] void smooth_avx512(float* south, const float* center, const float* north,
-                                              std::int64_t count) {
-  const __m512i unless_nan = _mm512_set1_epi32(0x11111100);
-  for (std::int64_t i = 0; i < count; i += lanes) {
-    const __m512 c = _mm512_loadu_ps(center + i);
-    const __m512 w = _mm512_fixupimm_ps(c, _mm512_loadu_ps(center + i - 1), unless_nan, 0);
-    const __m512 e = _mm512_fixupimm_ps(c, _mm512_loadu_ps(center + i + 1), unless_nan, 0);
-    const __m512 s = _mm512_fixupimm_ps(c, _mm512_loadu_ps(south + i), unless_nan, 0);
-    const __m512 n = _mm512_fixupimm_ps(c, _mm512_loadu_ps(north + i), unless_nan, 0);
-    _mm512_storeu_ps(south + i, (((w + e) + (s + n)) + 4 * c) * 0.125F);
-  }
-}
-#endif
-
 }  // namespace
-
-// Land is found from the values on every pass, since an overflow can make more of it.
-void smooth_row(float* south, const float* center, const float* north, std::int64_t count) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512f")) return smooth_avx512(south, center, north, count);
-#endif
-  smooth_anywhere(south, center, north, count);
-}
-
-CENSUS_KERNEL bool any_defined(const float* u, const float* v, std::int64_t count) {
-  for (std::int64_t i = 0; i < count; i += lanes) {
-    int any = 0;
-#pragma GCC unroll 1
-    for (int lane = 0; lane < lanes; ++lane) {
-      any |= (std::isnan(u[i + lane]) ? 0 : 1) | (std::isnan(v[i + lane]) ? 0 : 1);
-    }
-    if (any != 0) return true;
-  }
-  return false;
-}
 
 CENSUS_KERNEL void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
                                    float* vorticity) {
@@ -113,7 +59,7 @@ CENSUS_KERNEL void add_moments(const float* w, std::int64_t count, Moments& mome
   for (std::int64_t i = 0; i < count; i += lanes) {
 #pragma GCC unroll 1
     for (int lane = 0; lane < lanes; ++lane) {
-      const double deviation = static_cast<double>(or_center(w[i + lane], origin)) - origin;
+      const double deviation = static_cast<double>(defined_or(w[i + lane], origin)) - origin;
       counts[lane] += std::isnan(w[i + lane]) ? 0 : 1;
       sums[lane] += deviation;
       squares[lane] += deviation * deviation;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The arithmetic of census.md on one row at a time. Every `count` is a multiple of `lanes`.
+// Steps 2 and 3 of census.md on one row at a time. Every `count` is a multiple of `lanes`.
 
 #include "census/analysis/okubo_weiss.hpp"
 
@@ -8,15 +8,10 @@ namespace census {
 
 // A row and its neighbors. `center` is also read one cell past each of its ends.
 struct Rows {
-  float* south;
+  const float* south;
   const float* center;
   const float* north;
 };
-
-// Writes the smoothed center row over the south row, which no later row needs.
-void smooth_row(float* south, const float* center, const float* north, std::int64_t count);
-
-bool any_defined(const float* u, const float* v, std::int64_t count);
 
 struct RowMetric {
   const float* ax;

@@ -73,19 +73,13 @@ void Encoding::unpack(const std::byte* stored, std::int64_t count, float* values
       missing);
 }
 
-CENSUS_KERNEL bool mark_land(float* __restrict u, float* __restrict v, std::int64_t count,
+CENSUS_KERNEL void mark_land(float* __restrict u, float* __restrict v, std::int64_t count,
                              bool zero_is_land) {
-  const float land_speed = zero_is_land ? 0 : undefined;  // which equals nothing
-  int any_sea = 0;
   for (std::int64_t i = 0; i < count; ++i) {
-    const float east = std::abs(u[i]);
-    const float north = std::abs(v[i]);
-    const bool sea = (east < INFINITY) & (north < INFINITY) & (east + north != land_speed);
+    const bool sea = is_sea(u[i], v[i], zero_is_land);
     u[i] = sea ? u[i] : undefined;
     v[i] = sea ? v[i] : undefined;
-    any_sea |= sea ? 1 : 0;
   }
-  return any_sea != 0;
 }
 
 }  // namespace census

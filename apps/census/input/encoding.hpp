@@ -30,7 +30,7 @@ struct Encoding {
   void unpack(const std::byte* stored, std::int64_t count, float* values) const;
 };
 
-// Makes both components undefined wherever the cell is land. False if all are.
-bool mark_land(float* u, float* v, std::int64_t count, bool zero_is_land);
+// Makes both components undefined wherever the cell is land.
+void mark_land(float* u, float* v, std::int64_t count, bool zero_is_land);
 
 }  // namespace census

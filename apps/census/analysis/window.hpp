@@ -1,0 +1,63 @@
+#pragma once
+
+// The latest rows of u and v in a sweep from south to north, and step 1 of census.md on them. Pass
+// p leaves row j in slot j - p, over the row to its south, which it no longer needs.
+//
+// Most of a pass's work is to test for land, and most cells are nowhere near a coast. So each
+// step's rows are charted once, in groups of `lanes` columns: a pass skips the groups that are all
+// land, and tests only in those along a coast.
+
+#include "census/analysis/stencils.hpp"
+
+namespace census {
+
+// Which of the cells that are unpacked into a window are land.
+enum class Land : std::uint8_t {
+  not_finite,  // in u or v
+  also_zero,   // in both
+  marked,      // only what is undefined already, in each component by itself
+};
+
+// A bit for each of 64 groups of columns.
+struct Waters {
+  std::uint64_t sea = 0;   // it has some
+  std::uint64_t land = 0;  // it has some, or the column on either side has
+};
+
+class Window {
+ public:
+  // Passes advance this many rows at a time, so that each finds them in the nearest cache.
+  static constexpr int step_rows = 4;
+
+  // The outermost of the `columns` are read, but not smoothed.
+  Window(std::int64_t passes, std::int64_t columns);
+
+  void restart() { may_overflow_ = false; }
+
+  // A step: make room, fill each of the newest rows, chart them, and make each pass in turn.
+  void advance();
+  Components<float*> newest(int row) const;
+  void chart(Land land);
+  void smooth(std::int64_t pass);
+
+  // Rows are counted from the first of the latest step, and go back at most passes + 1.
+  bool has_sea(std::int64_t row) const;
+
+  // From a column on, the last three rows that all passes have finished, once `row` has gone in.
+  Rows smoothed(int row, int component, std::int64_t column) const;
+
+ private:
+  const Waters* chart_of(std::int64_t row) const;
+
+  std::int64_t passes_;
+  std::int64_t groups_;
+  std::int64_t words_;
+  std::int64_t v_offset_;  // from a cell of u to the same cell of v
+  std::vector<float> storage_;
+  std::vector<float*> slots_;   // each points at its second column, which is aligned
+  std::vector<Waters> charts_;  // of the last few steps, the latest first
+  std::vector<Waters> joined_;
+  bool may_overflow_ = false;  // and so make new land, which no chart has
+};
+
+}  // namespace census
