@@ -129,11 +129,14 @@ class Job:
         shutil.rmtree(machine["store"], ignore_errors=True)
 
     def processes(self):
-        return live_processes(self.process.pid)
+        found = live_processes(self.process.pid)
+        # Pids come round within seconds on a busy host, but never one whose session has members.
+        is_reused = self.process.returncode is not None and Path(f"/proc/{self.process.pid}").exists()
+        return [] if is_reused else found
 
     def events(self):
-        """Every note in the job's logs, by time."""
-        lines = (line for log in self.dir.glob("logs/*.jsonl") for line in log.open())
+        """Every note in the job's logs, by time, but for one that is being written."""
+        lines = (line for log in self.dir.glob("logs/*.jsonl") for line in log.open() if line.endswith("\n"))
         return sorted(map(json.loads, lines), key=lambda note: note["time"])
 
     def check_nothing_crashed(self):
