@@ -138,12 +138,12 @@ std::uint64_t Coordinator::largest_state_bytes() const {
 
 std::optional<Record> Coordinator::repair(Copies& copies) {
   if (!record().commit) return std::nullopt;
-  // Unless everyone has been heard since the commit, a copy may only seem to be missing.
-  const bool all_heard = std::ranges::all_of(view().members, [&](const Member& member) {
+  // A machine that is still checking its disk may yet turn up a copy that seems to be missing.
+  const bool any_is_checking = std::ranges::any_of(view().members, [&](const Member& member) {
     const Contact& contact = roll_.of(member);
-    return !member.alive || !roll_.present(contact) || !contact.report->checking;
+    return member.alive && roll_.present(contact) && contact.report->checking;
   });
-  if (all_heard && roll_.absences(view()).settled) {
+  if (!any_is_checking && roll_.absences(view()).settled) {
     for (const Part& part : record().commit->parts) copies.repair(part);
   }
 

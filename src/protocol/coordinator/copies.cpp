@@ -80,10 +80,9 @@ void Copies::gather(std::span<const Share> shares, MachineId root, std::size_t o
   for (const MachineId machine : chosen) bring(shares, machine);
 }
 
-bool Copies::ask_the_hopeless(std::span<const Share> shares, MachineId root) {
+void Copies::ask_the_hopeless(std::span<const Share> shares, MachineId root) {
   std::erase(hopeless_, root);
   for (const MachineId machine : hopeless_) bring(shares, machine);
-  return !hopeless_.empty();
 }
 
 void Copies::bring(std::span<const Share> shares, MachineId machine) {

@@ -32,8 +32,8 @@ class Copies {
   // Has the root's machine and so many `others` fetch what they lack of `shares`.
   void gather(std::span<const Share> shares, MachineId root, std::size_t others);
 
-  // The same for the machines that keep being cut off. False if there are none besides the root's.
-  bool ask_the_hopeless(std::span<const Share> shares, MachineId root);
+  // The same for the machines that keep being cut off.
+  void ask_the_hopeless(std::span<const Share> shares, MachineId root);
 
   // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
   // its machine. True if there are `needed` of them; otherwise sends someone for a copy.

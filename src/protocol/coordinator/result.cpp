@@ -63,8 +63,11 @@ bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& co
   // A machine that has only just fallen silent still counts, until it is evicted.
   if (copies.has_keeper_besides(root) || !roll_.absences(view()).silent.empty()) return false;
   if (!result_seen_at_) result_seen_at_ = context_.now;
-  return context_.now - *result_seen_at_ >= last_try_for_a_copy ||
-         (!copies.ask_the_hopeless(shares, root) && view().count_alive() == 1);
+  if (view().count_alive() == 1 || context_.now - *result_seen_at_ >= last_try_for_a_copy) {
+    return true;
+  }
+  copies.ask_the_hopeless(shares, root);
+  return false;
 }
 
 }  // namespace bw
