@@ -22,6 +22,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [serialization](serialization.md) | A serializer of our own, so that equal values give equal bytes and large ones are not copied. |
 | [transport](transport.md) | One thread for callbacks and sockets; the peer's kernel tells a cut from a busy peer. |
 | [store](store.md) | Copies go in pack files with no index, not in a file each. |
+| [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
 | [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |
 | [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |

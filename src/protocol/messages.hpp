@@ -149,7 +149,11 @@ struct RestoreWanted {
   Generation commit;
   std::vector<BlockId> blocks;
 };
-using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted>;
+// The worker has taken this much more of the restored states, which makes room for more.
+struct Taken {
+  std::uint64_t bytes = 0;
+};
+using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted, Taken>;
 
 // ---- Between nodes
 

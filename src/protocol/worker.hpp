@@ -86,6 +86,7 @@ class Worker {
   bool is_replayed(const Letter& letter);
   void ask_for_saved_state();
   void on_restored(Restored restored);
+  void acknowledge(const Restored& restored);
   void begin_itinerary(const Bytes* bookmark);
   void raise_doubt(std::string_view why);
 
@@ -106,6 +107,7 @@ class Worker {
   void sample_state_size();
   std::optional<Load> measure_load();
   std::vector<BlockCost> block_costs();
+  float cost_scale();
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
   BlockId bookmark_id() const { return BlockId(order_.size()); }
@@ -127,6 +129,7 @@ class Worker {
   Residents residents_;
   std::optional<Journey> journey_;
   std::size_t unloaded_ = 0;
+  std::uint64_t taken_bytes_ = 0;  // of restored states, since the node was last told
   std::size_t finished_ = 0;
   std::vector<Letter> drafted_;  // kept only for its capacity
   std::map<WorkerId, std::vector<Letter>> outgoing_;

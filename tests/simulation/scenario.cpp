@@ -54,6 +54,7 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   settings.save_bytes_per_second = random.pick({40e6, 1e4, 1.0});
   settings.relay_width = random.pick({1, 2, 16, 16});
   settings.chunk_bytes = scenario.seed % 3 == 0 ? 24 : hand_back_chunk_bytes;
+  if (scenario.seed % 4 == 1) settings.restore_window_bytes = scenario.seed % 8 == 1 ? 1 : 200;
   return settings;
 }
 

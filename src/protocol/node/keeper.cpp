@@ -10,24 +10,6 @@ constexpr std::size_t probe_bytes = 4096;
 
 }  // namespace
 
-std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
-                                   const NodeInfo& self) {
-  std::vector<const Member*> members;
-  for (const MachineId machine : machines) members.push_back(&view.member(machine));
-  // Each node starts at another of them, to share out the reading.
-  if (!members.empty()) {
-    std::ranges::rotate(members, members.begin() + self.boot.value % members.size());
-  }
-  std::ranges::stable_sort(members, {}, [&](const Member* member) {
-    return std::pair(member->node.name != self.name, !member->alive);
-  });
-  std::vector<Address> sources;
-  for (const Member* member : members) {
-    sources.push_back(member->node.name == self.name ? self.address : member->node.address);
-  }
-  return sources;
-}
-
 void Keeper::on_record(const Record& record) {
   const bool is_new_generation = record.generation != record_.generation;
   const bool is_rollback = record_.view && record_.view->rolled_back != record.view->rolled_back;

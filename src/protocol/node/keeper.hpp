@@ -73,8 +73,4 @@ class Keeper {
   std::optional<Time> probe_at_;  // on the host's clock: a disk may be mended during a pause
 };
 
-// The addresses of `machines`: this node's first, and then those of the living.
-std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
-                                   const NodeInfo& self);
-
 }  // namespace bw

@@ -160,6 +160,8 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
     saver_.on_all_saved(*all);
   } else if (const auto* wanted = std::get_if<RestoreWanted>(&message)) {
     restorer_.on_wanted(slot, *wanted);
+  } else if (const auto* taken = std::get_if<Taken>(&message)) {
+    restorer_.on_taken(slot, *taken);
   } else {
     progress_[slot] = std::get<Progress>(std::move(message));
     if (progress_[slot].unreachable.contains(crew_->life)) return on_worker_lost(std::nullopt);

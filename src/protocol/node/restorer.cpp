@@ -1,15 +1,40 @@
 #include "protocol/node/restorer.hpp"
 
 #include "core/require.hpp"
-#include "protocol/node/keeper.hpp"
 
 namespace bw {
+namespace {
+
+// The addresses of `machines`: this node's first, and then those of the living.
+std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
+                                   const NodeInfo& self) {
+  std::vector<const Member*> members;
+  for (const MachineId machine : machines) members.push_back(&view.member(machine));
+  // Each node starts at another of them, to share out the reading.
+  if (!members.empty()) {
+    std::ranges::rotate(members, members.begin() + self.boot.value % members.size());
+  }
+  std::ranges::stable_sort(members, {}, [&](const Member* member) {
+    return std::pair(member->node.name != self.name, !member->alive);
+  });
+  std::vector<Address> sources;
+  for (const Member* member : members) {
+    sources.push_back(member->node.name == self.name ? self.address : member->node.address);
+  }
+  return sources;
+}
+
+}  // namespace
 
 void Restorer::on_record(const Record& record) {
   const bool same_commit =
       record.commit && record_.commit && record.commit->generation == record_.commit->generation;
   record_ = record;
-  if (!same_commit) return restores_.clear();
+  if (!same_commit) {
+    restores_.clear();
+    for (auto& [slot, window] : windows_) window.fetching_bytes = 0;
+    return;
+  }
   for (const Part& part : record.commit->parts) {
     if (restores_.contains(part.manifest)) restore_of(part);
   }
@@ -27,11 +52,23 @@ void Restorer::on_wanted(std::uint16_t slot, const RestoreWanted& wanted) {
     Restore& restore = restore_of(part);
     for (const BlockRange& range : here) {
       for (BlockId block = range.first; block < range.end; block = block + 1) {
-        restore.unmatched.emplace(slot, block);
+        restore.waiting.emplace(slot, block);
       }
     }
     ask(restore);
   }
+}
+
+void Restorer::on_taken(std::uint16_t slot, const Taken& taken) {
+  Window& window = windows_[slot];
+  BW_REQUIRE(taken.bytes <= window.sent_bytes);
+  window.sent_bytes -= taken.bytes;
+  for (auto& [manifest, restore] : restores_) ask(restore);
+}
+
+void Restorer::forget_workers() {
+  restores_.clear();
+  windows_.clear();
 }
 
 // Also brings its sources up to date.
@@ -55,23 +92,37 @@ void Restorer::on_blob(Hash manifest, Hash hash, const Bytes& blob) {
     restore.manifest = from_bytes<Manifest>(blob);
     return ask(restore);
   }
-  const auto claims = restore.claims.extract(hash);
+  const auto claims = restore.fetching.extract(hash);
   for (const auto& [slot, block] : claims.mapped()) {
+    windows_[slot].fetching_bytes -= blob.size();
+    windows_[slot].sent_bytes += blob.size();
     context_.host.tell_worker(slot, Restored{record_.commit->generation, block, blob});
   }
 }
 
 void Restorer::ask(Restore& restore) {
-  if (restore.manifest) {
-    for (const Claim& claim : std::exchange(restore.unmatched, {})) {
-      const auto entry =
-          std::ranges::lower_bound(*restore.manifest, claim.second, {}, &ManifestEntry::block);
-      BW_REQUIRE(entry != restore.manifest->end() && entry->block == claim.second);
-      restore.claims[entry->state].insert(claim);
-      restore.transfer->want(entry->state, entry->bytes);
+  const BlockId bookmark = context_.bookmark_id();
+  for (auto claim = restore.waiting.begin(); restore.manifest && claim != restore.waiting.end();) {
+    const auto [slot, block] = *claim;
+    if (block != bookmark && !has_room(slot)) {  // without the bookmark, no block can begin
+      claim = restore.waiting.lower_bound({slot, bookmark});
+      continue;
     }
+    const auto entry =
+        std::ranges::lower_bound(*restore.manifest, block, {}, &ManifestEntry::block);
+    BW_REQUIRE(entry != restore.manifest->end() && entry->block == block);
+    if (restore.fetching[entry->state].insert(*claim).second) {
+      windows_[slot].fetching_bytes += entry->bytes;
+    }
+    restore.transfer->want(entry->state, entry->bytes);
+    claim = restore.waiting.erase(claim);
   }
   restore.transfer->ask();
+}
+
+bool Restorer::has_room(std::uint16_t slot) {
+  const Window& window = windows_[slot];
+  return window.fetching_bytes + window.sent_bytes < context_.settings.restore_window_bytes;
 }
 
 void Restorer::for_each_transfer(const std::function<void(Transfer&)>& visit) {
@@ -81,7 +132,7 @@ void Restorer::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 std::set<Hash> Restorer::needs() const {
   std::set<Hash> needed;
   for (const auto& [manifest, restore] : restores_) {
-    if (!restore.unmatched.empty() || !restore.claims.empty()) needed.insert(manifest);
+    if (!restore.waiting.empty() || !restore.fetching.empty()) needed.insert(manifest);
   }
   return needed;
 }

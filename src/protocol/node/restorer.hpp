@@ -4,14 +4,16 @@
 
 namespace bw {
 
-// Brings this machine's workers the saved states that they ask for, from whoever holds them.
+// Brings this machine's workers the saved states that they ask for, from whoever holds them. It
+// fetches only a window ahead of each, so that states do not pile up before one that is busy.
 class Restorer {
  public:
   explicit Restorer(NodeContext& context) : context_(context) {}
 
   void on_record(const Record& record);
   void on_wanted(std::uint16_t slot, const RestoreWanted& wanted);
-  void forget_workers() { restores_.clear(); }
+  void on_taken(std::uint16_t slot, const Taken& taken);
+  void forget_workers();
 
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   std::set<Hash> needs() const;
@@ -21,18 +23,26 @@ class Restorer {
 
   struct Restore {
     std::optional<Manifest> manifest;
-    std::set<Claim> unmatched;  // until there is a manifest
-    std::map<Hash, std::set<Claim>> claims;
+    std::set<Claim> waiting;  // for the manifest, or for room in the worker's window
+    std::map<Hash, std::set<Claim>> fetching;
     std::optional<Transfer> transfer;
+  };
+
+  // What is on its way to one worker.
+  struct Window {
+    std::uint64_t fetching_bytes = 0;
+    std::uint64_t sent_bytes = 0;
   };
 
   Restore& restore_of(const Part& part);
   void on_blob(Hash manifest, Hash hash, const Bytes& blob);
-  static void ask(Restore& restore);
+  void ask(Restore& restore);
+  bool has_room(std::uint16_t slot);
 
   NodeContext& context_;
   Record record_;
-  std::map<Hash, Restore> restores_;  // by manifest
+  std::map<Hash, Restore> restores_;         // by manifest
+  std::map<std::uint16_t, Window> windows_;  // by slot
 };
 
 }  // namespace bw

@@ -14,6 +14,7 @@ void Worker::on_node_message(ToWorker message) {
   if (auto* orders = std::get_if<Orders>(&message)) {
     on_orders(std::move(*orders));
   } else if (auto* restored = std::get_if<Restored>(&message)) {
+    acknowledge(*restored);
     on_restored(std::move(*restored));
   } else {
     on_written(std::get<Written>(message).bytes);
@@ -118,6 +119,13 @@ void Worker::ask_for_saved_state() {
     if (block.phase == Phase::absent) wanted.blocks.push_back(block.id);
   }
   if (!wanted.blocks.empty()) host_.tell_node(std::move(wanted));
+}
+
+void Worker::acknowledge(const Restored& restored) {
+  taken_bytes_ += restored.state.size();
+  if (taken_bytes_ >= settings_.restore_window_bytes / 8) {
+    host_.tell_node(Taken{std::exchange(taken_bytes_, 0)});
+  }
 }
 
 void Worker::on_restored(Restored restored) {

@@ -15,6 +15,11 @@ constexpr std::size_t blocks_in_size_sample = 4;
 // Saving a block, however small, takes as long as saving this much more.
 constexpr std::uint64_t overhead_bytes_per_block = 512;
 
+float own_seconds(const Resident& block) {
+  constexpr float least_seconds = 1e-9F;
+  return block.heat.cost.seconds() + least_seconds;
+}
+
 }  // namespace
 
 std::optional<Time> Worker::report() {
@@ -65,21 +70,26 @@ std::optional<Load> Worker::measure_load() {
   if (residents_.size() == 0) return Load{.laps_left = std::numeric_limits<double>::max()};
   if (halted() || !heat_.cost().known()) return std::nullopt;
   const double seconds = heat_.cost().seconds();
-  return Load{seconds, seconds, std::ranges::max(block_costs(), {}, &BlockCost::seconds).seconds,
+  float heaviest = 0;
+  for (const Resident& block : residents_.all()) heaviest = std::max(heaviest, own_seconds(block));
+  return Load{seconds, seconds, heaviest * cost_scale(),
               journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest))};
 }
 
-// Shares out the worker's cost in proportion to its blocks' own.
 std::vector<BlockCost> Worker::block_costs() {
-  constexpr float least_seconds = 1e-9F;
+  const float scale = cost_scale();
   std::vector<BlockCost> costs;
-  float sum = 0;
   for (const Resident& block : residents_.all()) {
-    costs.push_back({block.id, block.heat.cost.seconds() + least_seconds});
-    sum += costs.back().seconds;
+    costs.push_back({block.id, own_seconds(block) * scale});
   }
-  for (BlockCost& cost : costs) cost.seconds *= heat_.cost().seconds() / sum;
   return costs;
+}
+
+// The worker's cost is shared out in proportion to its blocks' own.
+float Worker::cost_scale() {
+  float sum = 0;
+  for (const Resident& block : residents_.all()) sum += own_seconds(block);
+  return heat_.cost().seconds() / sum;
 }
 
 // Measures a few blocks, without copying them, so that a commit can be priced before it is made.

@@ -41,7 +41,8 @@ std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what
 std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
 std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
 std::unique_ptr<Checker> check_endings(const Truth& truth);   // promise 4: when it ends
-std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory
+std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory: letters
+std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory: saved states
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
 std::unique_ptr<Checker> check_liveness(const Truth& truth);
@@ -50,7 +51,7 @@ inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
   for (const auto make :
        {check_merges, check_copies, check_commits, check_rounds, check_pauses, check_endings,
-        check_lead, check_garbage, check_recovery, check_liveness}) {
+        check_lead, check_restores, check_garbage, check_recovery, check_liveness}) {
     checkers.push_back(make(truth));
   }
   return checkers;

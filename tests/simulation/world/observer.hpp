@@ -31,6 +31,9 @@ class Observer {
   virtual void on_pulse(const Pulse& /*pulse*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
   virtual void on_letter(const Letter& /*letter*/, Machine& /*to*/) {}  // as it leaves its worker
+  // A saved state leaves its node for a worker, and later that worker hears of it.
+  virtual void on_restore_sent(const WorkerProcess& /*worker*/, const Restored& /*restored*/) {}
+  virtual void on_restore_heard(const WorkerProcess& /*worker*/, const Restored& /*restored*/) {}
   // The protocol has just let the disk delete a good, synced blob.
   virtual void on_discard(const Machine& /*machine*/, Hash /*blob*/) {}
   virtual void on_ended(const Machine& /*machine*/, const Record& /*record*/) {}

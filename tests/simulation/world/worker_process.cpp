@@ -61,10 +61,15 @@ Time WorkerProcess::next_on(InOrder& channel) {
 }
 
 void WorkerProcess::hear(ToWorker message) {
+  if (const auto* restored = std::get_if<Restored>(&message)) {
+    world_.tell(&Observer::on_restore_sent, *this, *restored);
+  }
   world_.timeline.at(next_on(from_node_), this, [this, message = std::move(message)]() mutable {
     if (world_.tracing()) world_.trace("{} <- {} {}", name, node_.name, describe(message));
     if (const auto* orders = std::get_if<Orders>(&message); orders && orders->view) {
       view_ = orders->view;
+    } else if (const auto* restored = std::get_if<Restored>(&message)) {
+      world_.tell(&Observer::on_restore_heard, *this, *restored);
     }
     handle([&] { worker_.on_node_message(std::move(message)); });
   });
