@@ -5,6 +5,7 @@ add_executable(blockwork_command ${sources})
 set_target_properties(blockwork_command PROPERTIES OUTPUT_NAME blockwork)
 target_link_libraries(blockwork_command
   PRIVATE blockwork_census blockwork_drill blockwork_runtime CLI11::CLI11)
+set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS VERSION="${PROJECT_VERSION}")
 install(TARGETS blockwork_command RUNTIME DESTINATION bin)
 
 # The report's page becomes one string in the program.

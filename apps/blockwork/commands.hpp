@@ -26,6 +26,9 @@ int secret(const Words& words);
 // Prints help and exits if that is what the words ask for.
 void parse(CLI::App& app, const Words& words);
 
+// The same for `OPTIONS -- PROGRAM ARGS`. Returns the program and its arguments.
+Words parse_up_to_program(CLI::App& app, const Words& words);
+
 // Replaces this process.
 [[noreturn]] void become(const std::string& program, const Words& command);
 

@@ -8,25 +8,6 @@
 
 namespace command {
 
-void parse(CLI::App& app, const Words& words) {
-  try {
-    app.parse(Words(words.rbegin(), words.rend()));
-  } catch (const CLI::CallForHelp&) {
-    fmt::print("{}", app.help());
-    std::exit(0);
-  } catch (const CLI::ParseError& error) {
-    throw bw::BadInput(fmt::format("{} (see {} --help)", error.what(), app.get_name()));
-  }
-}
-
-void become(const std::string& program, const Words& command) {
-  std::vector<char*> argv;
-  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
-  argv.push_back(nullptr);
-  execvp(program.c_str(), argv.data());
-  throw bw::BadInput(fmt::format("cannot run {}: {}", program, std::strerror(errno)));
-}
-
 int status(const Words& words) {
   std::string dir;
   bool json = false;

@@ -11,6 +11,7 @@
 namespace {
 
 constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help)
+       blockwork --version
 
   census    find the eddies in NetCDF files of currents
   synth     write a made-up field of currents
@@ -58,6 +59,10 @@ int dispatch(int argc, char** argv) {
   const std::string name = argv[1];
   if (asks_for_help(name) || name == "help") {
     fmt::print("{}", usage);
+    return 0;
+  }
+  if (name == "--version") {
+    fmt::print("blockwork {}\n", VERSION);
     return 0;
   }
   const auto command = commands.find(name);

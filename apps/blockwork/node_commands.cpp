@@ -107,9 +107,7 @@ int node(const Words& words) {
   Texts texts;
   CLI::App app("One machine's share of a job.", "blockwork node");
   describe(app, node, texts);
-  const auto dashes = std::ranges::find(words, "--");
-  parse(app, Words(words.begin(), dashes));
-  if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
+  const Words program = parse_up_to_program(app, words);
 
   check_name(node.name);
   node.dir = whole_path(node.dir);
@@ -128,7 +126,7 @@ int node(const Words& words) {
   handover.resume_dir = resumes ? node.dir : "";
   handover.node = node;
   handover.put_in_environment();
-  become(dashes[1], Words(dashes + 1, words.end()));
+  become(program.front(), program);
 }
 
 int secret(const Words& words) {

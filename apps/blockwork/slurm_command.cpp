@@ -271,10 +271,7 @@ int slurm(const Words& words) {
   app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
       ->check(CLI::Range(1, 4096));
   app.add_flag("--json", request.json, "the outcome as one JSON object");
-  const auto dashes = std::ranges::find(words, "--");
-  parse(app, Words(words.begin(), dashes));
-  if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
-  request.program.assign(dashes + 1, words.end());
+  request.program = parse_up_to_program(app, words);
   request.json |= std::erase(request.program, "--json") > 0;
 
   const std::string resumed = bw::Handover::from_environment().resume_dir;

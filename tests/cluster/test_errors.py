@@ -1,7 +1,9 @@
 """Mistakes get one clear line, and a failing callback is named."""
 
+import tomllib
+
 import pytest
-from harness import blockwork
+from harness import ROOT, blockwork
 from probe import Probe
 
 pytestmark = pytest.mark.sanitized
@@ -30,6 +32,11 @@ def test_bad_usage_gets_one_line_and_leaves_nothing(tmp_path, arguments, says):
     assert (done.returncode, done.stdout) == (2, "")
     assert len(done.stderr.splitlines()) == 1 and says in done.stderr
     assert list(tmp_path.iterdir()) == []
+
+
+def test_the_version_is_the_python_packages():
+    version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
+    assert blockwork("--version").stdout == f"blockwork {version}\n"
 
 
 def test_a_dir_that_holds_a_job_is_refused_with_the_remedy(jobs):

@@ -1,0 +1,38 @@
+#include "commands.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <blockwork/errors.hpp>
+#include <cstring>
+
+namespace command {
+
+void parse(CLI::App& app, const Words& words) {
+  try {
+    app.parse(Words(words.rbegin(), words.rend()));
+  } catch (const CLI::CallForHelp&) {
+    fmt::print("{}", app.help());
+    std::exit(0);
+  } catch (const CLI::ParseError& error) {
+    throw bw::BadInput(fmt::format("{} (see {} --help)", error.what(), app.get_name()));
+  }
+}
+
+Words parse_up_to_program(CLI::App& app, const Words& words) {
+  const auto dashes = std::ranges::find(words, "--");
+  parse(app, Words(words.begin(), dashes));
+  if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
+  return {dashes + 1, words.end()};
+}
+
+void become(const std::string& program, const Words& command) {
+  std::vector<char*> argv;
+  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  execvp(program.c_str(), argv.data());
+  throw bw::BadInput(fmt::format("cannot run {}: {}", program, std::strerror(errno)));
+}
+
+}  // namespace command
