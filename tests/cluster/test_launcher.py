@@ -49,6 +49,8 @@ def test_status_follows_a_job_through_a_death(probe, ledger):
     assert first in blockwork("status", job.dir).stdout
     assert finish(probe, job)["recoveries"] >= 1
     assert (job.status()["state"], job.status()["running"]) == ("done", False)
+    lines = re.findall(r"^(m\d) +(\w+)", blockwork("status", job.dir).stdout, re.MULTILINE)
+    assert dict(lines) == {"m0": "ended", "m1": "ended", "m2": "ended", first: "dead"}
 
 
 def parent_of(pid):

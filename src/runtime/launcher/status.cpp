@@ -182,9 +182,10 @@ std::string as_text(const Status& status) {
     line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
                                 fmt::join(status.missing_holders, ", ")));
   }
+  const std::string_view survivor = status.running ? "alive" : "ended";
   for (const Status::Machine& machine : status.machines) {
     line(machine.name,
-         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? "alive" : "dead",
+         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? survivor : "dead",
                      machine.pids.front(), machine.pids.size() - 1, machine.store));
   }
   return text;

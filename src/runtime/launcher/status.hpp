@@ -9,7 +9,7 @@ namespace bw {
 struct Status {
   struct Machine {
     std::string name;
-    bool alive = false;
+    bool alive = false;              // of a job that has ended: it was, at the end
     std::vector<std::int32_t> pids;  // the node's first
     std::string store;
   };
