@@ -1,12 +1,16 @@
 // A job that writes down everything its callbacks are given and give back. See README.md.
 //
-//   audit_job RECORD LAPS steady|fickle|one-off [run options]
+//   audit_job RECORD LAPS steady|fickle|one-off [BLOCKS] [run options]
 //
 // fickle: callbacks are not deterministic. one-off: the input is different each time it is read.
-// The last lap waits while RECORD/hold exists.
+// BLOCKS is 30 times a power of two. The last lap waits while RECORD/hold exists, and all work
+// takes four times as long while RECORD/slow does.
 
+#include <bit>
 #include <blockwork/blockwork.hpp>
+#include <cmath>
 #include <filesystem>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -20,11 +24,14 @@ using Word = std::uint64_t;
 using Words = std::vector<Word>;
 using Rows = std::vector<Words>;
 
-constexpr Word blocks = 30;
+constexpr Word least_blocks = 30;
 constexpr Word array_length = 37;  // which no group divides evenly
 constexpr Word hot_blocks = 4;
+constexpr Word laps_in_one_place = 12;  // then other blocks are the hot ones
 
+Word blocks = least_blocks;
 bool is_fickle = false;
+std::string record;
 
 Word mix(Word seed, Word word) {
   seed = (seed ^ word) * 0xff51afd7ed558ccd + 0x9e3779b97f4a7c15;
@@ -37,6 +44,8 @@ struct Cell {
   Words ballast = Words(512);
   Word lap = 0;
   Word hops = 0;  // that a rumor has left to go
+  bool is_hot = false;
+  bw::Array<Word> ring;
 
   Word digest() const {
     Word all = mix(lap, hops);
@@ -53,8 +62,12 @@ struct Cell {
   // Restoring is slow, so that faults can land in the middle of a move or a recovery.
   template <class Archive>
   void serialize(Archive& archive) {
-    if (std::is_same_v<Archive, bw::Reader>) std::this_thread::sleep_for(40ms);
-    archive(ballast, lap, hops);
+    archive(ballast, lap, hops, is_hot, ring);
+    if (!std::is_same_v<Archive, bw::Reader>) return;
+    const auto takes = is_hot ? 600ms : 40ms;
+    Diary::write("restore", field("state", digest()) + field("takes_ms", takes.count()));
+    if (is_hot) std::ofstream(record + "/restoring");
+    std::this_thread::sleep_for(takes);
   }
 };
 
@@ -151,6 +164,19 @@ void declare_exchanges(bw::Job<Cell>& job) {
     for (int n = 0; n < 2; ++n) post(entry, cell, postbox, cell.absorb(3) % blocks, block);
   };
   job.redistribute<Words>(scatter, receiver("gather"));
+
+  job.each([](Cell& cell, const bw::Block& block) {
+    cell.ring = bw::Array(block.ghost_bounds(), offer("show")(cell, block)[0][1]);
+  });
+  job.swap_ghosts(&Cell::ring);
+  job.each([](Cell& cell, const bw::Block& block) {
+    take("see", cell, block, {{cell.ring.values().front(), cell.ring.values().back()}});
+  });
+}
+
+std::vector<std::uint32_t> widened(std::vector<std::uint32_t> schedule) {
+  if (blocks > least_blocks) schedule.push_back(blocks / least_blocks);
+  return schedule;
 }
 
 // The digits of a number in base 3, modulo 2^64: appending them is not commutative.
@@ -159,40 +185,94 @@ struct Digits {
   Word scale = 1;
 };
 
+auto filler(const char* step) {
+  return [step](Cell& cell, std::span<Digits> array, const bw::Block& block) {
+    const Word word = offer(step)(cell, block)[0][1];
+    for (Word i = 0; i < array.size(); ++i) array[i] = {word + i, 3};
+  };
+}
+
+Digits append(Digits earlier, Digits later) {
+  return {earlier.value * later.scale + later.value, earlier.scale * later.scale};
+}
+
+Words values_of(std::span<const Digits> array) {
+  Words values;
+  for (const Digits& digits : array) values.push_back(digits.value);
+  return values;
+}
+
+void declare_array_merges(bw::Job<Cell>& job) {
+  const auto array =
+      job.merge_arrays<Digits>(array_length, filler("offer-array"), append, {},
+                               {.schedule = widened({5, 3, 2}), .split = bw::Split::always});
+  job.each([=](Cell& cell, const bw::Block& block) {
+    take("take-array", cell, block, {values_of(block.get(array))});
+  });
+  job.spread_arrays<Digits>(
+      array_length, filler("offer-spread"), append,
+      [](Cell& cell, std::size_t first, std::span<const Digits> share, const bw::Block& block) {
+        take("take-spread", cell, block, {{first}, values_of(share)});
+      });
+}
+
+// Sums of numbers so unlike in size that their bits show the grouping, for as long as they say so.
+void declare_sums(bw::Job<Cell>& job) {
+  const auto number = [](Cell& cell, const bw::Block& block) {
+    const Word word = offer("addend")(cell, block)[0][1];
+    return std::ldexp(static_cast<double>(static_cast<std::int64_t>(word) >> 11), word % 8);
+  };
+  const auto once = [&] {
+    const auto sum = job.merge(number, std::plus());
+    job.each([=](Cell& cell, const bw::Block& block) {
+      take("sum", cell, block, {{std::bit_cast<Word>(block.get(sum))}});
+    });
+    return sum;
+  };
+  job.repeat_while(once, [](double sum) { return std::bit_cast<Word>(sum) % 3 == 0; });
+}
+
 void declare_merges(bw::Job<Cell>& job) {
   const auto list = job.merge(offer("offer"), concatenate);
   job.each([=](Cell& cell, const bw::Block& block) { take("take", cell, block, block.get(list)); });
+  job.when([=](const bw::Moment& now) { return now.get(list)[0][1] % 2 == 0; },
+           [&] {
+             job.each([](Cell& cell, const bw::Block& block) { take("aside", cell, block, {}); });
+           });
 
   job.scan(offer("offer-scan"), Rows(), concatenate,
            [](Cell& cell, const Rows& before, const bw::Block& block) {
              take("take-scan", cell, block, before);
            },
-           {.schedule = {2, 3, 5}});
+           {.schedule = widened({2, 3, 5})});
+  declare_array_merges(job);
+  declare_sums(job);
+}
 
-  const auto fill = [](Cell& cell, std::span<Digits> array, const bw::Block& block) {
-    const Word word = offer("offer-array")(cell, block)[0][1];
-    for (Word i = 0; i < array.size(); ++i) array[i] = {word + i, 3};
-  };
-  const auto append = [](Digits earlier, Digits later) {
-    return Digits{earlier.value * later.scale + later.value, earlier.scale * later.scale};
-  };
-  const auto array = job.merge_arrays<Digits>(array_length, fill, append, {},
-                                              {.schedule = {5, 3, 2}, .split = bw::Split::always});
-  job.each([=](Cell& cell, const bw::Block& block) {
-    Words values;
-    for (const Digits& digits : block.get(array)) values.push_back(digits.value);
-    take("take-array", cell, block, {values});
-  });
+void work(Cell& cell, const bw::Block& block, Word laps) {
+  cell.is_hot =
+      block.id().value / hot_blocks == cell.lap / laps_in_one_place * 3 % (blocks / hot_blocks);
+  const int slowness = std::filesystem::exists(record + "/slow") ? 4 : 1;
+  std::this_thread::sleep_for(slowness * (cell.is_hot ? 80ms : 5ms));
+  while (cell.lap + 1 == laps && std::filesystem::exists(record + "/hold")) {
+    std::this_thread::sleep_for(10ms);
+  }
+  const Entry entry("work", cell, block);
+  ++cell.lap;
+  cell.hops = cell.absorb(4) % 7;
 }
 
 void run(int argc, char** argv) {
-  bw::Job<Cell> job(argc, argv, bw::Grid{.cells = {blocks}, .blocks = {blocks}});
-  const std::string record = job.options().arguments.at(0);
-  const Word laps = std::stoull(job.options().arguments.at(1));
-  const bool is_one_off = job.options().arguments.at(2) == "one-off";
-  is_fickle = job.options().arguments.at(2) == "fickle";
+  const auto options = bw::RunOptions::parse(argc, argv);
+  record = options.arguments.at(0);
+  const Word laps = std::stoull(options.arguments.at(1));
+  const bool is_one_off = options.arguments.at(2) == "one-off";
+  is_fickle = options.arguments.at(2) == "fickle";
+  if (options.arguments.size() > 3) blocks = std::stoull(options.arguments[3]);
   Diary::keep_in(record);
 
+  const auto count = static_cast<std::int64_t>(blocks);
+  bw::Job<Cell> job(options, {.cells = count, .blocks = count, .ghost = 1, .periodic = {true}});
   std::vector<bw::BlockId> order;
   for (Word i = 0; i < blocks; ++i) order.emplace_back((i * 13 + 5) % blocks);
   job.order(order);
@@ -204,20 +284,19 @@ void run(int argc, char** argv) {
   };
   job.load(load, is_one_off ? std::nullopt : std::optional(bw::Rereadable{}));
   job.repeat(laps, [&] {
-    job.each([=](Cell& cell, const bw::Block& block) {
-      std::this_thread::sleep_for(block.id().value < hot_blocks ? 80ms : 5ms);
-      while (cell.lap + 1 == laps && std::filesystem::exists(record + "/hold")) {
-        std::this_thread::sleep_for(10ms);
-      }
-      const Entry entry("work", cell, block);
-      ++cell.lap;
-      cell.hops = cell.absorb(4) % 7;
-    });
+    job.each([=](Cell& cell, const bw::Block& block) { work(cell, block, laps); });
     declare_exchanges(job);
     declare_merges(job);
   });
   const auto last = job.merge(offer("offer-last"), concatenate);
-  job.run([&](bw::Result& result) { result.notes["answer"] = json(result.get(last)); });
+  const auto gathered = job.gather([](Cell& cell, const bw::Block& block) {
+    if (cell.is_hot) std::this_thread::sleep_for(400ms);  // so that faults land here too
+    return offer("hand-in")(cell, block);
+  });
+  job.run([&](bw::Result& result) {
+    result.notes["answer"] = json(result.get(last));
+    result.notes["gathered"] = json(result.get(gathered));
+  });
 }
 
 }  // namespace

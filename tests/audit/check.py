@@ -2,17 +2,18 @@
 
 import argparse
 import bisect
+import functools
 import itertools
+import re
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import histories
 from record import Record
 
-REFERENCE = Path(__file__).resolve().parents[2] / "reference/census.py"
-RUINS = ["destroy_one", "empty_disk", "old_disk", "corrupt_disk", "hide_every_disk"]
+REFERENCE = Path(__file__).resolve().parents[2] / "reference"
+RUINS = ["destroy_one", "gone_for_good", "empty_disk", "old_disk", "corrupt_disk", "hide_every_disk"]
 
 
 def committed(status):
@@ -39,6 +40,10 @@ def check_commits_stand(record, skew):
     for status in record.statuses():
         if (shown := commits.shown_by(status["asked"] - skew)) and committed(status) < committed(shown[-1]):
             yield f"round {committed(shown[-1])} was committed, and then status showed {status}"
+    done_at = min((status["time"] for status in record.statuses() if status["state"] == "done"), default=float("inf"))
+    for status in record.statuses():
+        if status["asked"] > done_at + skew and status["state"] != "done":
+            yield f"the job was done, and then status showed {status}"
 
 
 def check_nothing_saved_runs_again(record, skew):
@@ -77,14 +82,27 @@ def check_one_failure_never_pauses(record):
 
 
 def check_result_has_two_copies(record):
-    """Unless the job ended in the middle of a fault."""
+    """A job that ended amid faults may say that it has one. A holder's disk may have been ruined since."""
     again = record.of("asked-again")
-    before_end = [status for status in record.statuses() if status["state"] != "done"]
-    if not again or any(fault["until"] > before_end[-1]["asked"] - 10 and fault["time"] < again[0]["time"]
-                        for fault in record.faults()):
+    if not again:
         return
-    if sum('"delivered_by"' not in note["stdout"] and '"done"' in note["stdout"] for note in again) < 2:
-        yield f"fewer than two machines could give the result again: {again}"
+    running_at = max([record.job["time"]] + [one["asked"] for one in record.statuses() if one["state"] != "done"])
+    harmed = {machine for fault in record.faults() for machine in fault["machines"]
+              if fault["until"] > running_at - 10 and fault["time"] < again[-1]["time"]}
+    holders = {note["machine"] for note in again
+               if '"delivered_by"' not in note["stdout"] and '"done"' in note["stdout"]}
+    holders |= harmed & {run["machine"] for run in record.of("launcher") if "no longer in a store" in run["stderr"]}
+    admitted = any("result has only one copy" in run["stderr"] for run in record.of("launcher"))
+    if len(holders) < 2 and not (admitted and {note["machine"] for note in again} - holders <= harmed):
+        yield f"only {sorted(holders)} could give the result again, and only {sorted(harmed)} had been harmed"
+
+
+def check_output_stays(record):
+    """A catalog that a launcher reported is still there at the very end, whatever lost power."""
+    left = {note["machine"]: note["catalog"] for note in record.of("left")}
+    for run, outcome in record.outcomes():
+        if "eddies" in outcome and left.get(run["machine"], run["catalog"]) != run["catalog"]:
+            yield f"{run['machine']} reported a catalog, and was left with {left[run['machine']]}"
 
 
 def check_input_is_saved_first(record, surviving, skew):
@@ -102,8 +120,7 @@ def check_pauses(record):
             yield f"the job paused, and named no blocks: {status}"
     for fault in (fault for fault in record.faults() if fault["name"] == "hide_every_disk"):
         last = [status for status in record.statuses() if status["time"] < fault["until"]][-1]
-        blocks = int(record.job["arguments"][0]) if record.job["program"] == "census" else histories.BLOCKS
-        if last["state"] != "done" and last["missing_blocks"] != [[0, blocks - 1]]:
+        if last["state"] != "done" and last["missing_blocks"] != [[0, record.blocks - 1]]:
             yield f"no disk had any copy, but status showed {last}"
 
 
@@ -115,36 +132,64 @@ def check_launchers(record):
             yield f"exit status 0 without an outcome: {run}"
         if run["exit_status"] > 0 and not (run["machine"] in ruined and "no longer in a store" in run["stderr"]):
             yield f"a fault made a launcher fail: {run}"
-    if not record.statuses() or record.statuses()[-1]["state"] != "done":
+    if not any(status["state"] == "done" for status in record.statuses()):
         yield "the faults ended, but the job did not"
     if not any("answer" in outcome or "eddies" in outcome for _, outcome in record.outcomes()):
         yield "nobody gave the answer"
+
+
+def check_processes(record):
+    """The job would recover from a bug that ends one of its processes, and so hide it."""
+    for run in record.of("launcher"):
+        if run["survivors"]:
+            yield f"processes outlived their launcher: {run}"
+        if run["exit_status"] not in [0, 1, -9] or re.search(r"terminate called|\.[ch]pp:\d+", run["stderr"]):
+            yield f"a process crashed: {run}"
+    for event in record.events:
+        if event["event"] == "worker-ended" and not re.search("Killed|has stopped", event["detail"]):
+            yield f"a worker crashed: {event}"
+
+
+@functools.cache
+def ask_reference(script, *arguments):
+    return subprocess.run([sys.executable, REFERENCE / script, *arguments], capture_output=True, text=True)
+
+
+def check_drill(record):
+    right = ask_reference("drill.py", *record.job["arguments"]).stdout.strip()
+    for run, outcome in record.outcomes():
+        if outcome.get("answer", right) != right:
+            yield f"a drill's answer differs from the reference: {run}"
 
 
 def check_catalogs(record):
     """Every one that was left on any machine, and one for each launcher that claimed to have written it."""
     catalogs = {run["catalog"] for run in record.of("launcher")} - {None}
     for catalog in catalogs | {run["catalog"] for run, outcome in record.outcomes() if "eddies" in outcome}:
-        with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-            print(catalog, end="", file=file, flush=True)
-            done = subprocess.run([sys.executable, REFERENCE, *record.job["arguments"][1:], "--check", file.name],
-                                  capture_output=True, text=True)
-        if done.returncode != 0:
+        if catalog not in record.catalogs:
+            yield "a launcher claimed a catalog that is not there"
+        elif (done := ask_reference("census.py", *record.job["arguments"], "--check",
+                                    record.catalogs[catalog])).returncode != 0:
             yield f"a catalog differs from the reference: {done.stdout}{done.stderr}"
 
 
 def check(record, skew=0):
     """The first few breaches of each promise that was broken, by its number."""
-    checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record)],
+    checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record), check_processes(record)],
               2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
-                  check_one_failure_never_pauses(record), check_result_has_two_copies(record)]}
+                  check_one_failure_never_pauses(record), check_result_has_two_copies(record),
+                  check_output_stays(record)]}
     if record.job["program"] == "census":
         checks[1].append(check_catalogs(record))
+    elif record.job["program"] == "drill":
+        checks[1].append(check_drill(record))
     else:
         surviving = histories.surviving(record)
-        checks[1].append(histories.check_merges(record, surviving))
-        checks[2].append(check_input_is_saved_first(record, surviving, skew))
-        checks[3].append(histories.check_exchanges(record, surviving))
+        checks[1] += [check(record, surviving) for check in
+                      [histories.check_merges, histories.check_spread_arrays, histories.check_sums_and_conditions,
+                       histories.check_gathered]]
+        checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
+        checks[3] += [histories.check_exchanges(record, surviving), histories.check_ghosts(record, surviving)]
         checks[4].append(histories.check_complete(record, surviving))
     found = {promise: [breach for one in its for breach in itertools.islice(one, 2)] for promise, its in checks.items()}
     return {promise: breaches for promise, breaches in sorted(found.items()) if breaches}

@@ -7,7 +7,6 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <array>
 #include <chrono>
 #include <cstdint>
 #include <cstdlib>
@@ -53,14 +52,12 @@ class Diary {
   }
 
   static void begin() {
-    std::array<char, 256> host{};
-    gethostname(host.data(), host.size() - 1);
+    const char* named = std::getenv("AUDIT_MACHINE");
+    const std::string host = named != nullptr ? named : "here";
     const std::string born = std::to_string(born_);
-    const std::string path =
-        folder_ + "/" + host.data() + "-" + json(getpid()) + "-" + born + ".diary";
+    const std::string path = folder_ + "/" + host + "-" + json(getpid()) + "-" + born + ".diary";
     file_ = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-    append("{\"born\":" + born + ",\"host\":\"" + host.data() + "\"" + field("pid", getpid()) +
-           "}\n");
+    append("{\"born\":" + born + ",\"host\":\"" + host + "\"" + field("pid", getpid()) + "}\n");
   }
 
   static void append(const std::string& line) {

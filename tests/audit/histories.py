@@ -6,14 +6,18 @@ digest, to the one history of each block that it came from, and these histories 
 
 import collections
 import json
+import math
 import re
+import struct
 
-BLOCKS = 30
-ORDER = [(i * 13 + 5) % BLOCKS for i in range(BLOCKS)]
 ARRAY_LENGTH = 37
-LAP = ("work talk hear talk hear whisper (overhear whisper )*scatter gather "
-       "offer take offer-scan take-scan offer-array take-array ")
+LAP = ("work talk hear talk hear whisper (overhear whisper )*scatter gather show see "
+       "offer take (aside )?offer-scan take-scan offer-array take-array offer-spread take-spread (addend sum )+")
 SENDER_OF = {"hear": "talk", "overhear": "whisper", "gather": "scatter"}
+
+
+def order_of(record):
+    return [(i * 13 + 5) % record.blocks for i in range(record.blocks)]
 
 
 def answers(record):
@@ -24,7 +28,7 @@ def surviving(record):
     """Each block's entries, from its load to its share of the answer. A history ends early where it is broken."""
     by_digest = {(entry["block"], entry["after"]): entry for entry in record.entries}
     given = [row for answer in answers(record)[:1] for row in answer]
-    histories = {block: [] for block in range(BLOCKS)}
+    histories = {block: [] for block in range(record.blocks)}
     for last in record.entries:
         if last["step"] == "offer-last" and last["rows"][0] in given:
             history = [last]
@@ -41,6 +45,16 @@ def check_complete(record, histories):
             yield f"the answer does not rest on block {block} having run the whole plan once"
 
 
+def by_lap(record, histories, step):
+    """For each lap, the entries of that step, in the declared order of their blocks."""
+    laps = collections.defaultdict(list)
+    for block in order_of(record):
+        for entry in histories[block]:
+            if entry["step"] == step:
+                laps[entry["lap"]].append(entry)
+    return laps
+
+
 def fold_arrays(rows):
     values = [0] * ARRAY_LENGTH
     for _, word in rows:
@@ -49,26 +63,86 @@ def fold_arrays(rows):
 
 
 def check_merges(record, histories):
-    offers = collections.defaultdict(list)
-    for block in ORDER:
+    offers, order = collections.defaultdict(list), order_of(record)
+    for block in order:
         for entry in histories[block]:
             if entry["step"].startswith("offer"):
                 offers[entry["step"], entry["lap"]] += entry["rows"]
     for answer in answers(record):
-        if answer != offers["offer-last", int(record.job["arguments"][0])] or [row[0] for row in answer] != ORDER:
+        if answer != offers["offer-last", int(record.job["arguments"][0])] or [row[0] for row in answer] != order:
             yield f"an answer is not each block's value once and in order: {answer}"
 
     arrays = {lap: fold_arrays(rows) for (step, lap), rows in offers.items() if step == "offer-array"}
     for entry in (entry for history in histories.values() for entry in history):
         expected = {"take": offers["offer", entry["lap"]], "take-array": arrays.get(entry["lap"]),
-                    "take-scan": offers["offer-scan", entry["lap"]][:ORDER.index(entry["block"])]}
+                    "take-scan": offers["offer-scan", entry["lap"]][:order.index(entry["block"])]}
         if entry["rows"] != expected.get(entry["step"], entry["rows"]):
             yield f"a merge did not give what the blocks offered: {entry}"
 
     for entry in record.entries:  # even work that was thrown away later
-        expected = {"take": ORDER, "take-scan": ORDER[:ORDER.index(entry["block"])]}
+        expected = {"take": order, "take-scan": order[:order.index(entry["block"])]}
         if entry["step"] in expected and [row[0] for row in entry["rows"]] != expected[entry["step"]]:
             yield f"a merge did not give each block once and in order: {entry}"
+
+
+def check_spread_arrays(record, histories):
+    offers = by_lap(record, histories, "offer-spread")
+    for lap, entries in by_lap(record, histories, "take-spread").items():
+        whole, = fold_arrays(entry["rows"][0] for entry in offers[lap])
+        shares = [entry["rows"] for entry in entries]
+        sizes = [len(share) for _, share in shares]
+        if ([value for _, share in shares for value in share] != whole or max(sizes) - min(sizes) > 1
+                or any(whole[first:first + len(share)] != share for (first,), share in shares)):
+            yield f"in lap {lap} the merged array was not shared out evenly and in order: {shares}"
+
+
+def bits_of_sum(words):
+    """Along one fixed binary tree, whatever the schedule."""
+    numbers = [math.ldexp((word - (word >> 63 << 64)) >> 11, word % 8) for word in words]
+    while len(numbers) > 1:
+        numbers = [sum(numbers[i:i + 2]) for i in range(0, len(numbers), 2)]
+    return int.from_bytes(struct.pack(">d", *numbers), "big")
+
+
+def check_sums_and_conditions(record, histories):
+    addends, offers, asides = (by_lap(record, histories, step) for step in ["addend", "offer", "aside"])
+    for lap, entries in by_lap(record, histories, "sum").items():
+        turns = len(entries) // record.blocks
+        sums = [bits_of_sum(entry["rows"][0][1] for entry in addends[lap][turn::turns]) for turn in range(turns)]
+        if [entry["rows"][0][0] for entry in entries] != sums * record.blocks:
+            yield f"in lap {lap} the blocks did not all get the bits {sums}"
+        if [bits % 3 == 0 for bits in sums] != [True] * (turns - 1) + [False]:
+            yield f"in lap {lap} a loop did not run for just as long as its merged value said"
+        if len(asides[lap]) != (record.blocks if offers[lap][0]["rows"][0][1] % 2 == 0 else 0):
+            yield f"in lap {lap} a step did not run just when its merged value said"
+
+
+def check_gathered(record, histories):
+    """Each piece comes from the very state that gave the block's share of the answer."""
+    pieces = collections.defaultdict(list)
+    last_states = {block: history[-1]["after"] for block, history in histories.items() if history}
+    for entry in record.entries:
+        if entry["step"] == "hand-in" and entry["before"] == last_states.get(entry["block"]):
+            pieces[entry["block"]] += entry["rows"]
+    for rows in (json.loads(outcome["gathered"]) for _, outcome in record.outcomes() if "answer" in outcome):
+        if [row[0] for row in rows] != order_of(record) or any(row not in pieces[row[0]] for row in rows):
+            yield f"a gathered list is not each block's piece once and in order: {rows}"
+
+
+def check_restores(record):
+    known = {entry["after"] for entry in record.entries}
+    for restore in record.restores:
+        if restore["state"] not in known:
+            yield f"a block was restored to a state that none ever had: {restore}"
+
+
+def check_ghosts(record, histories):
+    shown = {(lap, entry["block"]): entry["rows"][0][1]
+             for lap, entries in by_lap(record, histories, "show").items() for entry in entries}
+    for lap, entries in by_lap(record, histories, "see").items():
+        for entry in entries:
+            if entry["rows"] != [[shown.get((lap, (entry["block"] + side) % record.blocks)) for side in [-1, 1]]]:
+                yield f"ghost cells did not hold what the neighbors showed: {entry}"
 
 
 def occasion(entry):

@@ -2,12 +2,13 @@
 
 It knows nothing of where the machines are. From a shell, on any of them:
 
-    record.py RECORD job audit 60 steady            or: job census BLOCKS INPUT --smooth 8
+    record.py RECORD job audit 30 160 steady        or: job census BLOCKS INPUT --smooth 8
     record.py RECORD watch blockwork status DIR --json
     record.py RECORD launch m3 blockwork node --name m3 ...
     record.py RECORD fault kill m3                  and later: mended kill m3
 """
 
+import hashlib
 import json
 import os
 import socket
@@ -26,9 +27,9 @@ class Recorder:
         with (self.folder / f"{socket.gethostname()}-{os.getpid()}.notes").open("a") as notes:
             print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=notes)
 
-    def job(self, program, *arguments):
-        """audit, its laps and its variant; or census, its count of blocks and the arguments of reference/census.py."""
-        self.note("job", program=program, arguments=[str(word) for word in arguments])
+    def job(self, program, blocks, *arguments):
+        """After the count of blocks come the audit's laps and variant, or the arguments of a script in reference/."""
+        self.note("job", program=program, blocks=int(blocks), arguments=[str(word) for word in arguments])
 
     def status(self, *command):
         """None if there is no job there."""
@@ -46,17 +47,26 @@ class Recorder:
     def mended(self, name, *machines):
         self.note("mended", name=name, machines=machines)
 
-    def launcher(self, machine, exit_status, stdout, stderr, cwd):
-        catalog = Path(cwd, "catalog.csv")
+    def launcher(self, machine, exit_status, stdout, stderr, cwd, survivors=()):
         self.note("launcher", machine=machine, exit_status=exit_status, stdout=stdout, stderr=stderr[-2000:],
-                  catalog=catalog.read_text() if catalog.exists() else None)
+                  catalog=self.keep_catalog(cwd), survivors=survivors)
+
+    def keep_catalog(self, cwd):
+        """Its name, if there is one. Many jobs write the same, so it is kept beside the folder, by its hash."""
+        if not Path(cwd, "catalog.csv").exists():
+            return None
+        content = Path(cwd, "catalog.csv").read_bytes()
+        kept = self.folder.parent / f"{hashlib.sha256(content).hexdigest()}.csv"
+        if not kept.exists() or kept.stat().st_size != len(content):
+            kept.write_bytes(content)
+        return kept.name
 
     def watch(self, *command):
         while (self.status(*command) or {}).get("state") not in ["done", "failed"]:
             time.sleep(0.1)
 
     def launch(self, machine, *command):
-        done = subprocess.run(command, capture_output=True, text=True)
+        done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"AUDIT_MACHINE": machine})
         self.launcher(machine, done.returncode, done.stdout, done.stderr, ".")
 
 
@@ -65,32 +75,45 @@ def whole_lines(path):
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
 
 
-class Record:
-    """All that is under a folder, so the folders of several machines need only be put side by side."""
+def spans(notes):
+    """Each fault among the notes, with the time `until` which it lasted."""
+    mends = [note for note in notes if note["kind"] == "mended"]
+    return [{**fault, "until": next((note["time"] for note in mends if note["time"] >= fault["time"]
+                                     and all(note[key] == fault[key] for key in ["name", "machines"])), float("inf"))}
+            for fault in notes if fault["kind"] == "fault"]
 
-    def __init__(self, folder):
-        self.notes = sorted((note for path in Path(folder).rglob("*.notes") for note in whole_lines(path)),
-                            key=lambda note: note["time"])
-        self.entries = []
-        for lines in map(whole_lines, Path(folder).rglob("*.diary")):
-            self.entries += [{**entry, "worker": lines[0]} for entry in lines[1:]]
+
+class Record:
+    """All that is under some folders: one from each machine, and any that hold the faults of several jobs."""
+
+    def __init__(self, *folders):
+        def files(pattern):
+            return [path for folder in folders for path in Path(folder).rglob(pattern)]
+
+        def by_time(pattern):
+            return sorted((line for path in files(pattern) for line in whole_lines(path)), key=lambda one: one["time"])
+
+        self.notes = by_time("*.notes")
+        self.events = by_time("*.jsonl")  # the system's own logs, which are never taken as proof of a promise
+        self.catalogs = {path.name: path for folder in folders for path in Path(folder).parent.glob("*.csv")}
+        self.entries, self.restores = [], []
+        for lines in map(whole_lines, files("*.diary")):
+            for entry in lines[1:]:
+                (self.restores if entry["step"] == "restore" else self.entries).append({**entry, "worker": lines[0]})
+        self.job = self.of("job")[0]
+        self.blocks = self.job["blocks"]
 
     def of(self, kind):
         return [note for note in self.notes if note["kind"] == kind]
-
-    @property
-    def job(self):
-        return self.of("job")[0]
 
     def statuses(self):
         """Those that came from the ledger. The others say that they are only the last known."""
         return [status for status in self.of("status") if status["ledger_answers"]]
 
     def faults(self):
-        """Each with the time `until` which it lasted."""
-        return [{**fault, "until": next((note["time"] for note in self.of("mended") if note["time"] >= fault["time"]
-                                         and all(note[key] == fault[key] for key in ["name", "machines"])),
-                                        float("inf"))} for fault in self.of("fault")]
+        """Those that this job can have met, each with the time `until` which it lasted."""
+        last = max(note["time"] for note in self.notes if note["kind"] not in ["fault", "mended", "left"])
+        return [fault for fault in spans(self.notes) if fault["until"] >= self.job["time"] and fault["time"] <= last]
 
     def outcomes(self):
         """(launcher, what it printed) for each that claimed success, even if it was killed afterwards."""

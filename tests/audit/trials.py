@@ -79,7 +79,7 @@ class Trial:
             load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(LAPS),
                                                   self.variant],
                                          commits=f"--commit {self.random.choice(['auto', 7, 40])}")
-            self.recorder.job("audit", LAPS, self.variant)
+            self.recorder.job("audit", 30, LAPS, self.variant)
         self.cluster.build(load, self.machine_count, f"--recovery {self.recovery}").start().status()
         if self.variant != "census":
             self.cluster.release()

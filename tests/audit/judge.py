@@ -1,0 +1,142 @@
+"""Checks every job of a run of series.py, and counts the faults that the jobs really met."""
+
+import argparse
+import collections
+import concurrent.futures as futures
+import itertools
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+
+from check import check, committed  # noqa: E402
+from harness import BLOCKWORK  # noqa: E402
+from record import Record  # noqa: E402
+
+EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
+STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
+LONGEST_STALL_SECONDS = 45
+LEAST = {"faults": 100, "struck while: blocks were moving": 10, "paths: replay": 1, "paths: rollback": 1}
+
+
+def lane_of(name):
+    return name.rpartition("-")[0]
+
+
+def record_of(name, gathered):
+    parts = [name, f"faults-{lane_of(name)}", "faults"]
+    return Record(*(folder for part in parts for folder in sorted(gathered.glob(f"*/{part}"))))
+
+
+def tell_story(record):
+    """The faults, what status showed and the system's own log, by time."""
+    lines = [(event["time"], f"{event['by']} {event['event']} {event['detail']}") for event in record.events
+             if event["event"] not in ["round", "cut", "connection-broke"]]
+    for fault in record.faults():
+        lines += [(fault["time"], f"FAULT {fault['name']} {' '.join(fault['machines'])}"),
+                  (fault["until"], f"MENDED {fault['name']}")]
+    for shown, statuses in itertools.groupby(record.statuses(), lambda one: (one["state"], one["missing_held_by"])):
+        first = next(statuses)
+        lines.append((first["time"], f"STATUS {shown}, round {first['round']}"))
+    for time, line in sorted(lines):
+        print(f"{time - record.job['time']:7.2f} {line}")
+
+
+def moves(record, skew):
+    """(from, until) of each: from the coordinator's decision until its blocks were restored, or the next epoch."""
+    epochs = [event for event in record.events if event["event"] in EPOCHS]
+    for event, then in zip(epochs, [*(event["time"] for event in epochs[1:]), float("inf")]):
+        ends = [restore["time"] + restore["takes_ms"] / 1000 for restore in record.restores
+                if event["time"] - skew < restore["time"] < then - skew]
+        if event["event"] == "move" and ends:
+            yield event["time"], min(max(ends), then)
+
+
+def longest_stall(record):
+    """Seconds for which status showed no new round, no new commit and no end."""
+    furthest, times = (-1, -1), [record.job["time"]]
+    end = min((run["time"] for run, _ in record.outcomes()), default=record.notes[-1]["time"])
+    for status in (status for status in record.statuses() if status["time"] < end):
+        reached = max(furthest[0], status["round"]), max(furthest[1], committed(status))
+        if reached != furthest:
+            furthest = reached
+            times.append(status["time"])
+    return max(later - earlier for earlier, later in itertools.pairwise([*times, end]))
+
+
+def faults_met(record, lane, skew):
+    """Those that struck between the job's start and its end, by what tells one from another: (name, if in a move)."""
+    start, end = (min((event["time"] for event in record.events if event["event"] == name), default=float("inf"))
+                  for name in ["start", "ended"])
+    windows, met = list(moves(record, skew)), {}
+    for fault in (fault for fault in record.faults() if start < fault["time"] < end):
+        # A fault from outside is noted a while before it is done, so it is never counted as in a move.
+        in_move = "slot" in fault and any(begin + skew < fault["time"] < until - skew - STRIKE_SECONDS
+                                          for begin, until in windows)
+        key = (lane, fault["slot"]) if "slot" in fault else fault["time"]
+        met[key] = max(met.get(key, ()), (fault["name"], in_move))
+    return met
+
+
+def use_ocean_file(record, folder):
+    size = record.job["arguments"][0]
+    record.job["arguments"][0] = ocean = Path(folder, f"{size}.nc")
+    if not ocean.exists():
+        subprocess.run([BLOCKWORK, "synth", size, "-o", ocean], check=True, capture_output=True)
+
+
+def judge(names, gathered, skew):
+    """The tally of some jobs, the faults that they met, their slowest figures, and their breaches."""
+    tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
+    with tempfile.TemporaryDirectory() as scratch:
+        for name in names:
+            lane, record = lane_of(name), record_of(name, gathered)
+            if record.job["program"] == "census":
+                use_ocean_file(record, scratch)
+            trouble += [f"{name}: promise {promise}: {breach[:1500]}"
+                        for promise, breaches in check(record, skew).items() for breach in breaches]
+            if (stall := longest_stall(record)) > LONGEST_STALL_SECONDS:
+                trouble.append(f"{name}: it stood still for {stall:.0f} s")
+            met |= faults_met(record, lane, skew)
+            worst |= {f"stall of {name}": stall, "wait for status": max((one["time"] - one["asked"]
+                                                                         for one in record.of("status")), default=0)}
+            tally.update(f"paths: {event['event']}" for event in record.events if event["event"] in [*EPOCHS, "pause"])
+            tally.update({f"jobs: {record.job['program']}": 1, "recorded: callbacks": len(record.entries),
+                          "recorded: statuses": len(record.of("status")), "recorded: restores": len(record.restores),
+                          "recorded: launchers": len(record.of("launcher"))})
+    return tally, met, worst, trouble
+
+
+def report(gathered, skew, processes, least=LEAST):
+    """Prints the verdict, and returns whether every promise was kept under enough faults."""
+    names = sorted({path.parent.name for path in gathered.glob("*/*-[0-9][0-9][0-9]/*.notes")})
+    # The censuses go together, so that the reference sees each distinct catalog once.
+    batches = [[name for name in names if name.startswith("bulk")]]
+    batches += [[name] for name in names if name not in batches[0]]
+    tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
+    with futures.ProcessPoolExecutor(processes) as pool:
+        for part in pool.map(judge, batches, itertools.repeat(gathered), itertools.repeat(skew)):
+            tally, met, worst, trouble = tally + part[0], met | part[1], worst | part[2], trouble + part[3]
+    for name, in_move in met.values():
+        tally.update(["faults", f"faults: {name}"])
+        tally.update(["struck while: blocks were moving", f"struck while blocks moved: {name}"] * in_move)
+    trouble += [f"too few of '{name}' to judge by" for name in least if tally[name] < least[name]]
+    print(*(f"{count:8} {name}" for name, count in sorted(tally.items())),
+          f"{worst.pop('wait for status', 0):8.1f} s, the longest wait for status",
+          *(f"{seconds:8.1f} s, the longest {name}" for name, seconds in worst.most_common(5)),
+          *(trouble or ["every promise was kept"]), sep="\n")
+    return not trouble
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("gathered", type=Path, help="a folder with a copy of each machine's --record in it")
+    parser.add_argument("--skew-ms", type=float, default=0, help="by how much the machines' clocks may differ")
+    parser.add_argument("--processes", type=int, default=6)
+    parser.add_argument("--story", metavar="JOB", help="instead, tell what befell one job, such as bulk-007")
+    options = parser.parse_args()
+    if options.story:
+        sys.exit(tell_story(record_of(options.story, options.gathered)))
+    sys.exit(0 if report(options.gathered, options.skew_ms / 1000, options.processes) else 1)

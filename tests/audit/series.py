@@ -1,0 +1,198 @@
+"""One machine's share of a series of recorded jobs. Start it on each with the same options; see README.md.
+
+It takes no orders: the jobs and the faults follow from the options and the clock. After a loss of power, start it
+again. A host that is not among the --hosts is a desk, which only watches.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+
+import harms  # noqa: E402
+from harness import BLOCKWORK, Job, wait_until, words  # noqa: E402
+from record import Recorder, whole_lines  # noqa: E402
+
+LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each other's load
+PORTS_IN_A_LANE = 10
+AUDIT_BLOCKS = 60
+FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
+LATECOMER_SECONDS = 4
+
+
+def describe_job(options, number, folder):
+    """Its program, and what the record says of it."""
+    turn = number + options.seed + LANES.index(options.lane) * 3
+    recovery = f"--recovery {['replay', 'rollback'][turn % 2]}"
+    if options.lane != "bulk":
+        about = [options.laps, ["steady", "fickle", "one-off"][turn % 3]]
+        commits = f"--commit {['auto', 'auto', 7, 'auto', 40][turn % 5]}"
+        return (words(BLOCKWORK.parent / "audit_job", folder, *about, AUDIT_BLOCKS, commits, recovery),
+                ["audit", AUDIT_BLOCKS, *about])
+    if turn % 5 == 4:  # every machine sends to one
+        return words(BLOCKWORK, "drill", FLOOD, "--schedule 32", recovery), ["drill", 32, *words(FLOOD)]
+    return (words(BLOCKWORK, "census --synthetic", options.ocean, "--smooth 8 --blocks 4,1,8,8 -o catalog.csv",
+                  "--commit", ["auto", "auto", 6][turn % 3], recovery), ["census", 256, options.ocean, "--smooth", 8])
+
+
+class Share:
+    """This machine's part in one job."""
+
+    def __init__(self, options, number):
+        self.options, self.name = options, f"{options.lane}-{number:03}"
+        self.recorder = Recorder(options.record / self.name)
+        self.home = options.disk / self.name
+        self.store, self.desk = self.home / "store", self.recorder.folder / "desk"
+        self.home.mkdir(parents=True, exist_ok=True)
+        self.program, self.about = describe_job(options, number, self.recorder.folder)
+        self.launcher = None
+        if random.Random(f"{options.seed} {self.name}").choice(options.hosts) == options.host:
+            (self.recorder.folder / "slow").touch()
+
+    def notes(self, kind):
+        return [note for path in self.recorder.folder.glob("*.notes") for note in whole_lines(path)
+                if note["kind"] == kind]
+
+    def command(self, store, port):
+        options = self.options
+        count = len(options.hosts)
+        return words("setpriv --pdeathsig KILL", BLOCKWORK, "node --name", options.machine, "--store", store,
+                     f"--listen {options.host}:{port} --ports {options.port + 1}:{options.last_port}",
+                     f"--job {options.seed}-{self.name} --machines {count - count // 8} --processes 2",
+                     *options.node_options, "--logs", store.parent / "logs" if store == self.desk else
+                     self.recorder.folder / "logs", "--", *self.program, "--json")
+
+    def ask_from_outside(self):
+        """Status needs the job's description, which a launcher writes even if its node then finds its port taken."""
+        if not (self.desk / "job.json").exists():
+            with socket.create_server((self.options.host, 0)) as taken:
+                subprocess.run(self.command(self.desk, taken.getsockname()[1]), cwd=self.home, capture_output=True)
+            shutil.rmtree(self.desk / "logs", ignore_errors=True)
+        return self.ask(self.desk)
+
+    def ask(self, store=None):
+        """Empty unless it comes from the ledger."""
+        status = self.recorder.status(BLOCKWORK, "status", store or self.store, "--json")
+        return status if status and status["ledger_answers"] else {}
+
+    def has_begun_elsewhere(self):
+        time.sleep(max(0, self.options.until + LATECOMER_SECONDS - time.time()))
+        return wait_until(self.ask_from_outside, "the ledger")["coordinator"] is not None
+
+    def start(self):
+        self.note_end(-9)  # of one that a loss of power took
+        self.launcher = Job(self.command(self.store, self.options.port), self.store, self.recorder.folder / "last",
+                            self.home)
+
+    def note_end(self, exit_status, survivors=()):
+        stdout, stderr = (self.recorder.folder / f"last.{stream}" for stream in ["stdout", "stderr"])
+        if stdout.exists() and stderr.exists():
+            self.recorder.launcher(self.options.machine, exit_status, stdout.read_text(), stderr.read_text(),
+                                   self.home, survivors)
+            stdout.unlink()
+
+    def kill(self):
+        self.launcher.kill()
+        self.note_end(self.launcher.process.returncode)
+        self.launcher = None
+
+    def is_over(self):
+        """A launcher that ends by itself is run once more, to see whether this machine can give the result."""
+        if not self.launcher or (exit_status := self.launcher.process.poll()) is None:
+            return False
+        is_again = any(run["exit_status"] != -9 for run in self.notes("launcher"))
+        if is_again:
+            self.recorder.note("asked-again", machine=self.options.machine, stdout=self.launcher.stdout)
+        self.note_end(exit_status, self.launcher.processes())
+        if not is_again:
+            self.start()
+        return is_again
+
+
+def shares(options):
+    """From where it left off, until the time is up and nobody has begun another."""
+    begun = sorted(int(path.parent.name[-3:]) for path in options.record.glob(f"{options.lane}-*/*.notes"))
+    for number in itertools.count(begun[-1] if begun else 0):
+        share = Share(options, number)
+        if time.time() > options.until and not share.notes("job") and not share.has_begun_elsewhere():
+            return shutil.rmtree(share.recorder.folder)
+        share.recorder.job(*share.about)
+        yield share
+
+
+class Machine:
+    """The jobs go on, one after another, whenever a fault waits."""
+
+    def __init__(self, options):
+        self.options, self._shares = options, shares(options)
+        self._take_next()
+
+    def _take_next(self):
+        self.share = next(self._shares, None)
+        if not self.share:
+            raise EOFError
+        self.share.start()
+
+    def wait(self, until, condition=lambda: False):
+        """Whether the condition was met in time."""
+        while time.time() < until:
+            if self.share.is_over():
+                finished = self.share
+                self._take_next()
+                shutil.rmtree(finished.store, ignore_errors=True)
+            if condition():
+                return True
+            time.sleep(0.02)
+        return False
+
+
+def take_part(options):
+    try:
+        harms.Harms(options).befall(Machine(options))
+    except EOFError:
+        for home in options.disk.glob(f"{options.lane}-*"):
+            if (options.record / home.name).exists():
+                recorder = Recorder(options.record / home.name)
+                recorder.note("left", machine=options.machine, catalog=recorder.keep_catalog(home))
+
+
+def watch(options):
+    for share in shares(options):
+        while share.ask_from_outside().get("state") not in ["done", "failed"]:
+            time.sleep(0.1)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("lane", choices=LANES)
+    parser.add_argument("--host", required=True, help="by which the others reach this one")
+    parser.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="of m0,m1,...")
+    parser.add_argument("--record", type=Path, required=True, help="the same path everywhere, which no fault touches")
+    parser.add_argument("--disk", type=Path, required=True, help="for the stores and the output")
+    parser.add_argument("--until", type=float, required=True, help="the Unix time after which nothing new begins")
+    parser.add_argument("--seed", type=int, required=True, help="one that this ledger has not seen")
+    parser.add_argument("--first-port", type=int, default=7000, help=f"of {len(LANES) * PORTS_IN_A_LANE}")
+    parser.add_argument("--laps", type=int, default=36, help="of the audit's own job")
+    parser.add_argument("--ocean", default="4,16,1024,2048", help="the size of the census")
+    parser.add_argument("--gap-seconds", type=float, default=7, help="between the faults of one lane")
+    parser.add_argument("--without-cuts", action="store_true", help="where nft does not work")
+    parser.add_argument("node_options", nargs="+", help="after --: --secret, --ledger and its certificates")
+    options = parser.parse_intermixed_args()
+    options.port = options.first_port + LANES.index(options.lane) * PORTS_IN_A_LANE
+    options.last_port = options.port + PORTS_IN_A_LANE - 1
+    options.machine = f"m{options.hosts.index(options.host)}" if options.host in options.hosts else "desk"
+    return options
+
+
+if __name__ == "__main__":
+    given = parse_options()
+    os.environ["AUDIT_MACHINE"] = given.machine
+    (watch if given.machine == "desk" else take_part)(given)
