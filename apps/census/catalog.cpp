@@ -11,69 +11,111 @@ namespace {
 
 constexpr std::array reals{&Eddy::x, &Eddy::y, &Eddy::depth, &Eddy::min_w, &Eddy::mean_vorticity};
 
-void pack(const Eddy& eddy, std::int64_t cell_before, Packer& packer) {
-  packer.whole(eddy.first_cell - cell_before);
-  packer.whole(2 * eddy.cells + (eddy.rotation > 0 ? 1 : 0));
-  packer.whole(eddy.previous + 1U);  // 0 for none
-  packer.whole(eddy.top_level);
-  packer.whole(eddy.bottom_level);
-  for (const auto real : reals) packer.real(eddy.*real);
-  packer.real(eddy.area);
+Page pack(std::int64_t snapshot, std::span<const Eddy> eddies) {
+  Packer lineage(eddies.size() * 2 * max_varint_bytes);
+  Packer measures(eddies.size() *
+                  (3 * max_varint_bytes + reals.size() * sizeof(float) + sizeof(double)));
+  std::int64_t cell = 0;
+  for (const Eddy& eddy : eddies) {
+    lineage.whole(eddy.first_cell - std::exchange(cell, eddy.first_cell));
+    lineage.whole(eddy.previous + 1U);  // 0 for none
+    measures.whole(2 * eddy.cells + (eddy.rotation > 0 ? 1 : 0));
+    measures.whole(eddy.top_level);
+    measures.whole(eddy.bottom_level);
+    for (const auto real : reals) measures.real(eddy.*real);
+    measures.real(eddy.area);
+  }
+  return {snapshot, std::ssize(eddies), lineage.bytes(), measures.bytes()};
 }
 
-Eddy unpack(std::int64_t cell_before, Unpacker& unpacker) {
-  Eddy eddy;
-  eddy.first_cell = cell_before + static_cast<std::int64_t>(unpacker.whole());
-  const auto cells_and_rotation = static_cast<std::int64_t>(unpacker.whole());
+// Turns an eddy into the next of its page, as far as the lineage goes.
+void unpack_lineage(Unpacker& lineage, Eddy& eddy) {
+  eddy.first_cell += static_cast<std::int64_t>(lineage.whole());
+  eddy.previous = lineage.whole() - 1;
+}
+
+void unpack_measures(Unpacker& measures, Eddy& eddy) {
+  const auto cells_and_rotation = static_cast<std::int64_t>(measures.whole());
   eddy.cells = cells_and_rotation / 2;
   eddy.rotation = cells_and_rotation % 2 == 1 ? 1 : -1;
-  eddy.previous = unpacker.whole() - 1;
-  eddy.top_level = unpacker.whole();
-  eddy.bottom_level = unpacker.whole();
-  for (const auto real : reals) eddy.*real = unpacker.real<float>();
-  eddy.area = unpacker.real<double>();
-  return eddy;
+  eddy.top_level = measures.whole();
+  eddy.bottom_level = measures.whole();
+  for (const auto real : reals) eddy.*real = measures.real<float>();
+  eddy.area = measures.real<double>();
 }
 
 }  // namespace
 
 double Row::radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
 
-Page Page::of(std::int64_t snapshot, std::span<const Eddy> eddies) {
-  Packer packer(eddies.size() *
-                (5 * max_varint_bytes + reals.size() * sizeof(float) + sizeof(double)));
-  std::int64_t cell = 0;
-  for (const Eddy& eddy : eddies) pack(eddy, std::exchange(cell, eddy.first_cell), packer);
-  return {snapshot, std::ssize(eddies), packer.bytes()};
+void add_pages(std::int64_t snapshot, std::span<const Eddy> eddies, std::vector<Page>& pages) {
+  do {
+    const std::size_t count = std::min(eddies.size(), Page::most_eddies);
+    pages.push_back(pack(snapshot, eddies.first(count)));
+    eddies = eddies.subspan(count);
+  } while (!eddies.empty());
+}
+
+void TrackedPage::append_rows(std::vector<Row>& rows) const {
+  Unpacker lineage(page->lineage);
+  Unpacker measures(page->measures);
+  Eddy lineal;
+  for (const std::int64_t track : tracks) {
+    unpack_lineage(lineage, lineal);
+    Row& row = rows.emplace_back();
+    row.id = first_id + lineal.first_cell;
+    row.track = track;
+    row.snapshot = page->snapshot;
+    row.eddy.first_cell = lineal.first_cell;
+    row.eddy.previous = lineal.previous;
+    unpack_measures(measures, row.eddy);
+  }
 }
 
 Catalog::Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t eddies)
     : pages_(std::move(pages)), size_(eddies) {
-  std::ranges::sort(pages_, {}, &Page::snapshot);
-  std::int64_t next = 0;
+  std::ranges::stable_sort(pages_, {}, &Page::snapshot);
+  std::int64_t seen = 0;
   for (const Page& page : pages_) {
-    if (page.snapshot != next++) throw bw::JobFailed("the catalog lacks a snapshot");
+    seen += page.snapshot == seen ? 1 : 0;
     eddies -= page.count;
   }
-  if (next != snapshots || eddies != 0) throw bw::JobFailed("the catalog is not whole");
+  if (seen != snapshots || eddies != 0) throw bw::JobFailed("the catalog is not whole");
+}
+
+void Catalog::follow_tracks(const Axes& axes, const std::function<void(TrackedPage)>& visit) const {
+  const std::int64_t snapshot_cells = axes.shape().product() / axes.snapshots;
+  std::int64_t snapshot = 0;
+  std::vector<std::int64_t> tracks;  // of that snapshot, so far
+  std::vector<std::int64_t> before;
+  for (const Page& page : pages_) {
+    if (std::exchange(snapshot, page.snapshot) != page.snapshot) {
+      tracks.swap(before);
+      tracks.clear();
+    }
+    const std::int64_t first_id = snapshot * snapshot_cells;
+    Unpacker lineage(page.lineage);
+    Eddy eddy;
+    for (std::int64_t i = 0; i < page.count; ++i) {
+      unpack_lineage(lineage, eddy);
+      tracks.push_back(eddy.previous == no_eddy ? first_id + eddy.first_cell
+                                                : before.at(eddy.previous));
+    }
+    visit({&page, first_id, {tracks.end() - page.count, tracks.end()}});
+  }
 }
 
 void Catalog::read(const Axes& axes, const std::function<void(std::span<const Row>)>& visit) const {
-  const std::int64_t snapshot_cells = axes.shape().product() / axes.snapshots;
+  std::int64_t snapshot = 0;
   std::vector<Row> rows;
-  std::vector<Row> before;
-  for (const Page& page : pages_) {
-    rows.swap(before);
-    rows.clear();
-    rows.reserve(page.count);
-    for (Unpacker unpacker(page.eddies); !unpacker.done();) {
-      const Eddy eddy = unpack(rows.empty() ? 0 : rows.back().eddy.first_cell, unpacker);
-      const std::int64_t id = page.snapshot * snapshot_cells + eddy.first_cell;
-      const std::int64_t track = eddy.previous == no_eddy ? id : before.at(eddy.previous).track;
-      rows.push_back({id, track, page.snapshot, eddy});
+  follow_tracks(axes, [&](const TrackedPage& next) {
+    if (std::exchange(snapshot, next.page->snapshot) != next.page->snapshot) {
+      visit(rows);
+      rows.clear();
     }
-    visit(rows);
-  }
+    next.append_rows(rows);
+  });
+  visit(rows);
 }
 
 }  // namespace census

@@ -40,23 +40,40 @@ struct Row {
   bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
 };
 
-// The eddies of one snapshot as they travel: packed, in about a quarter of the bytes of their text.
+// Consecutive eddies of one snapshot as they travel: packed, in about a quarter of the bytes of
+// their text. Tracks are followed in order, so what that needs is kept apart from the rest.
 struct Page {
+  static constexpr std::size_t most_eddies = 8192;
+
   std::int64_t snapshot = 0;
   std::int64_t count = 0;
-  bw::Bytes eddies;
+  bw::Bytes lineage;  // each eddy's first cell, and the eddy before it
+  bw::Bytes measures;
+};
 
-  static Page of(std::int64_t snapshot, std::span<const Eddy> eddies);  // sorted by first cell
+// Adds at least one page. The eddies are sorted by first cell.
+void add_pages(std::int64_t snapshot, std::span<const Eddy> eddies, std::vector<Page>& pages);
+
+// All that a thread needs to make the rows of one page.
+struct TrackedPage {
+  const Page* page;
+  std::int64_t first_id;  // of its snapshot
+  std::vector<std::int64_t> tracks;
+
+  void append_rows(std::vector<Row>& rows) const;
 };
 
 class Catalog {
  public:
-  // Throws bw::JobFailed unless there is a page for each snapshot, with so many eddies in all.
+  // Throws bw::JobFailed unless there are pages for each snapshot, with so many eddies in all.
   Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t eddies);
 
   std::int64_t size() const { return size_; }
 
-  // Calls `visit` with the rows of each snapshot in turn, following the tracks as it goes.
+  // Calls `visit` with each page in turn, following the tracks as it goes.
+  void follow_tracks(const Axes& axes, const std::function<void(TrackedPage)>& visit) const;
+
+  // Calls `visit` with the rows of each snapshot in turn.
   void read(const Axes& axes, const std::function<void(std::span<const Row>)>& visit) const;
 
  private:

@@ -216,7 +216,7 @@ class Plan {
     job_.exchange<Findings>(links_to_collectors(job_.decomposition()), send, receive);
   }
 
-  // Each eddy learns only the one before it. Catalog::read follows these links into tracks.
+  // Each eddy learns only the one before it. The Catalog follows these links into tracks.
   void link() {
     const auto send = [this](Tile& tile, bw::Outbox<Roll>& outbox, const bw::Block& block) {
       for (const auto& [snapshot, collected] : tile.collected) {
@@ -245,7 +245,7 @@ class Plan {
     return job_.gather([](Tile& tile) {
       std::vector<Page> pages;
       for (const auto& [snapshot, collected] : std::exchange(tile.collected, {})) {
-        pages.push_back(Page::of(snapshot, collected.eddies));
+        add_pages(snapshot, collected.eddies, pages);
       }
       return pages;
     });

@@ -1,7 +1,8 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
-A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5;
-with `+m0@result` or `+m0@output`, as it begins to save the result or to write the catalog.
+A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5; with
+`+m0@result`, as it begins to save its share of the result; with `+m0@fetching`, once it has half of the others'.
+With `+writer@output`, whichever machine writes the catalog stops as it begins to.
 The machine named by --founder starts a second before the others, and so is the first coordinator.
 """
 import argparse
@@ -20,7 +21,8 @@ from pathlib import Path
 import barrier
 import loads
 
-FILE_BEGUN_AT = {"result": "store/*/pack-*", "output": ".blockwork-*.part"}
+FETCHING_BYTES_PER_MACHINE = 200_000  # about half of the packed catalog
+STAND_IN_AFTER_SECONDS = 1.9  # a machine that begins to write so long after the end is the second to try
 STOPPED_SECONDS = 8  # long after the others have given it up
 
 
@@ -56,10 +58,27 @@ def node_command(options, job, run, store):
         "--", blockwork, *loads.command(load, options.machines), "--json", *(f"--freeze={one}" for one in freezes)]]
 
 
-def stop_once_begun(process, folder, pattern):
+def bytes_in(folder, pattern):
+    return sum(path.stat().st_size for path in folder.glob(pattern))
+
+
+def is_first_writer(folder):
+    if bytes_in(folder, ".blockwork-*.part") == 0:
+        return False
+    return time.time() - (folder / "store/logs/launcher.jsonl").stat().st_mtime < STAND_IN_AFTER_SECONDS
+
+
+def moments_to_stop(options, folder):
+    packs, half = "store/*/pack-*", FETCHING_BYTES_PER_MACHINE * options.machines
+    return {f"+m{options.index}@result": lambda: bytes_in(folder, packs) > 0,
+            f"+m{options.index}@fetching": lambda: bytes_in(folder, packs) > half,
+            "+writer@output": lambda: is_first_writer(folder)}
+
+
+def stop_once(process, has_come):
     while process.poll() is None:
         with contextlib.suppress(FileNotFoundError):
-            if any(path.stat().st_size > 0 for path in folder.glob(pattern)):
+            if has_come():
                 os.killpg(process.pid, signal.SIGSTOP)
                 time.sleep(STOPPED_SECONDS)
                 return os.killpg(process.pid, signal.SIGKILL)
@@ -81,9 +100,9 @@ def take_part(options, job, run, folder):
     command = ["timeout", "--signal=KILL", str(options.timeout), *node_command(options, job, run, folder / "store")]
     process = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
                                process_group=0)
-    for moment, pattern in FILE_BEGUN_AT.items():
-        if f"+m{options.index}@{moment}" in run:
-            threading.Thread(target=stop_once_begun, args=(process, folder, pattern)).start()
+    for moment, has_come in moments_to_stop(options, folder).items():
+        if moment in run:
+            threading.Thread(target=stop_once, args=(process, has_come)).start()
     printed, said = process.communicate()
     events.append(event("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"),
                         processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())],

@@ -42,6 +42,7 @@ def row_of(job, events):
         "machines": named(events, "command-started")[0]["machines"],
         "seconds": seconds_to("delivered"),
         "to_start": seconds_to("start"),
+        "to_pieces": seconds_to("pieces"),
         "to_result": seconds_to("ended"),
         "median_processor_seconds": round(statistics.median(sum(end["processor_seconds"]) for end in ends), 2),
         "most_processor_seconds": round(max(sum(end["processor_seconds"]) for end in ends), 2),

@@ -98,6 +98,7 @@ class Coordinator {
   Time saved_at_;  // or when the job last started from what was saved
   std::optional<Time> copying_since_;
   std::optional<Time> result_seen_at_;
+  std::optional<MachineId> quickest_holder_;
   bool has_noted_pieces_ = false;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <future>
+
 #include "storage/io_thread.hpp"
 #include "storage/pack_set.hpp"
 #include "storage/storage.hpp"
@@ -91,6 +93,28 @@ class DiskStore final : public Store {
   IoThread thread_;
 };
 
+// For a large result, the fresh memory and the hashing are worth several cores.
+std::vector<std::optional<Bytes>> read_side_by_side(const File& pack,
+                                                    std::span<const Extent> extents) {
+  constexpr std::uint64_t bytes_for_a_thread = 4 << 20;
+  std::uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.bytes;
+  const auto threads = std::min<std::uint64_t>(
+      {bytes / bytes_for_a_thread, extents.size(), std::thread::hardware_concurrency()});
+
+  std::vector<std::optional<Bytes>> blobs(extents.size());
+  std::atomic<std::size_t> next = 0;
+  const auto read = [&] {
+    for (std::size_t i = next++; i < extents.size(); i = next++)
+      blobs[i] = read_extent(pack, extents[i]);
+  };
+  std::vector<std::future<void>> others;
+  while (others.size() + 1 < threads) others.push_back(std::async(read));
+  read();
+  for (std::future<void>& other : others) other.get();
+  return blobs;
+}
+
 using Sought = std::map<Hash, std::optional<Bytes>>;
 
 // The owner may move a blob to a new pack while we look, so this looks until the packs hold still.
@@ -102,11 +126,13 @@ void seek(const Path& dir, Sought& sought) {
     for (const std::uint64_t number : packs) {
       if (lacking == 0) return;
       const File pack(dir / numbered_name(pack_prefix, number), O_RDONLY);
-      for (const Extent& extent : scan_pack(pack)) {
-        const auto entry = sought.find(extent.hash);
-        if (entry == sought.end() || entry->second) continue;
-        entry->second = read_extent(pack, extent);
-        lacking -= entry->second ? 1 : 0;
+      std::vector<Extent> extents = scan_pack(pack);
+      std::erase_if(extents, [&](const Extent& extent) {
+        return !sought.contains(extent.hash) || sought.at(extent.hash);
+      });
+      const std::vector<std::optional<Bytes>> blobs = read_side_by_side(pack, extents);
+      for (std::size_t i = 0; i < extents.size(); ++i) {
+        if (blobs[i] && !std::exchange(sought.at(extents[i].hash), blobs[i])) --lacking;
       }
     }
   }

@@ -37,6 +37,29 @@ TEST(CensusDecimal, PrintsAsPrintfDoes) {
   }
 }
 
+TEST(CensusDecimal, PutsThePointAndDropsZerosAtEveryPlace) {
+  for (int exponent = -45; exponent < 45; ++exponent) {
+    for (const char* digits : {"1", "-1.2", "9.03", "4.0005", "7.6543211", "1.00000001"}) {
+      const double number = std::stod(fmt::format("{}e{}", digits, exponent));
+      ASSERT_EQ(decimal(number), fmt::format("{:.9g}", number));
+    }
+  }
+}
+
+TEST(CensusDecimal, PrintsWholeNumbersOfEveryLength) {
+  std::mt19937_64 random(1);
+  const auto check = [](std::uint64_t number) {
+    std::array<char, most_decimal_chars> text{};
+    ASSERT_EQ(std::string(text.data(), print_whole(number, text.data())), std::to_string(number));
+  };
+  for (std::uint64_t power = 1; power < UINT64_MAX / 10; power *= 10) {
+    check(power - 1);
+    check(power);
+  }
+  for (std::uint64_t four = 0; four < 10'000; ++four) check(four * 10'001);
+  for (int trial = 0; trial < 100'000; ++trial) check(random() >> trial % 64);
+}
+
 TEST(CensusDecimal, KeepsEveryBitOfAFloat) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 200'000; ++trial) {

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
-#include <charconv>
 #include <cstdio>
 
 #include "census/output/decimal.hpp"
@@ -16,42 +15,91 @@ constexpr std::string_view header =
     "id,track,snapshot,rotation,polarity,cells,x,y,depth,top,bottom,area,radius,min_w,"
     "mean_vorticity\n";
 constexpr std::size_t most_row_chars = 15 * most_decimal_chars;
-constexpr std::size_t rows_at_once = 8192;
 
-char* print_row(const Row& row, const Axes& axes, char* out) {
-  const auto whole = [&](std::int64_t number) {
-    out = std::to_chars(out, out + most_decimal_chars, number).ptr;
-    *out++ = ',';
-  };
-  const auto real = [&](double number) {
-    out = print_decimal(number, out);
-    *out++ = ',';
-  };
-  const Eddy& eddy = row.eddy;
-  for (const std::int64_t number : {row.id, row.track, row.snapshot}) whole(number);
-  whole(eddy.rotation);
-  const std::string_view polarity = row.cyclonic() ? "cyclonic" : "anticyclonic";
-  if (axes.spherical) out = std::ranges::copy(polarity, out).out;
-  *out++ = ',';
-  whole(eddy.cells);
-  for (const float number : {eddy.x, eddy.y, eddy.depth}) real(number);
-  real(axes.depth.values[eddy.top_level]);
-  real(axes.depth.values[eddy.bottom_level]);
-  real(eddy.area);
-  real(row.radius());
-  real(eddy.min_w);
-  real(eddy.mean_vorticity);
-  out[-1] = '\n';
-  return out;
-}
+// Text that many rows share, padded so that it is copied without a branch.
+class Word {
+ public:
+  explicit Word(std::string_view text) : size_(text.size()) { text.copy(text_.data(), size_); }
+  explicit Word(double number) : size_(print_decimal(number, text_.data()) - text_.data()) {}
 
-bw::Bytes print_rows(const std::vector<Row>& rows, const Axes& axes) {
-  const bw::Bytes text(rows.size() * most_row_chars);
-  char* const begin = reinterpret_cast<char*>(text.data());
-  char* end = begin;
-  for (const Row& row : rows) end = print_row(row, axes, end);
-  return text.slice(0, end - begin);
-}
+  char* print(char* out) const {
+    std::memcpy(out, text_.data(), text_.size());
+    return out + size_;
+  }
+
+ private:
+  std::array<char, most_decimal_chars> text_{};
+  std::size_t size_;
+};
+
+class Printer {
+ public:
+  explicit Printer(const Axes& axes)
+      : levels_(axes.depth.values.begin(), axes.depth.values.end()),
+        polarities_{Word(axes.spherical ? "anticyclonic" : ""),
+                    Word(axes.spherical ? "cyclonic" : "")} {}
+
+  char* print(const Row& row, char* out) const {
+    const auto field = [&](char* end) {
+      *end = ',';
+      out = end + 1;
+    };
+    const Eddy& eddy = row.eddy;
+    field(print_whole(row.id, out));
+    field(print_whole(row.track, out));
+    field(print_whole(row.snapshot, out));
+    field(rotations_[eddy.rotation > 0 ? 1 : 0].print(out));
+    field(polarities_[row.cyclonic() ? 1 : 0].print(out));
+    field(print_whole(eddy.cells, out));
+    field(print_decimal(eddy.x, out));
+    field(print_decimal(eddy.y, out));
+    field(print_decimal(eddy.depth, out));
+    field(levels_[eddy.top_level].print(out));
+    field(levels_[eddy.bottom_level].print(out));
+    field(print_decimal(eddy.area, out));
+    field(print_decimal(row.radius(), out));
+    field(print_decimal(eddy.min_w, out));
+    field(print_decimal(eddy.mean_vorticity, out));
+    out[-1] = '\n';
+    return out;
+  }
+
+ private:
+  std::vector<Word> levels_;
+  std::array<Word, 2> polarities_;
+  std::array<Word, 2> rotations_{Word("-1"), Word("1")};
+};
+
+// What one thread prints at a time. Its memory goes round and round, since fresh pages cost as much
+// as the printing.
+class Batch {
+ public:
+  bool has_room_for(const TrackedPage& page) const {
+    return rows_to_come_ + page.tracks.size() <= Page::most_eddies;
+  }
+  void add(TrackedPage page) {
+    rows_to_come_ += page.tracks.size();
+    pages_.push_back(std::move(page));
+  }
+
+  void print(const Printer& printer) {
+    rows_.clear();
+    for (const TrackedPage& page : std::exchange(pages_, {})) page.append_rows(rows_);
+    rows_to_come_ = 0;
+    char* const begin = reinterpret_cast<char*>(room_.data());
+    char* end = begin;
+    for (const Row& row : rows_) end = printer.print(row, end);
+    text_ = {begin, end};
+  }
+  std::string_view text() const { return text_; }
+
+ private:
+  std::vector<TrackedPage> pages_;
+  std::size_t rows_to_come_ = 0;
+  std::vector<Row> rows_;
+  bw::Bytes room_{Page::most_eddies * most_row_chars};
+  std::string_view text_;
+};
 
 }  // namespace
 
@@ -65,24 +113,30 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
     check(file && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size());
   };
   write(header);
-  InOrder<bw::Bytes> pieces([&](const bw::Bytes& text) {
-    write(text.text());
+  const Printer printer(axes);
+  std::vector<Batch> spare;
+  InOrder<Batch> printed([&](Batch batch) {
+    write(batch.text());
     // The disk works while more is printed, which leaves little for the final sync.
     sync_file_range(fileno(file.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
+    spare.push_back(std::move(batch));
   });
-  std::vector<Row> batch;
+  Batch filling;
   const auto flush = [&] {
-    pieces.add([&axes, rows = std::exchange(batch, {})] { return print_rows(rows, axes); });
+    printed.add([&printer, batch = std::move(filling)]() mutable {
+      batch.print(printer);
+      return std::move(batch);
+    });
+    if (spare.empty()) spare.emplace_back();
+    filling = std::move(spare.back());
+    spare.pop_back();
   };
-  catalog.read(axes, [&](std::span<const Row> rows) {
-    for (const Row& row : rows) {
-      batch.reserve(rows_at_once);
-      batch.push_back(row);
-      if (batch.size() == rows_at_once) flush();
-    }
+  catalog.follow_tracks(axes, [&](TrackedPage page) {
+    if (!filling.has_room_for(page)) flush();
+    filling.add(std::move(page));
   });
-  if (!batch.empty()) flush();
-  pieces.finish();
+  flush();
+  printed.finish();
   check(std::fflush(file.get()) == 0);
 }
 

@@ -12,11 +12,13 @@ namespace census {
 template <class Piece>
 class InOrder {
  public:
-  explicit InOrder(std::function<void(const Piece&)> consume) : consume_(std::move(consume)) {}
+  explicit InOrder(std::function<void(Piece)> consume) : consume_(std::move(consume)) {}
 
   void add(auto make) {
     if (pending_.size() >= most_pending_) consume_oldest();
-    pending_.push_back(std::async(std::launch::async | std::launch::deferred, std::move(make)));
+    const auto policy =
+        most_pending_ > 1 ? std::launch::async | std::launch::deferred : std::launch::deferred;
+    pending_.push_back(std::async(policy, std::move(make)));
   }
 
   void finish() {
@@ -29,7 +31,7 @@ class InOrder {
     pending_.pop_front();
   }
 
-  std::function<void(const Piece&)> consume_;
+  std::function<void(Piece)> consume_;
   std::size_t most_pending_ = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
   std::deque<std::future<Piece>> pending_;
 };

@@ -40,13 +40,14 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
   }
 
   std::vector<MachineId> holders = copies.holders_of_all(shares);
-  if (holders.size() < 2) {
-    const bool has_spare = !pieces.empty() && view().count_alive() >= least_machines_for_a_spare;
-    copies.gather(shares, root, has_spare ? 2 : 1);
-  }
+  const bool has_spare = !pieces.empty() && view().count_alive() >= least_machines_for_a_spare;
+  if (holders.size() < 2) copies.gather(shares, root, has_spare ? 2 : 1);
+  if (has_spare && holders.size() == 1) quickest_holder_ = holders.front();
   if (!is_complete || !may_end_with(holders, copies, shares, root)) return std::nullopt;
 
   Part result = *of_root->result;
+  // The first writes the output.
+  std::ranges::stable_partition(holders, [&](MachineId one) { return one == quickest_holder_; });
   if (holders.size() > 2) holders.resize(2);
   result.holders = std::move(holders);
   Record next = record();
