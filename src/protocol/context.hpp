@@ -8,6 +8,15 @@
 
 namespace bw {
 
+// How slow the job's most crowded link has lately been. Zero while that is tolerable.
+struct Lag {
+  std::chrono::milliseconds here{};  // as this machine has measured it
+  Time here_until{};
+  std::chrono::milliseconds anywhere{};  // as the coordinator has gathered it
+
+  Duration worst() const { return std::max(here, anywhere); }
+};
+
 // What every piece of a node shares, the coordinator included.
 struct NodeContext {
   const detail::Plan& plan;
@@ -23,6 +32,10 @@ struct NodeContext {
   // The longest that another machine has lately taken to send a copy, and when.
   Duration slowest_answer{};
   Time slowest_answer_at{};
+
+  Lag lag{};
+  Duration stretched(Duration wait) const { return pace::stretched(wait, lag.worst()); }
+  Duration longest_silence() const { return stretched(pace::silence); }
 
   void wind_clock() {
     const Time latest = host.now();

@@ -10,8 +10,7 @@ namespace bw {
 // decision follows from the record and the latest reports, and counts only once the ledger has it.
 class Coordinator {
  public:
-  // `before` is the record that named the last coordinator, if there was one.
-  Coordinator(NodeContext& context, LedgerView& ledger, const Record& before);
+  Coordinator(NodeContext& context, LedgerView& ledger, Deposed deposed);
 
   void on_record(const Record& before);
   void on_report(Report report);

@@ -185,6 +185,7 @@ struct Report {
   bool takes_copies = true;  // it may, though a damaged blob has spoiled its own part
   bool save_soon = false;
   std::vector<Crash> crashes;
+  std::uint32_t lag_ms = 0;  // that this machine has lately measured, if it is more than tolerable
 };
 
 // Asks a node to become a holder of a part.
@@ -211,7 +212,8 @@ struct Directive {
   Boot to;
   Cut cut;
   std::vector<Errand> errands;
-  bool powerless = false;  // the coordinator cannot reach the ledger
+  bool powerless = false;    // the coordinator cannot reach the ledger
+  std::uint32_t lag_ms = 0;  // the worst that any machine reports
 };
 
 // From a node that cannot hear the coordinator, to one that might replace it.

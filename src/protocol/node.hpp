@@ -41,6 +41,7 @@ class Node {
   void on_directive(Directive directive);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
+  void gauge_lag();
   void begin_life();
   void give_orders();
   Report make_report() const;

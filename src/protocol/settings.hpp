@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <blockwork/options.hpp>
 
 #include "protocol/messages.hpp"
@@ -39,6 +40,17 @@ inline constexpr Duration wait_for_members = 10s;  // at the start, and after ev
 inline constexpr Duration disk_silence =
     30s;  // a disk that answers nothing for this long has failed
 inline constexpr Duration longest_without_commit = 10min;
+
+// On a crowded link, heartbeats queue behind bulk traffic. So every wait for another machine grows
+// in step with the lag, which is measured on packets that do arrive.
+inline constexpr Duration tolerable_lag = 350ms;
+inline constexpr Duration longest_lag = 20s;
+
+// `silence` grows by twice the lag that is not tolerable, and other waits in proportion.
+constexpr Duration stretched(Duration wait, Duration lag) {
+  const Duration excess = std::clamp(lag, tolerable_lag, longest_lag) - tolerable_lag;
+  return wait + wait * (2 * excess / 1ms) / (silence / 1ms);
+}
 
 }  // namespace pace
 }  // namespace bw

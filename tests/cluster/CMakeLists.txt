@@ -10,6 +10,9 @@ target_link_libraries(flawed_job PRIVATE Blockwork::blockwork)
 add_executable(merge_job merge_job.cpp)
 target_link_libraries(merge_job PRIVATE Blockwork::blockwork)
 
+add_executable(funnel_job funnel_job.cpp)
+target_link_libraries(funnel_job PRIVATE Blockwork::blockwork)
+
 add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
 target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
 

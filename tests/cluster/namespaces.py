@@ -114,6 +114,13 @@ class Network:
 
         return heal
 
+    def narrow(self, host, mbit, queue_bytes):
+        """Caps the host's link each way. What does not fit in the queue before it is dropped."""
+        cap = f"root tbf rate {mbit}mbit burst 3000 limit {queue_bytes}"
+        for side, device in [(self._hub, f"v{self.hosts.index(host) + 1}"), (host, "eth0")]:
+            side.run("ip link set", device, "gso_max_size 1500")
+            side.run("tc qdisc replace dev", device, cap)
+
     def isolate(self, host):
         return self.cut([host], [other for other in self.hosts if other is not host])
 

@@ -12,7 +12,7 @@ std::vector<const Harm*> draw_urn(Random& random) {
   std::vector<const Harm*> urn;
   while (urn.empty()) {
     for (const Harm& harm : all_harms()) {
-      if (random.one_in(one_in)) urn.insert(urn.end(), harm.weight, &harm);
+      if (harm.weight > 0 && random.one_in(one_in)) urn.insert(urn.end(), harm.weight, &harm);
     }
   }
   return urn;

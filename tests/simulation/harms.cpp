@@ -180,6 +180,22 @@ Action connection_reset(World& world, Machine& victim) {
 
 Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
 
+// The queue at its link fills at once, or as senders speed up.
+Action crowded_link(World& world, Machine& victim) {
+  const Duration longest = world.random.between(1s, 5s);
+  const int steps = world.random.pick({1, 30});
+  const auto crowded = std::make_shared<bool>(true);
+  for (int step = 1; step <= steps; ++step) {
+    world.timeline.after(longest * (step - 1) / steps, [=, &victim] {
+      if (*crowded) victim.queue = longest * step / steps;
+    });
+  }
+  return [crowded, &victim] {
+    *crowded = false;
+    victim.queue = {};
+  };
+}
+
 // ---- The ledger, disks and the operator
 
 Action ledger_cut(World& /*world*/, Machine& victim) { return raise(victim.cut_from_ledger); }
@@ -217,6 +233,7 @@ constexpr std::array harms{
     Harm{"worker-cut", 2, true, worker_cut},
     Harm{"connection-reset", 3, false, connection_reset},
     Harm{"congestion", 2, false, congestion},
+    Harm{"crowded-link", 0, false, crowded_link},
     Harm{"ledger-cut", 1, true, ledger_cut},
     Harm{"ledger-down", 1, false, ledger_down},
     Harm{"ledger-flaky", 3, false, ledger_flaky},

@@ -86,6 +86,14 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   scenario.faults = draw_faults(random, scenario.job_time);
   scenario.job.gathers = may_gather && random.one_in(2);
   if (scenario.job.gathers) aim_at_the_gathering(random, scenario.faults);
+  // Crowding is a condition rather than an event: it comes first, and the other faults meet it.
+  if (seed % 10 == 7) {
+    scenario.faults.insert(scenario.faults.begin(),
+                           {.kind = "crowded-link",
+                            .wait = random.between(0s, scenario.job_time / 2),
+                            .aim = random.pick({Aim::anyone, Aim::coordinator}),
+                            .lasts = random.between(1s, 20s)});
+  }
   return scenario;
 }
 

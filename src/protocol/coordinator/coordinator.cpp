@@ -36,10 +36,10 @@ std::optional<std::string> find_fatal_crash(const std::vector<Crash>& crashes) {
 
 }  // namespace
 
-Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, const Record& before)
+Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, Deposed deposed)
     : context_(context),
       ledger_(ledger),
-      roll_(context, view(), before.view ? before.view->coordinator.boot : Boot()),
+      roll_(context, view(), deposed),
       view_version_(record().version),
       commit_version_(record().version),
       generation_began_at_(context.now),
@@ -87,6 +87,7 @@ void Coordinator::tick() {
 void Coordinator::decide() {
   has_news_ = false;
   decided_at_ = context_.now;
+  context_.lag.anywhere = roll_.worst_lag();
   if (!record().ending && ledger_.can_propose()) {
     if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
   }
@@ -156,10 +157,12 @@ void Coordinator::direct(Contact& contact) {
   const Time now = context_.now;
   const std::optional<MachineId> machine = contact.machine;
   const bool is_member = machine && view().member(*machine).alive;
-  if (!is_member && (!contact.report || now - contact.spoke_at > pace::silence)) return;
+  if (!is_member && (!contact.report || now - contact.spoke_at > context_.longest_silence()))
+    return;
 
   Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut_};
   directive.powerless = ledger_.silent();
+  directive.lag_ms = context_.lag.anywhere.count();
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
   const bool is_new_version = contact.told.version != directive.version;
   if (!is_new_version && contact.told.cut == cut_ && contact.told.errands == directive.errands &&
@@ -179,8 +182,8 @@ void Coordinator::bring_up_to_date(Contact& contact, bool is_member) {
   const bool is_new_version = contact.told.version != record().version;
   const bool is_relayed = is_member && !record().ending;
   if (is_relayed && known >= contact.told.version) contact.record_sent_at = context_.now;
-  const bool is_overdue =
-      contact.broken || context_.now - contact.record_sent_at > resend_record_after;
+  const bool is_overdue = contact.broken || context_.now - contact.record_sent_at >
+                                                context_.stretched(resend_record_after);
   if (!is_overdue && (is_relayed || !is_new_version)) return;
 
   contact.record_sent_at = context_.now;

@@ -18,12 +18,14 @@ constexpr int hopeless_after_offences = 3;
 
 }  // namespace
 
-Roll::Roll(NodeContext& context, const View& view, Boot deposed)
+Roll::Roll(NodeContext& context, const View& view, Deposed deposed)
     : context_(context), began_at_(context.now), last_arrival_(context.now) {
   on_view(view);
   for (auto& [name, contact] : contacts_) {
     contact.heard_at = context.now;
-    if (contact.node.boot == deposed) contact.heard_at -= pace::silence - pace::pulse;
+    if (contact.node.boot != deposed.boot) continue;
+    contact.heard_at -=
+        std::clamp(deposed.silent_for, pace::silence, context.longest_silence()) - pace::pulse;
   }
 }
 
@@ -65,11 +67,19 @@ void Roll::on_broken(const Address& node) {
 
 Duration Roll::time_left(const Contact& contact) const {
   if (contact.node.boot == context_.self.boot) return pace::silence;
-  return contact.heard_at + pace::silence - context_.now;
+  return contact.heard_at + context_.longest_silence() - context_.now;
 }
 
 bool Roll::present(const Contact& contact) const {
   return contact.report && time_left(contact) > Duration::zero();
+}
+
+std::chrono::milliseconds Roll::worst_lag() const {
+  std::uint32_t worst_ms = 0;
+  for (const auto& [name, contact] : contacts_) {
+    if (present(contact)) worst_ms = std::max(worst_ms, contact.report->lag_ms);
+  }
+  return std::chrono::milliseconds(worst_ms);
 }
 
 bool Roll::hopeless(const Contact& contact) const {

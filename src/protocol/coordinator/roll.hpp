@@ -25,6 +25,12 @@ struct Contact {
   Time record_sent_at{};
 };
 
+// The last coordinator, if there was one. It is not given the whole wait again.
+struct Deposed {
+  Boot boot;
+  Duration silent_for{};
+};
+
 class Roll {
  public:
   // Numbers in names count as numbers: m2 comes before m10.
@@ -35,8 +41,7 @@ class Roll {
   };
   using Contacts = std::map<std::string, Contact, ByName>;
 
-  // `deposed` has been silent for a while already.
-  Roll(NodeContext& context, const View& view, Boot deposed);
+  Roll(NodeContext& context, const View& view, Deposed deposed);
 
   void on_view(const View& view);
   void on_report(Report report);
@@ -46,6 +51,7 @@ class Roll {
   const Contacts& contacts() const { return contacts_; }
   const Contact& of(const Member& member) const { return contacts_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
+  std::chrono::milliseconds worst_lag() const;
 
   // It has reported, and lately.
   bool present(const Contact& contact) const;

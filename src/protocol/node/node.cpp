@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration between_progress_reports = 50ms;
 constexpr std::size_t crashes_remembered = 8;
+constexpr Duration lag_remembered_at_least = 20s;
 
 // Connections for copies that keep breaking for this long, with no long gap, are a cut.
 constexpr Duration outage_is_cut_after = 3s;
@@ -17,7 +18,7 @@ constexpr Duration outage_ends_after = 15s;
 bool is_news(const Report& now, const Report& before) {
   const auto key = [](const Report& r) {
     return std::tuple(r.life, r.version, r.deaf, r.parts.has_value(), r.result.has_value(),
-                      r.checking, r.store_failing, r.save_soon, r.unreachable.size());
+                      r.checking, r.store_failing, r.save_soon, r.unreachable.size(), r.lag_ms);
   };
   return key(now) != key(before) || now.holds != before.holds || now.needs != before.needs ||
          is_news(now.progress, before.progress);
@@ -43,13 +44,29 @@ void Node::start() {
 void Node::tick() {
   context_.wind_clock();
   if (record().ending) return;
+  gauge_lag();
   succession_.tick();
   keeper_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
-  std::erase_if(outages_,
-                [&](auto& one) { return context_.now - one.second.last > outage_ends_after; });
+  std::erase_if(outages_, [&](auto& one) {
+    return context_.now - one.second.last > context_.stretched(outage_ends_after);
+  });
   if (coordinator_) coordinator_->tick();
   report();
+}
+
+// It is remembered for as long as the job had run, since a recovery may take that long to come back
+// to the round that crowded the link.
+void Node::gauge_lag() {
+  Lag& lag = context_.lag;
+  if (context_.now > lag.here_until) lag.here = {};
+  const Duration measured = std::min(context_.host.take_measured_lag(), pace::longest_lag);
+  if (measured > pace::tolerable_lag && measured >= lag.here) {
+    if (lag.here == 0ms) context_.host.note("lag", "a link is crowded, so waits are lengthened");
+    lag.here = std::chrono::floor<std::chrono::milliseconds>(measured);
+    lag.here_until = context_.now + std::max(context_.now, lag_remembered_at_least);
+  }
+  context_.host.allow_for_lag(lag.worst());
 }
 
 void Node::on_message(NodeMessage message) {
@@ -89,10 +106,13 @@ void Node::on_broken(const Address& node, Lane lane) {
 void Node::on_record(const Record& before) {
   const View& view = *record().view;
   if (!before.view || before.view->coordinator.boot != view.coordinator.boot) {
+    const Deposed deposed{before.view ? before.view->coordinator.boot : Boot(),
+                          succession_.silence()};
     succession_.on_coordinator_heard(false);
     coordinator_.reset();
-    if (view.coordinator.boot == context_.self.boot)
-      coordinator_.emplace(context_, ledger_, before);
+    if (view.coordinator.boot == context_.self.boot) {
+      coordinator_.emplace(context_, ledger_, deposed);
+    }
   }
   if (record().ending) {
     if (coordinator_) coordinator_->on_record(before);
@@ -132,6 +152,7 @@ void Node::on_directive(Directive directive) {
   const std::pair stamp(directive.version, directive.serial);
   if (directive.version != record().version || stamp <= directive_seen_ || record().ending) return;
   directive_seen_ = stamp;
+  context_.lag.anywhere = std::chrono::milliseconds(directive.lag_ms);
   succession_.on_coordinator_heard(directive.powerless);
   keeper_.on_errands(directive.errands);
   if (std::exchange(cut_, directive.cut) != directive.cut) give_orders();
@@ -228,7 +249,7 @@ Report Node::make_report() const {
   report.needs = restorer_.needs();
   report.unreachable = std::exchange(report.progress.unreachable, {});
   for (const auto& [address, outage] : outages_) {
-    if (outage.last - outage.first < outage_is_cut_after) continue;
+    if (outage.last - outage.first < context_.stretched(outage_is_cut_after)) continue;
     for (const Member& member : record().view->members) {
       if (member.node.address == address) report.unreachable.insert(member.crew.life);
     }
@@ -238,6 +259,7 @@ Report Node::make_report() const {
   report.takes_copies = keeper_.writable();
   report.save_soon = save_after_commits_ == record().tally.commits;
   report.crashes = crashes_;
+  report.lag_ms = context_.lag.here.count();
   return report;
 }
 

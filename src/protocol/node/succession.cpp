@@ -71,8 +71,9 @@ void Succession::tick() {
   // Thousands may be watching, so those far down the line look less often.
   const Duration wait = turn * std::bit_width(rank());
   ledger_.refresh(pace::pulse / 2 + wait / 4);
-  if (silence() > pace::silence - uneasy_after) give_support();
-  if (absence < (broken_ ? pace::silence_after_break : pace::silence) + wait) return;
+  if (silence() > context_.longest_silence() - uneasy_after) give_support();
+  if (absence < context_.stretched(broken_ ? pace::silence_after_break : pace::silence) + wait)
+    return;
 
   std::erase_if(supporters_, [&](auto& one) { return context_.now - one.second > support_lasts; });
   if (ledger_.pulse_stalled_for() >= stalled_after + wait) {

@@ -19,10 +19,10 @@ class Succession {
   void on_support(const Support& support);
   void tick();
 
-  bool deaf() const { return silence() > pace::silence; }
+  Duration silence() const { return context_.now - heard_at_; }
+  bool deaf() const { return silence() > context_.longest_silence(); }
 
  private:
-  Duration silence() const { return context_.now - heard_at_; }
   std::size_t rank() const;
   void found();
   void take_over(std::string_view why);

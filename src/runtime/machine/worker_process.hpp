@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/machine/setup.hpp"
-#include "runtime/net/sockets.hpp"
+#include "runtime/net/path_watch.hpp"
 
 namespace bw {
 
@@ -27,6 +27,6 @@ std::string worker_name(Life life, std::uint16_t slot);
 
 // The whole of a worker process. Returns when its node has gone.
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals);
+                WorkerSockets sockets, Vitals& vitals, LagGauge& lag);
 
 }  // namespace bw

@@ -14,7 +14,7 @@ class Workers {
     std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
   };
 
-  Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+  Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine, LagGauge& lag,
           Handlers handlers);
 
   Crew start(Life life);  // in place of any earlier life
@@ -39,6 +39,7 @@ class Workers {
   asio::io_context& io_;
   const JobSetup& job_;
   const MachineSetup& machine_;
+  LagGauge& lag_;
   Handlers handlers_;
   Life life_;
   SharedArray<Vitals> vitals_{0};

@@ -6,26 +6,27 @@
 namespace bw {
 namespace {
 
-constexpr Clock::duration look_interval = 250ms;
 constexpr Clock::duration longest_redial_delay = 500ms;
 
 }  // namespace
 
-std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret, Target target,
-                                     OnBroken on_broken) {
-  auto dialer = std::make_shared<Dialer>(io, secret, std::move(target), std::move(on_broken));
+std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret, LagGauge& lag,
+                                     Target target, OnBroken on_broken) {
+  auto dialer = std::make_shared<Dialer>(io, secret, lag, std::move(target), std::move(on_broken));
   dialer->connect();
   return dialer;
 }
 
-Dialer::Dialer(asio::io_context& io, const Secret& secret, Target target, OnBroken on_broken)
+Dialer::Dialer(asio::io_context& io, const Secret& secret, LagGauge& lag, Target target,
+               OnBroken on_broken)
     : secret_(secret),
       target_(std::move(target)),
       on_broken_(std::move(on_broken)),
       socket_(io),
       channel_(std::make_shared<Channel>(io, secret.job())),
       redial_timer_(io),
-      watch_timer_(io) {}
+      watch_timer_(io),
+      path_(target_.endpoint, lag) {}
 
 void Dialer::send(Frame frame, Haste haste) {
   channel_->send(std::move(frame), haste);
@@ -58,7 +59,7 @@ void Dialer::connect() {
 void Dialer::on_connected(const asio::error_code& error) {
   if (error) return give_up(error.message());
   stage_ = Stage::greeting;
-  unanswered_ = {};
+  path_.forgive();
   if (target_.endpoint.protocol().family() == AF_UNIX) {
     widen_send_buffer(socket_.native_handle());
   } else {
@@ -66,6 +67,7 @@ void Dialer::on_connected(const asio::error_code& error) {
     if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
     asio::error_code ignored;
     socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+    retry_steadily(socket_);
     keep_alive(socket_, 1s);  // or a cut would not show while we only wait
   }
   receive(asio::buffer(challenge_), &Dialer::on_challenge);
@@ -112,23 +114,21 @@ void Dialer::redial() {
 
 void Dialer::watch() {
   if (std::exchange(watching_, true)) return;
-  watch_timer_.expires_after(look_interval);
+  watch_timer_.expires_after(PathWatch::look_interval);
   watch_timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
     self->watching_ = false;
     if (self->stage_ != Stage::closed) self->look();
   });
 }
 
-// Counts looks rather than time, so that a pause of our own proves nothing about the peer.
 void Dialer::look() {
   const bool open = stage_ == Stage::open;
-  const Path path = inspect_path(open ? channel_->socket() : socket_, look_interval);
-  unanswered_ = path == Path::unanswered ? unanswered_ + look_interval : Clock::duration();
-  if (unanswered_ >= (stage_ == Stage::connecting ? target_.connect_patience : target_.patience)) {
-    return give_up("no answer");
-  }
+  const PathWatch::Path path =
+      path_.look(open ? channel_->socket() : socket_,
+                 stage_ == Stage::connecting ? target_.connect_patience : target_.patience);
+  if (path == PathWatch::Path::cut) return give_up("no answer");
   // What is still queued here will be written with no further call of `send`.
-  if (!open || path != Path::idle || queued_bytes() > 0) watch();
+  if (!open || path != PathWatch::Path::idle || queued_bytes() > 0) watch();
 }
 
 }  // namespace bw

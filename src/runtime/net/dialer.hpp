@@ -3,6 +3,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "runtime/net/channel.hpp"
+#include "runtime/net/path_watch.hpp"
 #include "runtime/net/secret.hpp"
 
 namespace bw {
@@ -22,9 +23,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   // Runs at most once, from the io_context, and never after close().
   using OnBroken = std::function<void(std::string_view why)>;
 
-  static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret, Target target,
-                                      OnBroken on_broken);
-  Dialer(asio::io_context& io, const Secret& secret, Target target, OnBroken on_broken);
+  static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret, LagGauge& lag,
+                                      Target target, OnBroken on_broken);
+  Dialer(asio::io_context& io, const Secret& secret, LagGauge& lag, Target target,
+         OnBroken on_broken);
 
   void send(Frame frame, Haste haste = Haste::at_once);
   std::uint64_t queued_bytes() const { return channel_->queued_bytes(); }
@@ -56,7 +58,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Clock::duration redial_delay_ = 5ms;
   asio::steady_timer watch_timer_;
   bool watching_ = false;
-  Clock::duration unanswered_{};
+  PathWatch path_;
 };
 
 }  // namespace bw

@@ -1,9 +1,7 @@
 #include "runtime/net/sockets.hpp"
 
 #include <fmt/format.h>
-#include <linux/sockios.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 
 #include <asio/ip/tcp.hpp>
 #include <asio/local/stream_protocol.hpp>
@@ -86,6 +84,10 @@ Socket adopt(asio::io_context& io, Fd socket) {
 
 void widen_send_buffer(int socket) { set_option(socket, SOL_SOCKET, SO_SNDBUF, 2 << 20); }
 
+void retry_steadily(Socket& socket) {
+  set_option(socket.native_handle(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
 void keep_alive(Socket& socket, std::chrono::seconds interval) {
   const int seconds = static_cast<int>(interval.count());
   if (seconds > 0) {
@@ -94,24 +96,6 @@ void keep_alive(Socket& socket, std::chrono::seconds interval) {
     set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPCNT, 8);
   }
   set_option(socket.native_handle(), SOL_SOCKET, SO_KEEPALIVE, seconds > 0 ? 1 : 0);
-}
-
-Path inspect_path(Socket& socket, Clock::duration since_last_look) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-    return Path::idle;  // a Unix socket cannot be cut
-  }
-  if (info.tcpi_state == TCP_SYN_SENT) return Path::unanswered;
-  // One probe may go unanswered: Linux answers those of a full window at most twice a second.
-  const bool asked = info.tcpi_probes > 1 ||
-                     (info.tcpi_unacked > 0 && info.tcpi_last_data_sent <= info.tcpi_last_ack_recv);
-  if (asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= since_last_look) {
-    return Path::unanswered;
-  }
-  int waiting_bytes = 0;
-  ioctl(socket.native_handle(), SIOCOUTQ, &waiting_bytes);
-  return waiting_bytes > 0 ? Path::answering : Path::idle;
 }
 
 }  // namespace bw

@@ -35,13 +35,12 @@ Socket adopt(asio::io_context& io, Fd socket);
 // Lets a Unix socket hold a good batch of letters while its reader is inside a callback.
 void widen_send_buffer(int socket);
 
+// A lone packet that is lost, such as a heartbeat, is sent again several times before TCP backs
+// off.
+void retry_steadily(Socket& socket);
+
 // Has the kernel probe an idle peer after this long, and end the connection after a few go
 // unanswered. A stopped peer's kernel still answers. 0 turns it off.
 void keep_alive(Socket& socket, std::chrono::seconds interval);
-
-// What the kernel knows of the way to the peer. A peer that is busy or stopped still acknowledges,
-// if only to say that it has no room, so only a cut or a dead machine shows as `unanswered`.
-enum class Path : std::uint8_t { idle, answering, unanswered };
-Path inspect_path(Socket& socket, Clock::duration since_last_look);
 
 }  // namespace bw

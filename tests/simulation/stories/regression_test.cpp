@@ -83,6 +83,23 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
   EXPECT_GE(reached["takeover"] + reached["takeover-with-support"], 20);
 }
 
+// The first eviction may come before any packet has shown how slow the link is.
+TEST(Story, ALinkThatStaysCrowdedCostsOneRecoveryAtMost) {
+  for (const Aim aim : {Aim::coordinator, Aim::anyone}) {
+    Scenario scenario = plain_job(4, 8);
+    scenario.faults = {{.kind = "crowded-link", .wait = 100ms, .aim = aim, .lasts = 1h}};
+    int undisturbed = 0;
+    for (scenario.seed = 1; scenario.seed <= 40; ++scenario.seed) {
+      sim::Run run(scenario, false);
+      EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
+      const std::uint64_t recoveries = run.world().ledger.record()->tally.recoveries;
+      EXPECT_LE(recoveries, 1) << "seed " << scenario.seed;
+      undisturbed += recoveries == 0 ? 1 : 0;
+    }
+    EXPECT_GE(undisturbed, 20);
+  }
+}
+
 TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
   Scenario scenario = plain_job(3, 6);
   scenario.settings.commit_every = 1;

@@ -14,6 +14,8 @@ class Machine {
   const std::string name;
   Disk disk;
   int cut_from_ledger = 0;
+  Duration queue{};         // how long what other machines send to it waits at its link
+  Duration measured_lag{};  // the longest such wait of what it has sent
 
   Time clock() const;
   void jump_clock(Duration forward) { clock_offset_ += forward; }

@@ -25,7 +25,8 @@ void Connection::send(std::size_t bytes, Delivery delivery) {
   hung_up_ = false;
   const Duration delay =
       &from_.machine == &to_ ? world_.random.between(1us, 100us) : world_.network.delay();
-  packets_.push_back({world_.now() + delay, bytes, std::move(delivery)});
+  const Duration queued = &from_.machine == &to_ ? 0s : to_.queue;
+  packets_.push_back({world_.now() + delay + queued, bytes, std::move(delivery), queued});
   if (!pumping_) pump_at(packets_.front().due);
 }
 
@@ -44,6 +45,7 @@ void Connection::pump() {
     }
     Packet packet = std::move(packets_.front());
     packets_.pop_front();
+    from_.machine.measured_lag = std::max(from_.machine.measured_lag, packet.queued);
     receiver_->traffic.count(packet.bytes);
     receiver_->run([to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); });
   }

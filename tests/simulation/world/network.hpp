@@ -32,6 +32,7 @@ class Connection {
     Time due;
     std::size_t bytes;
     Delivery delivery;
+    Duration queued{};
   };
 
   void pump_at(Time time);

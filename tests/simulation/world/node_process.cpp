@@ -37,6 +37,7 @@ void NodeProcess::save_soon() {
 
 Time NodeProcess::now() { return machine.clock(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
+Duration NodeProcess::take_measured_lag() { return std::exchange(machine.measured_lag, {}); }
 Store& NodeProcess::store() { return machine.disk; }
 
 void NodeProcess::note(std::string_view event, const std::string& detail) {

@@ -1,0 +1,96 @@
+#include "runtime/net/path_watch.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include "protocol/settings.hpp"
+
+namespace bw {
+namespace {
+
+constexpr int knocks_for_each_patience = 12;
+
+// Knocks that are answered only after a longer gap show a cut that has healed, and no crowding.
+constexpr Clock::duration longest_gap_between_answers = 750ms;
+
+std::optional<tcp_info> tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
+}
+
+bool is_unanswered(const tcp_info& info) {
+  if (info.tcpi_state == TCP_SYN_SENT) return true;
+  // One probe may go unanswered: Linux answers those of a full window at most twice a second.
+  const bool asked = info.tcpi_probes > 1 ||
+                     (info.tcpi_unacked > 0 && info.tcpi_last_data_sent <= info.tcpi_last_ack_recv);
+  return asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= PathWatch::look_interval;
+}
+
+}  // namespace
+
+PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
+  const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
+  if (!info) return Path::idle;  // a Unix socket cannot be cut
+
+  // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
+  in_flight_ = info->tcpi_unacked > 0 ? in_flight_ + look_interval : Clock::duration();
+  measure(std::min<Clock::duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
+
+  if (is_unanswered(*info)) {
+    unanswered_ += look_interval;
+    hear_knocks();
+    if (unanswered_ >= stretched(patience)) return Path::cut;
+    knock(stretched(patience));
+    return Path::busy;
+  }
+  forgive();
+  int waiting_bytes = 0;
+  ioctl(socket.native_handle(), SIOCOUTQ, &waiting_bytes);
+  return waiting_bytes > 0 ? Path::busy : Path::idle;
+}
+
+void PathWatch::forgive() {
+  unanswered_ = starved_ = {};
+  knocks_.clear();
+}
+
+void PathWatch::knock(Clock::duration patience) {
+  const bool is_due = knocks_.empty() || unanswered_ - knocks_.back().made_after >=
+                                             patience / knocks_for_each_patience;
+  if (!is_due) return;
+  if (knocks_.size() == knocks_for_each_patience) knocks_.pop_front();
+  Fd knock(socket(peer_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!knock) return;
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(knock.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  std::ignore = connect(knock.get(), peer_.data(), peer_.size());
+  knocks_.push_back({std::move(knock), unanswered_});
+}
+
+void PathWatch::hear_knocks() {
+  std::erase_if(knocks_, [this](const Knock& knock) {
+    const std::optional<tcp_info> info = tcp_info_of(knock.socket.get());
+    if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;
+    const bool at_first_try = info->tcpi_total_retrans == 0;
+    if (at_first_try && knock.made_after - starved_ <= stretched(longest_gap_between_answers)) {
+      starved_ = std::max(starved_, knock.made_after);
+    }
+    return true;
+  });
+  measure(starved_ / 2);  // which lets a heartbeat starve a little longer than this has
+}
+
+void PathWatch::measure(Clock::duration lag) {
+  Clock::duration worst = gauge_.measured;
+  while (lag > worst && !gauge_.measured.compare_exchange_weak(worst, lag)) {
+  }
+}
+
+Clock::duration PathWatch::stretched(Clock::duration wait) const {
+  return pace::stretched(wait, std::max(gauge_.measured.load(), gauge_.allowed.load()));
+}
+
+}  // namespace bw

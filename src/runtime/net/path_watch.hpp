@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "runtime/net/sockets.hpp"
+
+namespace bw {
+
+// How long packets take on crowded links. One for each machine, in memory that its processes share.
+struct LagGauge {
+  std::atomic<Clock::duration> measured;  // the worst here, since the node last took it
+  std::atomic<Clock::duration> allowed;   // the worst in the whole job, lately
+};
+
+// Tells a cut from a busy peer and from a crowded link, by what the kernel knows of one connection.
+// A peer that is busy or stopped still acknowledges, if only to say that it has no room. A crowded
+// link acknowledges late, or starves this connection while it lets new ones in.
+//
+// It counts looks rather than time, so that a pause of our own proves nothing about the peer.
+class PathWatch {
+ public:
+  static constexpr Clock::duration look_interval = 250ms;
+
+  enum class Path : std::uint8_t { idle, busy, cut };
+
+  PathWatch(Endpoint peer, LagGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
+
+  // `patience` is for packets that go unanswered on a network that is not crowded.
+  Path look(Socket& socket, Clock::duration patience);
+
+  // The peer has been heard.
+  void forgive();
+
+ private:
+  // A new connection, made only to see whether the peer's kernel answers.
+  struct Knock {
+    Fd socket;
+    Clock::duration made_after;  // this long without an answer
+  };
+
+  void knock(Clock::duration patience);
+  void hear_knocks();
+  void measure(Clock::duration lag);
+  Clock::duration stretched(Clock::duration wait) const;
+
+  Endpoint peer_;
+  LagGauge& gauge_;
+  Clock::duration in_flight_{};   // for how long there have been packets on their way
+  Clock::duration unanswered_{};  // and none acknowledged
+  Clock::duration starved_{};     // how much of that the peer is known to have been reachable
+  std::deque<Knock> knocks_;
+};
+
+}  // namespace bw

@@ -1,0 +1,38 @@
+"""Every machine sends to one, over links so narrow that heartbeats wait for seconds or are lost."""
+
+import pytest
+from harness import BLOCKWORK, wait_until
+
+WORDS = 32768  # 8 MB into one link, which takes over 6 s
+
+either_queue = pytest.mark.parametrize("queue_bytes", [16 << 20, 100_000], ids=["delayed", "dropped"])
+
+
+class Funnel:
+    command = [BLOCKWORK.parent / "funnel_job", str(WORDS)]
+    commits = "--schedule 32 --commit 1000"
+
+    def check(self, outcome, cwd):
+        word = sum((block + 1) * 3**(31 - block) for block in range(32))
+        assert outcome.get("answer") in [None, str(word * (WORDS - 1) % 2**64)]
+        return "answer" in outcome
+
+
+def start_crowded(cluster, queue_bytes):
+    for machine in cluster.build(Funnel(), machines=16):
+        cluster.network.narrow(machine.host, 10, queue_bytes)
+    cluster.release()
+    return cluster.start()
+
+
+@either_queue
+def test_a_machine_whose_link_is_full_is_waited_for(cluster, queue_bytes):
+    # One may go before any packet has shown the lag. Without it, each next receiver went too.
+    assert start_crowded(cluster, queue_bytes).finish()["recoveries"] <= 1
+
+
+def test_a_death_is_noticed_while_a_link_is_full(cluster):
+    receiver, *_ = start_crowded(cluster, 100_000)
+    wait_until(lambda: cluster.events("lag"), "the link to fill")
+    receiver.lose_power()
+    assert cluster.finish(without=[receiver])["recoveries"] >= 1
