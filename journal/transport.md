@@ -8,7 +8,7 @@ workers must be found, since no heartbeat passes that way.
 Timeouts of our own cannot tell them apart, and `TCP_USER_TIMEOUT` also ends a connection whose window is merely full.
 The peer's kernel can: it acknowledges for a busy or stopped process. So a sender with bytes on their way reads `TCP_INFO`
 four times a second, and gives up after 3 s of looks in which something was asked and nothing answered. It counts looks
-and not time, so its own long callback proves nothing.
+and not time, so its own long callback proves nothing. On [a crowded link](crowded-links.md) it waits longer.
 
 - With nftables dropping one worker's port under a running job, the break was reported after 3.0 s (dropped on input) and
   3.5 s (on output; one run each). Both jobs evicted one side and finished.

@@ -1,0 +1,61 @@
+# A full link is not a dead machine
+
+**The problem.** On 32 separate machines at 100 Mbit/s, 31 sent 2 MiB each to one. The receiver was evicted within 4 s,
+the next one too, and the job never ended ([merge-cost-model](merge-cost-model.md)). Heartbeats have connections of their
+own, but not a link of their own.
+
+We rebuilt it on one host: 16 machines of 2 workers in network namespaces, a token bucket on each link, and three such
+merges. It is two failures, and the depth of the queue decides which.
+
+- **A deep queue delays.** Everything to the receiver waits for seconds. It stops hearing the coordinator, or, being the
+  coordinator, stops hearing anyone, the ledger included.
+- **A short queue drops.** Small packets mostly get through, so heartbeats are well. But a few of the 30 streams lose
+  every retry for 3 s, and their workers report a cut.
+
+## Options
+Only the last was built; the others failed on paper.
+
+| option | why not |
+| --- | --- |
+| A longer fixed wait | Every death would cost that much, and a narrower link would still beat it. |
+| Double the wait whenever an evicted machine comes back | A pause and a healed cut look the same, so each would slow the next detection. And it learns only by evicting. |
+| Let the receiver grant bytes, so that no queue forms | A round trip more for each large letter, and none granted during a callback. It does nothing about another analyst's traffic. |
+| Heartbeats by UDP | A second transport to authenticate and let through firewalls, and the workers' streams would still starve. |
+| **Measure the lag, and let every wait grow with it** | |
+
+The point is to measure something that a death cannot produce. A gap between heartbeats is no such thing, but the round
+trip of a packet *that arrived* is, and the kernel already keeps it. A queue fills no faster than it can be seen: half a
+second after it begins, some sender has an acknowledgement that took half a second.
+
+A starved stream has no round trip to show. So while it goes unanswered, its sender *knocks*: it opens new connections
+to the same port, and closes them when the peer's kernel answers. If they are answered from the start, the link is only
+crowded, and half of the time starved counts as lag. If the first answer comes late, a cut has healed, and nothing counts.
+
+Each node reports its machine's worst lag, and the coordinator hands back the worst of all. Up to 350 ms nothing
+changes. Beyond that, the 1.5 s of silence grows by twice the excess, and the other waits in proportion. The lag is the
+whole job's, because after an eviction the crowd moves to another machine.
+
+## Results
+Seconds, and in brackets the evictions, on a busy shared host; one run each, stopped at 50 s. The bytes alone need 15 s
+at 100 Mbit/s and 19 s at 10.
+
+| link and packet | queue | before, BBR | before, CUBIC | after, BBR | after, CUBIC |
+| --- | --- | --- | --- | --- | --- |
+| 100 Mbit/s, 60 kB | 64 MiB | 23 (1) | 45 (3) | 16.5 (0) | 16.1 (0) |
+| | 4 MiB | 30 (3) | stopped (8) | 19.5 (0) | 16.0 (0) |
+| | 1 MiB | stopped (12) | stopped (13) | 23.5 (0) | 17.5 (0) |
+| 10 Mbit/s, 1.5 kB | 16 MiB | stopped (13) | stopped (2) | 21.0 (0) | 20.5 (0) |
+| | 100 kB | stopped (7) | stopped (6) | 26.6 (0) | 21.5 (0) |
+
+With a short queue the time over the minimum is TCP's own backing off, which we left.
+
+## What it costs, and what went wrong
+- A death during or soon after crowding is noticed later: in 2.8 s at a lag of 1 s. The lag is remembered for 20 s, or
+  for as long as the job had run, so that a replay does not meet the same crowd unwarned.
+- **The first rule was four times the lag.** The simulator failed 3 of 50,000 seeds: a death just after 5 s of lag left
+  blocks with one copy for too long. One of them also showed a new coordinator giving the dead one the whole wait
+  again. Twice the excess evicts nobody either in the table above, and the successor now counts the silence it has seen.
+- **We thought that no cut could show as lag.** One that heals within 0.75 s of a stream's first loss can: 4 of the 114
+  tests that have no crowding noted some.
+- A queue that is full at once, in front of the coordinator, can still cost one eviction, as can one that is fed only by
+  workers that are inside long callbacks. In the simulator it never cost a second.
