@@ -49,7 +49,7 @@ class Plan {
 
   void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
     load();
-    if (stages_.single()) {
+    if (stages_.single) {
       find_candidates();
     } else {
       find_candidates_in_stages();
@@ -74,15 +74,21 @@ class Plan {
     job_.hint({.stripe = fetcher_.stripe()});
     const auto make = [this](const bw::Block& block) {
       Tile tile{.fetched = fetcher_.fetch(block)};
-      if (stages_.single()) tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_);
+      if (stages_.single) read_rim_of(0, tile, block);
       return tile;
     };
     job_.load(make, bw::Rereadable{survey_.files});
   }
 
+  void read_rim_of(std::int64_t batch, Tile& tile, const bw::Block& block) const {
+    tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_,
+                        Snapshots::of(block, batch, stages_.batches));
+  }
+
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
-    const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
+    const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
+      if (block.iteration() > 0) read_rim_of(block.iteration(), tile, block);
       for (auto& [to, patches] : std::exchange(tile.rim, {}))
         outbox.send(to, std::exchange(patches, {}));
     };
@@ -90,16 +96,17 @@ class Plan {
       std::map<std::int64_t, Patches> ghosts;
       for (Patch& patch : joined(inbox)) ghosts[patch.snapshot].push_back(std::move(patch));
       const bw::Box bounds = block.bounds();
-      for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
+      const Snapshots batch = Snapshots::of(block, block.iteration(), stages_.batches);
+      for (std::int64_t t = batch.first; t < batch.end; ++t) {
         const Velocities fetched = std::move(tile.fetched[t - bounds.lower[time_axis]]);
         const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t, fetched);
         const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t),
                           stages_.ghost_width};
         tile.slices.push_back(okubo_weiss(field, geometry_, survey_.criteria));
       }
-      tile.fetched.clear();
     };
-    job_.exchange<Patches>(ghost_links_, send, receive);
+    const auto swap = [&] { job_.exchange<Patches>(ghost_links_, send, receive); };
+    stages_.batches > 1 ? job_.repeat(stages_.batches, swap) : swap();
   }
 
   void find_candidates_in_stages() {
@@ -263,6 +270,8 @@ class Plan {
 
 void run_survey(const Survey& survey, bw::RunOptions options,
                 const std::function<void(const Catalog&, bw::Result&)>& finish) {
+  // Its state is too dear to commit often, so a rollback would mostly go back to the start.
+  if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
   Plan(survey, std::move(options)).run(finish);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ struct RunOptions {
   std::string ledger = "dir";
   std::string ledger_ca, ledger_cert, ledger_key;  // files, for an etcd cluster behind https
   Recovery recovery = Recovery::replay;
+  // The most that a worker spends on letters for replay, if there is memory. The default is 256.
+  std::optional<std::uint32_t> replay_log_mb;
   bool json = false;
   bool check = false;  // look for flaws in the job, under layouts that the library chooses
   std::vector<Fault> faults;

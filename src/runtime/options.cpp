@@ -77,6 +77,10 @@ const auto& setters() {
       {"--ledger-cert", [](RunOptions& options, Text text) { options.ledger_cert = text; }},
       {"--ledger-key", [](RunOptions& options, Text text) { options.ledger_key = text; }},
       {"--recovery", set_recovery},
+      {"--replay-log",
+       [](RunOptions& options, Text text) {
+         options.replay_log_mb = whole_number(text, 0, UINT32_MAX, "--replay-log");
+       }},
       {"--kill", [](RunOptions& options,
                     Text text) { options.faults.push_back(parse_fault(Fault::Kind::kill, text)); }},
       {"--freeze",
@@ -145,6 +149,7 @@ std::string RunOptions::help() {
   --schedule auto|K,K,...     merge group sizes (auto)
   --commit auto|every|N       commit every N rounds (auto)
   --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
+  --replay-log MB             the most that a worker keeps for replay (256; the census: any)
   --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
   --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
   --json                      the outcome as one JSON object on standard output

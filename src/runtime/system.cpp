@@ -15,6 +15,7 @@
 #include <cstring>
 #include <fstream>
 #include <iostream>
+#include <map>
 #include <sstream>
 #include <vector>
 
@@ -149,6 +150,14 @@ std::uint64_t memory_bytes() {
   const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   std::uint64_t limit = 0;
   return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(limit, physical) : physical;
+}
+
+std::uint64_t used_memory_bytes() {
+  std::map<std::string, std::uint64_t> kilobytes;
+  std::ifstream file("/proc/meminfo");
+  for (std::string name; file >> name && file >> kilobytes[name];) file.ignore(80, '\n');
+  if (!kilobytes.contains("MemAvailable:")) return memory_bytes();
+  return (kilobytes["MemTotal:"] - kilobytes["MemAvailable:"]) << 10;
 }
 
 double seconds_since_process_start() {

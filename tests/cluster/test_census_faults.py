@@ -65,3 +65,15 @@ def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
     assert job.outcome()["recoveries"] >= 1
     assert catalog.read_bytes() == expected.read_bytes()
     assert not [note for note in job.events() if note["event"].endswith("-differs")]
+
+
+@pytest.mark.parametrize("option, is_replayed", [("", True), ("--replay-log 0", False)])
+def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, option, is_replayed):
+    ocean = "--synthetic 7,4,1024,1024 --smooth 3"
+    expected, catalog = jobs.folder / "expected.csv", jobs.folder / "catalog.csv"
+    jobs.start("census", ocean, "--blocks 7,1,3,1 --processes 2 -o", expected).outcome()
+    job = jobs.start("census", ocean, "--blocks 1,1,3,1 --machines 3 --processes 1 --kill m1@3", option,
+                     "-o", catalog)
+    assert job.outcome()["recoveries"] >= 1
+    assert catalog.read_bytes() == expected.read_bytes()
+    assert any(note["event"] == "rollback" for note in job.events()) != is_replayed

@@ -153,8 +153,8 @@ TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
 
 TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
   const bw::Coords desk{16, 16, 1024, 2048};
-  EXPECT_TRUE(Stages::choose(desk, {16, 1, 8, 8}, 8).single());
-  EXPECT_FALSE(Stages::choose(desk, {1, 1, 64, 64}, 8).single());
+  EXPECT_TRUE(Stages::choose(desk, {16, 1, 8, 8}, 8).single);
+  EXPECT_FALSE(Stages::choose(desk, {1, 1, 64, 64}, 8).single);
   for (const std::int64_t smooth : {48, 65, 66, 200, 10'000}) {
     for (const std::int64_t cut : {1, 8, 1024}) {
       const Stages stages = Stages::choose(desk, {16, 1, cut, cut}, smooth);

@@ -92,12 +92,20 @@ void RimAreas::copy(Reader& reader, const Components<Encoding>& encodings, const
   }
 }
 
+Snapshots Snapshots::of(const bw::Block& block, std::int64_t batch, std::int64_t batches) {
+  const bw::Box bounds = block.bounds();
+  const auto start = [&](std::int64_t index) {
+    return bounds.lower[time_axis] + divide_up(bounds.shape()[time_axis] * index, batches);
+  };
+  return {start(batch), start(batch + 1)};
+}
+
 Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
-             const bw::Links& links) {
+             const bw::Links& links, Snapshots snapshots) {
   const bw::Box bounds = block.bounds();
   const RimAreas areas(block, links);
   Rim rim;
-  for (std::int64_t t = bounds.lower[time_axis]; t < bounds.upper[time_axis]; ++t) {
+  for (std::int64_t t = snapshots.first; t < snapshots.end; ++t) {
     const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
     areas.copy(*reader, source.encodings(t), bounds, t, rim);
   }

@@ -38,7 +38,15 @@ class RimAreas {
   std::vector<std::pair<bw::BlockId, Area>> destinations_;
 };
 
+// Those of a block's snapshots that are in one of its batches.
+struct Snapshots {
+  std::int64_t first = 0;
+  std::int64_t end = 0;
+
+  static Snapshots of(const bw::Block& block, std::int64_t batch, std::int64_t batches);
+};
+
 Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
-             const bw::Links& links);
+             const bw::Links& links, Snapshots snapshots);
 
 }  // namespace census

@@ -14,6 +14,8 @@ constexpr double negligible_ghosts = 1 << 21;  // in all blocks together
 constexpr std::int64_t narrowest_layer = 4;
 constexpr std::int64_t widest_layer = 17;
 constexpr std::int64_t most_batches = 16;
+constexpr std::int64_t batch_cells = 1 << 22;  // about 20 ms of work, and a few MB of ghosts
+constexpr std::int64_t most_single_batches = 256;
 
 const Components<Encoding> plain_floats{};
 
@@ -62,7 +64,13 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   if (reach <= widest_single_layer &&
       (share(reach) <= most_single_share ||
        share(reach) * static_cast<double>(cells.product()) <= negligible_ghosts)) {
-    return {.ghost_width = reach};
+    const std::int64_t block_cells =
+        extent(time_axis) * extent(depth_axis) * extent(y_axis) * extent(x_axis);
+    const std::int64_t batches =
+        std::min({divide_up(block_cells, batch_cells), extent(time_axis), most_single_batches});
+    return {.ghost_width = reach,
+            .batches = blocks[y_axis] * blocks[x_axis] > 1 ? batches : 1,
+            .single = true};
   }
 
   const std::int64_t batches = std::min(extent(time_axis) * extent(depth_axis), most_batches);
@@ -71,7 +79,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   std::int64_t width = widest_layer;
   while (width > narrowest_layer && share(width) > most_share) --width;
   width = divide_up(reach, divide_up(reach, width));  // no wider than that many swaps need
-  return {width, smooth / width, batches};
+  return {width, smooth / width, batches, smooth < width && batches == 1};
 }
 
 Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bounds,

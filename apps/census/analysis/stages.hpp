@@ -13,8 +13,10 @@ struct Stages {
   std::int64_t early_swaps = 0;  // each allows `ghost_width` passes, and one more swap the rest
   std::int64_t batches = 1;
 
-  // Whether there is just one swap, of cells as the file has them, and no Batch is needed.
-  bool single() const { return early_swaps == 0 && batches == 1; }
+  // Whether each batch takes just one swap, of cells as the file has them. No Batch is needed then,
+  // and there are several only for blocks of many snapshots, which would keep their neighbors
+  // waiting.
+  bool single = false;
 
   static Stages choose(const bw::Coords& cells, const bw::Coords& blocks, std::int64_t smooth);
 };

@@ -46,6 +46,8 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
                     .schedule = options.schedule,
                     .commit_every = options.commit_every,
                     .recovery = options.recovery};
+  if (options.replay_log_mb)
+    settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
   if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins
   return settings;
 }

@@ -2,9 +2,11 @@
 
 // The memory that all the workers of a host have for their replay logs. Hot blocks send many times
 // what the others do, so a worker may go beyond its even share for as long as the pool lasts.
+// Beyond the pool, a log may go on growing only while the host has memory to spare.
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 namespace bw {
@@ -12,8 +14,12 @@ namespace bw {
 class LogPool {
  public:
   // `claims` has a place for each worker of the host, in memory that they share.
-  LogPool(std::uint64_t bytes, std::span<std::atomic<std::uint64_t>> claims, std::size_t worker)
-      : bytes_(bytes), claims_(claims), worker_(worker) {
+  LogPool(std::uint64_t bytes, std::span<std::atomic<std::uint64_t>> claims, std::size_t worker,
+          std::function<bool()> has_spare_memory)
+      : bytes_(bytes),
+        claims_(claims),
+        worker_(worker),
+        has_spare_memory_(std::move(has_spare_memory)) {
     claims_[worker_] = 0;  // that of an earlier life
   }
 
@@ -26,16 +32,21 @@ class LogPool {
     if (rounded < before || rounded <= bytes_ / claims_.size()) return true;
     std::uint64_t total = 0;
     for (const auto& claim : claims_) total += claim;
-    return total <= bytes_;
+    if (total <= bytes_) return true;
+    const bool must_ask = rounded / spare_step_bytes != before / spare_step_bytes || !was_spare_;
+    return !must_ask || (was_spare_ = has_spare_memory_());
   }
 
  private:
   static constexpr std::uint64_t step_bytes = 256 << 10;
+  static constexpr std::uint64_t spare_step_bytes = 16 << 20;  // asking takes a system call
 
   std::uint64_t bytes_;
   std::span<std::atomic<std::uint64_t>> claims_;
   std::size_t worker_;
+  std::function<bool()> has_spare_memory_;
   std::uint64_t claimed_ = 0;
+  bool was_spare_ = false;
 };
 
 }  // namespace bw
