@@ -58,7 +58,9 @@ void Residents::on_epoch(const Decomposition& decomposition, const Placement& pl
 
   slowest_ =
       blocks_.empty() ? next : std::ranges::min_element(blocks_, {}, &Resident::round)->round;
+  const bool is_under_way = std::ranges::any_of(blocks_, &Resident::loaded);
   for (Resident& block : blocks_) {
+    if (is_under_way && placement.find(block.id).since > known) block.is_latecomer = true;
     const std::size_t lead = block.round.value - slowest_.value;
     if (lead >= blocks_in_round_.size()) blocks_in_round_.resize(lead + 1);
     ++blocks_in_round_[lead];
@@ -86,7 +88,7 @@ Resident* Residents::find(BlockId block) {
 void Residents::wake(Resident& block, bool first) {
   if (std::exchange(block.queued, true)) return;
   if (!block.loaded()) {
-    loadable_.push_back(&block);
+    (block.is_latecomer ? late_ : loadable_).push_back(&block);
   } else if (first) {
     urgent_.push_back(&block);
   } else {
@@ -107,6 +109,9 @@ Resident* Residents::next() {
   if (!urgent_.empty()) {
     block = urgent_.back();
     urgent_.pop_back();
+  } else if (!late_.empty()) {
+    block = late_.front();
+    late_.pop_front();
   } else if (!runnable_.empty()) {
     block = by_rank_[static_cast<std::uint32_t>(runnable_.top())];
     runnable_.pop();

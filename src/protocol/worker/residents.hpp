@@ -48,6 +48,7 @@ struct Resident {
   Mailbox mailbox;
   BlockHeat heat;
   Bytes saved;
+  bool is_latecomer = false;  // has joined blocks that were under way, and must catch up
 
   bool loaded() const { return phase > Phase::unloaded; }
 };
@@ -67,11 +68,13 @@ class Residents {
   // waiting for them, and the lowest in Morton order first among them. That takes a corner of the
   // grid through several rounds while it is in the cache, and neighboring workers through the same
   // corner together. A block that carries a partial value goes `first` of all, so that values are
-  // folded as they are made, and do not pile up.
+  // folded as they are made, and do not pile up. Latecomers are loaded at once: their replay
+  // keeps several workers in step, and the blocks that were here already can fill its waits.
   void wake(Resident& block, bool first = false);
   Resident* next();
   bool idle() const {
-    return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty();
+    return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty() &&
+           late_.empty();
   }
 
   // Queues a block behind all other work, and by `rank` among its like. True once its turn has
@@ -100,6 +103,7 @@ class Residents {
   // Each is a band of rounds in its upper half, and a rank in its lower.
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> runnable_;
   std::deque<Resident*> loadable_;
+  std::deque<Resident*> late_;
   std::set<std::pair<std::uint32_t, Resident*>> in_line_;
   const Resident* has_turn_ = nullptr;
   std::vector<Resident*> parked_;
