@@ -1,4 +1,7 @@
 #!/bin/bash
 # The audit of docs/audit.md: recorded jobs under random faults, checked against each promise. Needs root.
-# Takes the options of trials.py, such as --first 7 --count 1 --keep for one job again.
-exec /usr/bin/python3 "$(dirname "$0")/../audit/trials.py" "$@"
+# With options, such as --first 7 --count 1 --keep for one job again, it runs only trials.py.
+set -e
+audit=$(dirname "$0")/../audit
+/usr/bin/python3 "$audit/trials.py" "$@"
+[ $# -gt 0 ] || /usr/bin/python3 "$audit/rehearsal.py"
