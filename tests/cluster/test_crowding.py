@@ -19,10 +19,16 @@ class Funnel:
 
 
 def start_crowded(cluster, queue_bytes):
-    for machine in cluster.build(Funnel(), machines=16):
+    """The receiver is the coordinator too, which is the harder case."""
+    receiver, *senders = cluster.build(Funnel(), machines=16)
+    for machine in cluster:
         cluster.network.narrow(machine.host, 10, queue_bytes)
     cluster.release()
-    return cluster.start()
+    receiver.start()
+    assert cluster.coordinator() is receiver
+    for sender in senders:
+        sender.start()
+    return cluster
 
 
 @either_queue
