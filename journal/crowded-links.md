@@ -59,3 +59,8 @@ With a short queue the time over the minimum is TCP's own backing off, which we 
   tests that have no crowding noted some.
 - A queue that is full at once, in front of the coordinator, can still cost one eviction, as can one that is fed only by
   workers that are inside long callbacks. In the simulator it never cost a second.
+
+## A slow disk, likewise
+A node wrote its log on the thread that sends heartbeats, so a disk that hung a write would have got it evicted. We found
+this by reading, and never saw it happen. The log now has a thread. A note waits up to 20 ms to be written, and not at
+all while an earlier one is still waiting.

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <future>
 #include <string_view>
 
 #include "runtime/system.hpp"
+#include "storage/io_thread.hpp"
 
 namespace bw {
 
@@ -13,13 +15,28 @@ class EventLog {
  public:
   EventLog(fs::path path, std::string author);
 
-  void write(std::string_view event, std::string_view detail);
+  using Time = std::chrono::system_clock::time_point;
+  void write(std::string_view event, std::string_view detail, Time at = Time::clock::now());
 
  private:
   fs::path path_;
   std::string author_;
   Fd file_;  // opened by the first note, since most workers make none
   std::uint64_t bytes_left_ = std::uint64_t{64} << 20;
+};
+
+// For a node, whose heartbeats must not wait for a disk. A note is written before `write` returns
+// unless the disk is slow, so that one which comes just before a death is still there.
+class BackgroundLog {
+ public:
+  BackgroundLog(fs::path path, std::string author);
+
+  void write(std::string_view event, std::string_view detail);
+
+ private:
+  std::shared_ptr<EventLog> log_;
+  storage::IoThread thread_;
+  std::future<void> last_written_;
 };
 
 }  // namespace bw

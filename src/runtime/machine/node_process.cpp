@@ -154,7 +154,7 @@ class NodeProcess final : public NodeHost {
   bool has_own_launcher_;
   std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   NodeInfo self_;
-  EventLog log_;
+  BackgroundLog log_;
   SharedArray<LagGauge> lag_{1};
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
