@@ -26,8 +26,9 @@ using Rows = std::vector<Words>;
 
 constexpr Word least_blocks = 30;
 constexpr Word array_length = 37;  // which no group divides evenly
+constexpr Word flood_bytes = 1 << 20;
 constexpr Word hot_blocks = 4;
-constexpr Word laps_in_one_place = 12;  // then other blocks are the hot ones
+constexpr Word laps_in_one_place = 24;  // then other blocks are the hot ones
 
 Word blocks = least_blocks;
 bool is_fickle = false;
@@ -249,6 +250,15 @@ void declare_merges(bw::Job<Cell>& job) {
   declare_sums(job);
 }
 
+// Now and then every block sends much to one, which fills its link if that is capped.
+void declare_flood(bw::Job<Cell>& job) {
+  const auto is_due = [](const bw::Moment& now) { return now.iteration() % 36 == 20; };
+  job.when(is_due, [&] {
+    job.merge([](Cell&) { return Words(flood_bytes / sizeof(Word)); }, [](Words&, const Words&) {},
+              {.schedule = {static_cast<std::uint32_t>(blocks)}});
+  });
+}
+
 void work(Cell& cell, const bw::Block& block, Word laps) {
   cell.is_hot =
       block.id().value / hot_blocks == cell.lap / laps_in_one_place * 3 % (blocks / hot_blocks);
@@ -287,6 +297,7 @@ void run(int argc, char** argv) {
     job.each([=](Cell& cell, const bw::Block& block) { work(cell, block, laps); });
     declare_exchanges(job);
     declare_merges(job);
+    if (blocks > least_blocks) declare_flood(job);
   });
   const auto last = job.merge(offer("offer-last"), concatenate);
   const auto gathered = job.gather([](Cell& cell, const bw::Block& block) {

@@ -16,6 +16,7 @@ from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
 
 EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
+ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
 LONGEST_STALL_SECONDS = 45
 LEAST = {"faults": 100, "struck while: blocks were moving": 10, "paths: replay": 1, "paths: rollback": 1}
@@ -33,7 +34,7 @@ def record_of(name, gathered):
 def tell_story(record):
     """The faults, what status showed and the system's own log, by time."""
     lines = [(event["time"], f"{event['by']} {event['event']} {event['detail']}") for event in record.events
-             if event["event"] not in ["round", "cut", "connection-broke"]]
+             if event["event"] not in ROUTINE]
     for fault in record.faults():
         lines += [(fault["time"], f"FAULT {fault['name']} {' '.join(fault['machines'])}"),
                   (fault["until"], f"MENDED {fault['name']}")]
