@@ -4,7 +4,7 @@
 //
 // fickle: callbacks are not deterministic. one-off: the input is different each time it is read.
 // BLOCKS is 30 times a power of two. The last lap waits while RECORD/hold exists, and all work
-// takes four times as long while RECORD/slow does.
+// takes longer while RECORD/slow does.
 
 #include <bit>
 #include <blockwork/blockwork.hpp>
@@ -27,12 +27,15 @@ using Rows = std::vector<Words>;
 constexpr Word least_blocks = 30;
 constexpr Word array_length = 37;  // which no group divides evenly
 constexpr Word flood_bytes = 1 << 20;
-constexpr Word hot_blocks = 4;
-constexpr Word laps_in_one_place = 24;  // then other blocks are the hot ones
+constexpr std::int64_t turns_in_a_hot_spell = 30;
+constexpr Word laps_in_one_place = 3;  // then other blocks are the hot ones
 
 Word blocks = least_blocks;
 bool is_fickle = false;
 std::string record;
+
+// For many machines: the hot spot drifts, and one link is flooded now and then.
+bool is_wide() { return blocks > least_blocks; }
 
 Word mix(Word seed, Word word) {
   seed = (seed ^ word) * 0xff51afd7ed558ccd + 0x9e3779b97f4a7c15;
@@ -137,6 +140,21 @@ void take(const char* step, Cell& cell, const bw::Block& block, const Rows& rows
   for (const Words& row : rows) entry.add(row);
 }
 
+void toil(const Cell& cell) {
+  if (std::filesystem::exists(record + "/slow")) std::this_thread::sleep_for(15ms);
+  std::this_thread::sleep_for(cell.is_hot ? 80ms : 5ms);
+}
+
+// Blocks move only for a cost that holds in every turn of a loop, the innermost included.
+void declare_hot_spell(bw::Job<Cell>& job, const auto& exchange) {
+  const auto turn = [&] {
+    job.each([](Cell& cell) { toil(cell); });
+    exchange();
+  };
+  job.when([](const bw::Moment& now) { return now.iteration() % laps_in_one_place == 0; },
+           [&] { job.repeat(turns_in_a_hot_spell, turn); });
+}
+
 void declare_exchanges(bw::Job<Cell>& job) {
   // Links that are one-way, far, and to the block itself.
   const bw::Links links(blocks, [](bw::BlockId id) {
@@ -149,7 +167,9 @@ void declare_exchanges(bw::Job<Cell>& job) {
       for (Word n = cell.absorb(1) % 3; n > 0; --n) post(entry, cell, outbox, to.value, block);
     }
   };
-  job.repeat(2, [&] { job.exchange<Words>(links, talk, receiver("hear")); });
+  const auto converse = [&] { job.exchange<Words>(links, talk, receiver("hear")); };
+  job.repeat(2, converse);
+  if (is_wide()) declare_hot_spell(job, converse);
 
   const auto whisper = [](Cell& cell, bw::Outbox<Words>& outbox, const bw::Block& block) {
     Entry entry("whisper", cell, block);
@@ -176,7 +196,7 @@ void declare_exchanges(bw::Job<Cell>& job) {
 }
 
 std::vector<std::uint32_t> widened(std::vector<std::uint32_t> schedule) {
-  if (blocks > least_blocks) schedule.push_back(blocks / least_blocks);
+  if (is_wide()) schedule.push_back(blocks / least_blocks);
   return schedule;
 }
 
@@ -252,7 +272,7 @@ void declare_merges(bw::Job<Cell>& job) {
 
 // Now and then every block sends much to one, which fills its link if that is capped.
 void declare_flood(bw::Job<Cell>& job) {
-  const auto is_due = [](const bw::Moment& now) { return now.iteration() % 36 == 20; };
+  const auto is_due = [](const bw::Moment& now) { return now.iteration() % 12 == 9; };
   job.when(is_due, [&] {
     job.merge([](Cell&) { return Words(flood_bytes / sizeof(Word)); }, [](Words&, const Words&) {},
               {.schedule = {static_cast<std::uint32_t>(blocks)}});
@@ -260,10 +280,9 @@ void declare_flood(bw::Job<Cell>& job) {
 }
 
 void work(Cell& cell, const bw::Block& block, Word laps) {
-  cell.is_hot =
-      block.id().value / hot_blocks == cell.lap / laps_in_one_place * 3 % (blocks / hot_blocks);
-  const int slowness = std::filesystem::exists(record + "/slow") ? 4 : 1;
-  std::this_thread::sleep_for(slowness * (cell.is_hot ? 80ms : 5ms));
+  const Word id = block.id().value;
+  cell.is_hot = is_wide() ? id * 5 / blocks == cell.lap / laps_in_one_place % 5 : id < 4;
+  toil(cell);
   while (cell.lap + 1 == laps && std::filesystem::exists(record + "/hold")) {
     std::this_thread::sleep_for(10ms);
   }
@@ -297,7 +316,7 @@ void run(int argc, char** argv) {
     job.each([=](Cell& cell, const bw::Block& block) { work(cell, block, laps); });
     declare_exchanges(job);
     declare_merges(job);
-    if (blocks > least_blocks) declare_flood(job);
+    if (is_wide()) declare_flood(job);
   });
   const auto last = job.merge(offer("offer-last"), concatenate);
   const auto gathered = job.gather([](Cell& cell, const bw::Block& block) {

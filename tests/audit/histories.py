@@ -11,7 +11,7 @@ import re
 import struct
 
 ARRAY_LENGTH = 37
-LAP = ("work talk hear talk hear whisper (overhear whisper )*scatter gather show see "
+LAP = ("work (talk hear ){2}((talk hear ){30})?whisper (overhear whisper )*scatter gather show see "
        "offer take (aside )?offer-scan take-scan offer-array take-array offer-spread take-spread (addend sum )+")
 SENDER_OF = {"hear": "talk", "overhear": "whisper", "gather": "scatter"}
 

@@ -180,7 +180,7 @@ def parse_options():
     parser.add_argument("--until", type=float, required=True, help="the Unix time after which nothing new begins")
     parser.add_argument("--seed", type=int, required=True, help="one that this ledger has not seen")
     parser.add_argument("--first-port", type=int, default=7000, help=f"of {len(LANES) * PORTS_IN_A_LANE}")
-    parser.add_argument("--laps", type=int, default=72, help="of the audit's own job")
+    parser.add_argument("--laps", type=int, default=15, help="of the audit's own job")
     parser.add_argument("--ocean", default="4,16,1024,2048", help="the size of the census")
     parser.add_argument("--gap-seconds", type=float, default=7, help="between the faults of one lane")
     parser.add_argument("--without-cuts", action="store_true", help="where nft does not work")
