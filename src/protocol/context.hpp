@@ -8,15 +8,6 @@
 
 namespace bw {
 
-// How slow the job's most crowded link has lately been. Zero while that is tolerable.
-struct Lag {
-  std::chrono::milliseconds here{};  // as this machine has measured it
-  Time here_until{};
-  std::chrono::milliseconds anywhere{};  // as the coordinator has gathered it
-
-  Duration worst() const { return std::max(here, anywhere); }
-};
-
 // What every piece of a node shares, the coordinator included.
 struct NodeContext {
   const detail::Plan& plan;
@@ -33,8 +24,10 @@ struct NodeContext {
   Duration slowest_answer{};
   Time slowest_answer_at{};
 
-  Lag lag{};
-  Duration stretched(Duration wait) const { return pace::stretched(wait, lag.worst()); }
+  Crowding crowding_here{};      // as this machine has measured it
+  Crowding crowding_anywhere{};  // as the coordinator has gathered it
+  Crowding crowding() const { return worse(crowding_here, crowding_anywhere); }
+  Duration stretched(Duration wait) const { return pace::stretched(wait, crowding().lag()); }
   Duration longest_silence() const { return stretched(pace::silence); }
 
   void wind_clock() {

@@ -108,10 +108,10 @@ class NodeHost : public Host {
   // Also to the node itself.
   virtual void send(const Address& node, Lane lane, NodeMessage message) = 0;
 
-  // The longest that this machine's packets have taken to reach a live peer, since the last call.
-  virtual Duration take_measured_lag() = 0;
-  // The machine's connections are to bear this lag before they break.
-  virtual void allow_for_lag(Duration lag) = 0;
+  // The worst that this machine's connections have met since the last call.
+  virtual Crowding take_measured_crowding() = 0;
+  // They are to bear this much before they break.
+  virtual void allow_for(Crowding crowding) = 0;
 
   // Kills any earlier workers, of which nothing more is heard. The new ones can be told and
   // connected to at once.

@@ -163,6 +163,19 @@ struct Pieces {
   std::uint64_t bytes = 0;
 };
 
+// What is known of full links: on one machine, or the worst of the whole job.
+struct Crowding {
+  std::uint32_t lag_ms = 0;  // how long packets take to arrive; 0 while that is tolerable
+  bool backed_up = false;    // bulk traffic is moving, but slower than it is sent
+
+  Duration lag() const { return std::chrono::milliseconds(lag_ms); }
+  friend bool operator==(const Crowding&, const Crowding&) = default;
+};
+
+inline Crowding worse(const Crowding& a, const Crowding& b) {
+  return {std::max(a.lag_ms, b.lag_ms), a.backed_up || b.backed_up};
+}
+
 // A node's heartbeat to the coordinator.
 struct Report {
   NodeInfo node;
@@ -185,7 +198,7 @@ struct Report {
   bool takes_copies = true;  // it may, though a damaged blob has spoiled its own part
   bool save_soon = false;
   std::vector<Crash> crashes;
-  std::uint32_t lag_ms = 0;  // that this machine has lately measured, if it is more than tolerable
+  Crowding crowding{};  // as this machine has lately measured it
 };
 
 // Asks a node to become a holder of a part.
@@ -212,8 +225,8 @@ struct Directive {
   Boot to;
   Cut cut;
   std::vector<Errand> errands;
-  bool powerless = false;    // the coordinator cannot reach the ledger
-  std::uint32_t lag_ms = 0;  // the worst that any machine reports
+  bool powerless = false;  // the coordinator cannot reach the ledger
+  Crowding crowding{};     // the worst that any machine reports
 };
 
 // From a node that cannot hear the coordinator, to one that might replace it.

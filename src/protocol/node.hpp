@@ -41,7 +41,7 @@ class Node {
   void on_directive(Directive directive);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
-  void gauge_lag();
+  void gauge_crowding();
   void begin_life();
   void give_orders();
   Report make_report() const;
@@ -66,6 +66,8 @@ class Node {
   Cut cut_;
   std::map<Address, Outage> outages_;  // of the bulk lane
   std::optional<std::uint64_t> save_after_commits_;
+  Time lag_until_{};
+  Time backed_up_until_{};
   Report reported_;
   Time reported_at_{};
 };

@@ -146,3 +146,23 @@ def test_a_death_while_there_is_no_quorum(cluster, load):
     assert_no_answer_from([machine for machine in cluster if machine is not dead])
     heal()
     assert dead.name not in alive(cluster.finish())
+
+
+@either_victim
+@pytest.mark.parametrize("way", ["input", "output"])
+def test_a_black_hole_for_large_packets_is_not_taken_for_a_crowd(cluster, drill, victim, way):
+    """As when jumbo frames are set on some ports only. Heartbeats and new connections get through."""
+    cluster.build(drill, machines=5).start().wait_for_commit()
+    harmed = victim(cluster)
+    peers = ", ".join(host.address for host in cluster.hosts_besides(harmed))
+    harmed.host.run("nft -f -", input=f"""table ip hole {{
+        chain large {{
+            type filter hook {way} priority 0
+            ip {"saddr" if way == "input" else "daddr"} {{ {peers} }} meta length > 1000 drop
+        }}
+    }}""")
+    began = time.time()
+    cluster.release()
+    cluster.wait_for(lambda status: status["recoveries"] > 0)
+    assert cluster.events("replay", "rollback")[0]["time"] - began < 45, "docs/promises.md allows 40 s"
+    cluster.finish()

@@ -25,7 +25,7 @@ class Connection : public testing::Test {
   }
 
   void dial(const Secret& secret, const std::string& name) {
-    dialer_ = Dialer::dial(our_io_, secret, lag_, {endpoint_, name, 1, 500ms, 500ms},
+    dialer_ = Dialer::dial(our_io_, secret, gauge_, {endpoint_, name, 1, 500ms, 500ms},
                            [this](std::string_view why) { broken_ = why; });
     dialer_->send(make_frame(secret.job(), Bytes::copy_of("first")));
   }
@@ -42,7 +42,7 @@ class Connection : public testing::Test {
 
   Secret secret_ = new_secret();
   Secret other_secret_ = new_secret();
-  LagGauge lag_{};
+  CrowdingGauge gauge_{};
   asio::io_context our_io_, their_io_;
   Fd listening_ = listen_on("127.0.0.1", {});
   Endpoint endpoint_ = bound_endpoint(listening_.get());

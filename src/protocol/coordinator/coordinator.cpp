@@ -87,7 +87,7 @@ void Coordinator::tick() {
 void Coordinator::decide() {
   has_news_ = false;
   decided_at_ = context_.now;
-  context_.lag.anywhere = roll_.worst_lag();
+  context_.crowding_anywhere = roll_.worst_crowding();
   if (!record().ending && ledger_.can_propose()) {
     if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
   }
@@ -162,7 +162,7 @@ void Coordinator::direct(Contact& contact) {
 
   Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut_};
   directive.powerless = ledger_.silent();
-  directive.lag_ms = context_.lag.anywhere.count();
+  directive.crowding = context_.crowding_anywhere;
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
   const bool is_new_version = contact.told.version != directive.version;
   if (!is_new_version && contact.told.cut == cut_ && contact.told.errands == directive.errands &&

@@ -74,12 +74,12 @@ bool Roll::present(const Contact& contact) const {
   return contact.report && time_left(contact) > Duration::zero();
 }
 
-std::chrono::milliseconds Roll::worst_lag() const {
-  std::uint32_t worst_ms = 0;
+Crowding Roll::worst_crowding() const {
+  Crowding worst;
   for (const auto& [name, contact] : contacts_) {
-    if (present(contact)) worst_ms = std::max(worst_ms, contact.report->lag_ms);
+    if (present(contact)) worst = worse(worst, contact.report->crowding);
   }
-  return std::chrono::milliseconds(worst_ms);
+  return worst;
 }
 
 bool Roll::hopeless(const Contact& contact) const {

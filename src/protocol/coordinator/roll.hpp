@@ -51,7 +51,7 @@ class Roll {
   const Contacts& contacts() const { return contacts_; }
   const Contact& of(const Member& member) const { return contacts_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
-  std::chrono::milliseconds worst_lag() const;
+  Crowding worst_crowding() const;
 
   // It has reported, and lately.
   bool present(const Contact& contact) const;

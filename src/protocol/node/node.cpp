@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration between_progress_reports = 50ms;
 constexpr std::size_t crashes_remembered = 8;
 constexpr Duration lag_remembered_at_least = 20s;
+constexpr Duration backlog_remembered = 1500ms;
 
 // Connections for copies that keep breaking for this long, with no long gap, are a cut.
 constexpr Duration outage_is_cut_after = 3s;
@@ -18,7 +19,7 @@ constexpr Duration outage_ends_after = 15s;
 bool is_news(const Report& now, const Report& before) {
   const auto key = [](const Report& r) {
     return std::tuple(r.life, r.version, r.deaf, r.parts.has_value(), r.result.has_value(),
-                      r.checking, r.store_failing, r.save_soon, r.unreachable.size(), r.lag_ms);
+                      r.checking, r.store_failing, r.save_soon, r.unreachable.size(), r.crowding);
   };
   return key(now) != key(before) || now.holds != before.holds || now.needs != before.needs ||
          is_news(now.progress, before.progress);
@@ -44,7 +45,7 @@ void Node::start() {
 void Node::tick() {
   context_.wind_clock();
   if (record().ending) return;
-  gauge_lag();
+  gauge_crowding();
   succession_.tick();
   keeper_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
@@ -55,18 +56,20 @@ void Node::tick() {
   report();
 }
 
-// It is remembered for as long as the job had run, since a recovery may take that long to come back
-// to the round that crowded the link.
-void Node::gauge_lag() {
-  Lag& lag = context_.lag;
-  if (context_.now > lag.here_until) lag.here = {};
-  const Duration measured = std::min(context_.host.take_measured_lag(), pace::longest_lag);
-  if (measured > pace::tolerable_lag && measured >= lag.here) {
-    if (lag.here == 0ms) context_.host.note("lag", "a link is crowded, so waits are lengthened");
-    lag.here = std::chrono::floor<std::chrono::milliseconds>(measured);
-    lag.here_until = context_.now + std::max(context_.now, lag_remembered_at_least);
+// A lag is remembered for as long as the job had run, since a recovery may take that long to come
+// back to the round that crowded the link.
+void Node::gauge_crowding() {
+  const Crowding measured = context_.host.take_measured_crowding();
+  Crowding& here = context_.crowding_here;
+  if (measured.backed_up) backed_up_until_ = context_.now + backlog_remembered;
+  here.backed_up = context_.now < backed_up_until_;
+  if (context_.now > lag_until_) here.lag_ms = 0;
+  if (measured.lag() > pace::tolerable_lag && measured.lag_ms >= here.lag_ms) {
+    if (here.lag_ms == 0) context_.host.note("lag", "a link is crowded, so waits are lengthened");
+    here.lag_ms = measured.lag_ms;
+    lag_until_ = context_.now + std::max(context_.now, lag_remembered_at_least);
   }
-  context_.host.allow_for_lag(lag.worst());
+  context_.host.allow_for(context_.crowding());
 }
 
 void Node::on_message(NodeMessage message) {
@@ -152,7 +155,7 @@ void Node::on_directive(Directive directive) {
   const std::pair stamp(directive.version, directive.serial);
   if (directive.version != record().version || stamp <= directive_seen_ || record().ending) return;
   directive_seen_ = stamp;
-  context_.lag.anywhere = std::chrono::milliseconds(directive.lag_ms);
+  context_.crowding_anywhere = directive.crowding;
   succession_.on_coordinator_heard(directive.powerless);
   keeper_.on_errands(directive.errands);
   if (std::exchange(cut_, directive.cut) != directive.cut) give_orders();
@@ -259,7 +262,7 @@ Report Node::make_report() const {
   report.takes_copies = keeper_.writable();
   report.save_soon = save_after_commits_ == record().tally.commits;
   report.crashes = crashes_;
-  report.lag_ms = context_.lag.here.count();
+  report.crowding = context_.crowding_here;
   return report;
 }
 

@@ -53,7 +53,7 @@ class NodeProcess final : public NodeHost {
         ledger_(open_ledger(job.ledger, post())),
         listener_(io_, job.secret, node_name(self_.address), std::move(listening),
                   [this](const Bytes& body) { node_.on_message(from_bytes<NodeMessage>(body)); }),
-        workers_(io_, job, machine, lag_[0],
+        workers_(io_, job, machine, gauge_[0],
                  {[this](std::uint16_t slot, FromWorker message) {
                     node_.on_worker_message(slot, std::move(message));
                   },
@@ -74,8 +74,8 @@ class NodeProcess final : public NodeHost {
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   Ledger& ledger() override { return *ledger_; }
-  Duration take_measured_lag() override { return lag_[0].measured.exchange({}); }
-  void allow_for_lag(Duration lag) override { lag_[0].allowed = lag; }
+  Crowding take_measured_crowding() override { return gauge_[0].take_measured(); }
+  void allow_for(Crowding crowding) override { gauge_[0].allow_for(crowding); }
   Crew start_workers(Life life) override { return workers_.start(life); }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
   void refuse(Failure why) override { notify(notice_socket_, {.refusal = std::move(why)}); }
@@ -116,7 +116,7 @@ class NodeProcess final : public NodeHost {
                                 .stream = self_.boot.value + static_cast<std::uint64_t>(lane),
                                 .connect_patience = 1250ms,
                                 .patience = lane == Lane::control ? 1500ms : 3000ms};
-    return Dialer::dial(io_, job_.secret, lag_[0], target, [this, node, lane](std::string_view) {
+    return Dialer::dial(io_, job_.secret, gauge_[0], target, [this, node, lane](std::string_view) {
       dialers_.erase({node, lane});
       node_.on_broken(node, lane);
     });
@@ -155,7 +155,7 @@ class NodeProcess final : public NodeHost {
   std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   NodeInfo self_;
   BackgroundLog log_;
-  SharedArray<LagGauge> lag_{1};
+  SharedArray<CrowdingGauge> gauge_{1};
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;

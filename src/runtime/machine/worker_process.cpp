@@ -28,11 +28,11 @@ constexpr Clock::duration spin = 100us;
 class WorkerProcess final : public WorkerHost {
  public:
   WorkerProcess(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, LagGauge& lag)
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge)
       : job_(job),
         life_(life),
         vitals_(vitals),
-        lag_(lag),
+        gauge_(gauge),
         tripwires_(job.tripwires),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
@@ -120,7 +120,7 @@ class WorkerProcess final : public WorkerHost {
     const Endpoint endpoint =
         life == life_ ? local_endpoint(name)
                       : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
-    return Dialer::dial(io_, job_.secret, lag_, {endpoint, name, stream_},
+    return Dialer::dial(io_, job_.secret, gauge_, {endpoint, name, stream_},
                         [this, life, slot, peer = machine.node.name](std::string_view why) {
                           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
                           dialers_.erase({life, slot});
@@ -131,7 +131,7 @@ class WorkerProcess final : public WorkerHost {
   const JobSetup& job_;
   Life life_;
   Vitals& vitals_;
-  LagGauge& lag_;
+  CrowdingGauge& gauge_;
   std::span<const Tripwire> tripwires_;
   EventLog log_;
   LogPool log_pool_;
@@ -178,7 +178,7 @@ std::string worker_name(Life life, std::uint16_t slot) {
 }
 
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, LagGauge& lag) {
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge) {
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
   vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
@@ -188,7 +188,7 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   vitals.in_callback = false;
   keep_freed_memory();
   const BufferCache buffers;
-  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, lag).run();
+  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge).run();
 }
 
 }  // namespace bw

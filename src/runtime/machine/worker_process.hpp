@@ -27,6 +27,6 @@ std::string worker_name(Life life, std::uint16_t slot);
 
 // The whole of a worker process. Returns when its node has gone.
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, LagGauge& lag);
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge);
 
 }  // namespace bw

@@ -15,8 +15,8 @@ constexpr Duration longest_unexplained_stillness = 20s;
 }  // namespace
 
 Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
-                 LagGauge& lag, Handlers handlers)
-    : io_(io), job_(job), machine_(machine), lag_(lag), handlers_(std::move(handlers)) {}
+                 CrowdingGauge& gauge, Handlers handlers)
+    : io_(io), job_(job), machine_(machine), gauge_(gauge), handlers_(std::move(handlers)) {}
 
 Crew Workers::start(Life life) {
   kill_all();
@@ -40,7 +40,7 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
                         listen_on(network.listen, {network.first_port, network.last_port}),
                         listen_on(local_endpoint(worker_name(life_, slot)))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
-    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], lag_);
+    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_);
   });
   machine_.pids[1 + slot] = pid;
 

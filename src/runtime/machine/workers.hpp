@@ -14,8 +14,8 @@ class Workers {
     std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
   };
 
-  Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine, LagGauge& lag,
-          Handlers handlers);
+  Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+          CrowdingGauge& gauge, Handlers handlers);
 
   Crew start(Life life);  // in place of any earlier life
   void tell(std::uint16_t slot, const ToWorker& message);
@@ -39,7 +39,7 @@ class Workers {
   asio::io_context& io_;
   const JobSetup& job_;
   const MachineSetup& machine_;
-  LagGauge& lag_;
+  CrowdingGauge& gauge_;
   Handlers handlers_;
   Life life_;
   SharedArray<Vitals> vitals_{0};

@@ -10,14 +10,15 @@ constexpr Clock::duration longest_redial_delay = 500ms;
 
 }  // namespace
 
-std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret, LagGauge& lag,
-                                     Target target, OnBroken on_broken) {
-  auto dialer = std::make_shared<Dialer>(io, secret, lag, std::move(target), std::move(on_broken));
+std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
+                                     CrowdingGauge& gauge, Target target, OnBroken on_broken) {
+  auto dialer =
+      std::make_shared<Dialer>(io, secret, gauge, std::move(target), std::move(on_broken));
   dialer->connect();
   return dialer;
 }
 
-Dialer::Dialer(asio::io_context& io, const Secret& secret, LagGauge& lag, Target target,
+Dialer::Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, Target target,
                OnBroken on_broken)
     : secret_(secret),
       target_(std::move(target)),
@@ -26,7 +27,7 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, LagGauge& lag, Target
       channel_(std::make_shared<Channel>(io, secret.job())),
       redial_timer_(io),
       watch_timer_(io),
-      path_(target_.endpoint, lag) {}
+      path_(target_.endpoint, gauge) {}
 
 void Dialer::send(Frame frame, Haste haste) {
   channel_->send(std::move(frame), haste);

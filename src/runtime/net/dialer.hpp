@@ -23,9 +23,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   // Runs at most once, from the io_context, and never after close().
   using OnBroken = std::function<void(std::string_view why)>;
 
-  static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret, LagGauge& lag,
-                                      Target target, OnBroken on_broken);
-  Dialer(asio::io_context& io, const Secret& secret, LagGauge& lag, Target target,
+  static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret,
+                                      CrowdingGauge& gauge, Target target, OnBroken on_broken);
+  Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, Target target,
          OnBroken on_broken);
 
   void send(Frame frame, Haste haste = Haste::at_once);

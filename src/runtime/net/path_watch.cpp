@@ -10,6 +10,7 @@ namespace bw {
 namespace {
 
 constexpr int knocks_for_each_patience = 12;
+constexpr int least_backlog_bytes = 32 << 10;
 
 // Knocks that are answered only after a longer gap show a cut that has healed, and no crowding.
 constexpr Clock::duration longest_gap_between_answers = 750ms;
@@ -31,13 +32,29 @@ bool is_unanswered(const tcp_info& info) {
 
 }  // namespace
 
+void CrowdingGauge::measure(Clock::duration lag) {
+  const auto lag_ms = static_cast<std::uint32_t>(std::min(lag, pace::longest_lag) / 1ms);
+  std::uint32_t worst_ms = lag_here_ms_;
+  while (lag_ms > worst_ms && !lag_here_ms_.compare_exchange_weak(worst_ms, lag_ms)) {
+  }
+}
+
+void CrowdingGauge::allow_for(Crowding crowding) {
+  lag_anywhere_ms_ = crowding.lag_ms;
+  backed_up_anywhere_ = crowding.backed_up;
+}
+
+Crowding CrowdingGauge::worst() const {
+  return worse({lag_here_ms_, backed_up_here_}, {lag_anywhere_ms_, backed_up_anywhere_});
+}
+
 PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
   if (!info) return Path::idle;  // a Unix socket cannot be cut
 
   // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
   in_flight_ = info->tcpi_unacked > 0 ? in_flight_ + look_interval : Clock::duration();
-  measure(std::min<Clock::duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
+  gauge_.measure(std::min<Clock::duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
 
   if (is_unanswered(*info)) {
     unanswered_ += look_interval;
@@ -49,6 +66,7 @@ PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
   forgive();
   int waiting_bytes = 0;
   ioctl(socket.native_handle(), SIOCOUTQ, &waiting_bytes);
+  if (in_flight_ > look_interval && waiting_bytes >= least_backlog_bytes) gauge_.measure_backlog();
   return waiting_bytes > 0 ? Path::busy : Path::idle;
 }
 
@@ -80,17 +98,13 @@ void PathWatch::hear_knocks() {
     }
     return true;
   });
-  measure(starved_ / 2);  // which lets a heartbeat starve a little longer than this has
-}
-
-void PathWatch::measure(Clock::duration lag) {
-  Clock::duration worst = gauge_.measured;
-  while (lag > worst && !gauge_.measured.compare_exchange_weak(worst, lag)) {
-  }
+  // With no crowd anywhere, something is dropping this one stream, or its large packets: a cut.
+  // Half of the time lets a heartbeat starve a little longer than this has.
+  if (gauge_.worst().backed_up) gauge_.measure(starved_ / 2);
 }
 
 Clock::duration PathWatch::stretched(Clock::duration wait) const {
-  return pace::stretched(wait, std::max(gauge_.measured.load(), gauge_.allowed.load()));
+  return pace::stretched(wait, gauge_.worst().lag());
 }
 
 }  // namespace bw

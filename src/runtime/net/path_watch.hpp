@@ -3,19 +3,32 @@
 #include <atomic>
 #include <deque>
 
+#include "protocol/messages.hpp"
 #include "runtime/net/sockets.hpp"
 
 namespace bw {
 
-// How long packets take on crowded links. One for each machine, in memory that its processes share.
-struct LagGauge {
-  std::atomic<Clock::duration> measured;  // the worst here, since the node last took it
-  std::atomic<Clock::duration> allowed;   // the worst in the whole job, lately
+// One for each machine, in memory that its processes share.
+class CrowdingGauge {
+ public:
+  void measure(Clock::duration lag);
+  void measure_backlog() { backed_up_here_ = true; }
+  Crowding take_measured() { return {lag_here_ms_.exchange(0), backed_up_here_.exchange(false)}; }
+
+  void allow_for(Crowding crowding);
+  Crowding worst() const;
+
+ private:
+  std::atomic<std::uint32_t> lag_here_ms_;  // since the node last took it
+  std::atomic<bool> backed_up_here_;
+  std::atomic<std::uint32_t> lag_anywhere_ms_;
+  std::atomic<bool> backed_up_anywhere_;
 };
 
 // Tells a cut from a busy peer and from a crowded link, by what the kernel knows of one connection.
 // A peer that is busy or stopped still acknowledges, if only to say that it has no room. A crowded
-// link acknowledges late, or starves this connection while it lets new ones in.
+// link acknowledges late, or starves this connection while it lets in new ones and the bulk of
+// others.
 //
 // It counts looks rather than time, so that a pause of our own proves nothing about the peer.
 class PathWatch {
@@ -24,7 +37,7 @@ class PathWatch {
 
   enum class Path : std::uint8_t { idle, busy, cut };
 
-  PathWatch(Endpoint peer, LagGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
+  PathWatch(Endpoint peer, CrowdingGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
 
   // `patience` is for packets that go unanswered on a network that is not crowded.
   Path look(Socket& socket, Clock::duration patience);
@@ -41,11 +54,10 @@ class PathWatch {
 
   void knock(Clock::duration patience);
   void hear_knocks();
-  void measure(Clock::duration lag);
   Clock::duration stretched(Clock::duration wait) const;
 
   Endpoint peer_;
-  LagGauge& gauge_;
+  CrowdingGauge& gauge_;
   Clock::duration in_flight_{};   // for how long there have been packets on their way
   Clock::duration unanswered_{};  // and none acknowledged
   Clock::duration starved_{};     // how much of that the peer is known to have been reachable

@@ -37,7 +37,11 @@ void NodeProcess::save_soon() {
 
 Time NodeProcess::now() { return machine.clock(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
-Duration NodeProcess::take_measured_lag() { return std::exchange(machine.measured_lag, {}); }
+Crowding NodeProcess::take_measured_crowding() {
+  const Duration lag = std::exchange(machine.measured_lag, {});
+  return {static_cast<std::uint32_t>(lag / 1ms), lag > 0s};
+}
+
 Store& NodeProcess::store() { return machine.disk; }
 
 void NodeProcess::note(std::string_view event, const std::string& detail) {

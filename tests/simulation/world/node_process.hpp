@@ -33,8 +33,8 @@ class NodeProcess final : public Process, private NodeHost {
   Store& store() override;
   Ledger& ledger() override { return ledger_; }
   void send(const Address& node, Lane lane, NodeMessage message) override;
-  Duration take_measured_lag() override;
-  void allow_for_lag(Duration /*lag*/) override {}  // here a slow connection never breaks
+  Crowding take_measured_crowding() override;
+  void allow_for(Crowding /*crowding*/) override {}  // here a slow connection never breaks
   Crew start_workers(Life life) override;
   void tell_worker(std::uint16_t slot, ToWorker message) override;
   void ended(const Record& record) override;
