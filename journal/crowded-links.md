@@ -30,6 +30,7 @@ second after it begins, some sender has an acknowledgement that took half a seco
 A starved stream has no round trip to show. So while it goes unanswered, its sender *knocks*: it opens new connections
 to the same port, and closes them when the peer's kernel answers. If they are answered from the start, the link is only
 crowded, and half of the time starved counts as lag. If the first answer comes late, a cut has healed, and nothing counts.
+Nor does it count unless, somewhere in the job, bulk traffic is moving and backed up.
 
 Each node reports its machine's worst lag, and the coordinator hands back the worst of all. Up to 350 ms nothing
 changes. Beyond that, the 1.5 s of silence grows by twice the excess, and the other waits in proportion. The lag is the
@@ -47,6 +48,7 @@ at 100 Mbit/s and 19 s at 10.
 | 10 Mbit/s, 1.5 kB | 16 MiB | stopped (13) | stopped (2) | 21.0 (0) | 20.5 (0) |
 | | 100 kB | stopped (7) | stopped (6) | 26.6 (0) | 21.5 (0) |
 
+Those are the times at 6d95d7b. With the last change below they were 16 to 31 s, with no eviction and one change of coordinator.
 With a short queue the time over the minimum is TCP's own backing off, which we left.
 
 ## What it costs, and what went wrong
@@ -57,6 +59,10 @@ With a short queue the time over the minimum is TCP's own backing off, which we 
   again. Twice the excess evicts nobody either in the table above, and the successor now counts the silence it has seen.
 - **We thought that no cut could show as lag.** One that heals within 0.75 s of a stream's first loss can: 4 of the 114
   tests that have no crowding noted some.
+- **Answered knocks alone proved too little.** A reviewer dropped one machine's large packets, as a wrong MTU does, and had
+  a firewall forget its streams. Knocks got through both, and what had cost 4 to 7 s now cost 83 to 168. Hence the need
+  for a backlog somewhere: a black hole stops the job's traffic, and a crowd does not. Those cases take 6 s again.
+- A machine that loses 40% of its packets is now borne for longer: a drill took 83 s, where it had taken 31.
 - A queue that is full at once, in front of the coordinator, can still cost one eviction, as can one that is fed only by
   workers that are inside long callbacks. In the simulator it never cost a second.
 

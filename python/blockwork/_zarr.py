@@ -53,6 +53,13 @@ def _sync(path: Path) -> None:
         os.close(fd)
 
 
+def _sync_tree(root: Path) -> None:
+    """A chunk has a second link among the drafts, where it was synced."""
+    for path in [*root.rglob("*"), root]:
+        if path.is_dir() or path.stat().st_nlink == 1:
+            _sync(path)
+
+
 def _write_by_rename(path: Path, contents: bytes) -> None:
     """On disk before it returns, since a commit may follow and the writer never run again."""
     path.parent.mkdir(parents=True, exist_ok=True)
@@ -101,6 +108,7 @@ class ZarrOutput:
             self._describe(store, result.get(self._types))
             self._link_chunks(store)
             zarr.open_group(store).attrs[_MARK] = self._job
+            _sync_tree(store)
             if self._job_of_existing_store() is not None:
                 self._path.rename(self._drafts / f"replaced-{uuid.uuid4().hex}")
             store.rename(self._path)

@@ -1,7 +1,9 @@
 """For one cut, the catalog is the same to the byte whatever the layout, schedule or faults."""
 
 import pytest
+from harness import BLOCKWORK, words
 from oceans import census, check, swirls
+from shim import FOR_EVER, Shim
 
 CUT = "--smooth 3 --blocks 4,1,4,4"
 LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
@@ -77,3 +79,15 @@ def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, option, is_r
     assert job.outcome()["recoveries"] >= 1
     assert catalog.read_bytes() == expected.read_bytes()
     assert any(note["event"] == "rollback" for note in job.events()) != is_replayed
+
+
+def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
+    """Or a loss of power could take back the rename, and leave an older catalog or none."""
+    catalog = jobs.folder / "output/catalog.csv"
+    catalog.parent.mkdir()
+    shim = Shim.create(jobs.folder / "dials")
+    shim.allow(FOR_EVER)
+    shim.slow_syncs(10, "/output")
+    command = [*shim.prefix, BLOCKWORK, *words("census", ocean, CUT, "--processes 1 --json -o", catalog)]
+    assert jobs.spawn([*command, "--dir", jobs.folder / "job"], jobs.folder / "job").outcome()["eddies"] > 0
+    assert shim.syncs_delayed >= 2, "one for the file, and one for its folder"

@@ -12,6 +12,15 @@
 namespace census {
 namespace {
 
+// Or a loss of power could take back a rename. Not every folder can be read or synced.
+bool sync_folder_of(const std::filesystem::path& file) {
+  const int folder = open(absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return errno == EACCES;
+  const bool synced = fsync(folder) == 0 || errno == EINVAL;
+  close(folder);
+  return synced;
+}
+
 // A new, empty file beside `path`, which is removed unless it is published.
 class Draft {
  public:
@@ -29,7 +38,8 @@ class Draft {
   bool made() const { return descriptor_ >= 0; }
   const std::string& name() const { return name_; }
   bool publish(const std::string& path) const {
-    return fdatasync(descriptor_) == 0 && rename(name_.c_str(), path.c_str()) == 0;
+    return fdatasync(descriptor_) == 0 && rename(name_.c_str(), path.c_str()) == 0 &&
+           sync_folder_of(path);
   }
 
  private:

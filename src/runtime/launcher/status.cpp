@@ -82,7 +82,9 @@ Status status_of(const Snapshot& snapshot) {
   }
   if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
   if (record.commit) status.round = record.commit->round;
-  if (record.tally.recoveries > 0) status.state = JobState::recovering;  // until a pulse says more
+  if (record.view->started()) {  // until a pulse says more
+    status.state = record.tally.recoveries > 0 ? JobState::recovering : JobState::running;
+  }
   if (record.ending) {
     status.state = record.ending->verdict == Verdict::done ? JobState::done : JobState::failed;
     status.progress = status.state == JobState::done ? 1 : 0;
