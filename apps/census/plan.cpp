@@ -11,6 +11,7 @@
 #include "census/analysis/stages.hpp"
 #include "census/cut.hpp"
 #include "census/input/fetcher.hpp"
+#include "census/weights.hpp"
 
 namespace census {
 namespace {
@@ -71,7 +72,12 @@ class Plan {
 
  private:
   void load() {
-    job_.hint({.stripe = fetcher_.stripe()});
+    // Blocks that share chunks stay together, which saves more than an even load would.
+    bw::PlacementHints hints{.stripe = fetcher_.stripe()};
+    if (hints.stripe == 0)
+      hints.weights =
+          weigh_blocks(survey_.source, job_.decomposition(), survey_.criteria.zero_is_land);
+    job_.hint(std::move(hints));
     const auto make = [this](const bw::Block& block) {
       Tile tile{.fetched = fetcher_.fetch(block)};
       if (stages_.single) read_rim_of(0, tile, block);

@@ -91,3 +91,9 @@ def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
     command = [*shim.prefix, BLOCKWORK, *words("census", ocean, CUT, "--processes 1 --json -o", catalog)]
     assert jobs.spawn([*command, "--dir", jobs.folder / "job"], jobs.folder / "job").outcome()["eddies"] > 0
     assert shim.syncs_delayed >= 2, "one for the file, and one for its folder"
+
+
+@pytest.mark.parametrize("storage", [dict(contiguous=True), dict(zlib=True, chunksizes=(1, 3, 175, 24))])
+def test_a_death_where_blocks_are_weighed_by_their_sea(jobs, storage):
+    path = swirls((4, 4, 525, 48), storage=storage).write(jobs.folder / "ocean.nc")  # enough rows to sample
+    assert check(census(jobs, path, "--blocks 4,1,3,2", layout="--machines 3 --processes 2 --kill m1@2"), path, "")

@@ -20,6 +20,7 @@
 #include "census/kernel.hpp"
 #include "census/output/decimal.hpp"
 #include "census/output/writers.hpp"
+#include "census/weights.hpp"
 
 namespace census {
 namespace {
@@ -148,6 +149,31 @@ TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
     EXPECT_EQ(Fetcher(source, decomposition).stripe(), 0);
     EXPECT_GE(decomposition.block_count(), 64);
     EXPECT_LE(decomposition.block_count(), 1024);
+  }
+}
+
+// The north-east quarter is land.
+class Coastal : public Chunked {
+ public:
+  using Chunked::Chunked;
+
+  std::vector<float> guess_sea(std::span<const Line> lines, bool /*zero_is_land*/) override {
+    std::vector<float> sea;
+    for (const Line line : lines) {
+      for (int i = 0; i < 1024; ++i) sea.push_back(line.row >= 512 && i >= 512 ? 0 : 7);
+    }
+    return sea;
+  }
+};
+
+TEST(CensusWeights, FollowTheSeaAndTheSizeOfEachBlock) {
+  Coastal source({3, 16, 1024, 1024}, {1, 1, 1, 1});
+  const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{2, 1, 2, 2}));
+  const std::vector<float> weights = weigh_blocks(source, decomposition, false);
+  ASSERT_EQ(weights.size(), 8);
+  for (std::uint32_t id = 0; id < 8; ++id) {
+    const auto cells = static_cast<float>(decomposition.bounds(bw::BlockId(id)).cells());
+    EXPECT_NEAR(weights[id] / cells, id % 4 == 3 ? 0.3 : 1, 1e-5) << id;
   }
 }
 

@@ -71,11 +71,16 @@ std::optional<std::int64_t> Hdf5Dataset::chunk_offset(std::span<const std::size_
   return offset;
 }
 
-bw::Bytes Hdf5Dataset::read_chunk(std::span<const std::size_t> origin) const {
+std::size_t Hdf5Dataset::stored_bytes(std::span<const std::size_t> origin) const {
   const std::vector<hsize_t> at(origin.begin(), origin.end());
   hsize_t bytes = 0;
-  if (H5Dget_chunk_storage_size(dataset_, at.data(), &bytes) < 0 || bytes == 0) return {};
-  const bw::Bytes stored(bytes);
+  return H5Dget_chunk_storage_size(dataset_, at.data(), &bytes) < 0 ? 0 : bytes;
+}
+
+bw::Bytes Hdf5Dataset::read_chunk(std::span<const std::size_t> origin) const {
+  const std::vector<hsize_t> at(origin.begin(), origin.end());
+  const bw::Bytes stored(stored_bytes(origin));
+  if (stored.empty()) return {};
   std::uint32_t skipped = 0;
   const bool done = H5Dread_chunk(dataset_, H5P_DEFAULT, at.data(), &skipped, stored.data()) >= 0;
   return done && skipped == 0 ? stored : bw::Bytes();

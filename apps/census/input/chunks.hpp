@@ -23,6 +23,9 @@ class Hdf5Dataset {
   // The same for the chunk that starts at a cell.
   std::optional<std::int64_t> chunk_offset(std::span<const std::size_t> origin) const;
 
+  // 0 if it was never written.
+  std::size_t stored_bytes(std::span<const std::size_t> origin) const;
+
   // A chunk as it is stored. Empty if it was never written, or skipped one of the filters.
   bw::Bytes read_chunk(std::span<const std::size_t> origin) const;
 

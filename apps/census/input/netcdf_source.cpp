@@ -33,17 +33,41 @@ void add_order(const Order& order, const bw::Coords& grain, ChunkOrders& chunks)
   }
 }
 
+// The one that holds a cell, cut off at the edges of the variable.
+bw::Box chunk_at(const bw::Coords& cell, const bw::Coords& grain, const bw::Coords& shape) {
+  bw::Box chunk{cell, shape};
+  for (int axis = 0; axis < bw::max_axes; ++axis) {
+    chunk.lower[axis] -= cell[axis] % grain[axis];
+    chunk.upper[axis] = std::min(chunk.lower[axis] + grain[axis], shape[axis]);
+  }
+  return chunk;
+}
+
 void fill_orders(const NetcdfFile& library, const InputFile& file, const Variable& variable,
                  const ChunkOrders& chunks) {
   ChunkReader reader(library, variable, file.stored);
   for (const auto& [origin, orders] : chunks) {
-    bw::Box chunk{bw::Coords(origin), file.shape};
-    for (int axis = 0; axis < bw::max_axes; ++axis) {
-      chunk.upper[axis] = std::min(origin[axis] + variable.storage.chunk[axis], file.shape[axis]);
-    }
-    reader.load(chunk);
+    reader.load(chunk_at(bw::Coords(origin), variable.storage.chunk, file.shape));
     for (const Order& order : orders) reader.copy(order.box, order.out);
   }
+}
+
+// Land takes next to no room once it is deflated, and a chunk's size is known without reading it.
+std::vector<float> stored_bytes_for_each_cell(const InputFile& file, std::span<const Line> lines) {
+  const Hdf5Dataset dataset(file.path, file.variables[0].name);
+  const bw::Coords& grain = file.variables[0].storage.chunk;
+  std::vector<float> sizes;
+  for (const auto [level, row] : lines) {
+    for (std::int64_t column = 0; column < file.shape[x_axis]; column += grain[x_axis]) {
+      const bw::Box chunk = chunk_at({0, level, row, column}, grain, file.shape);
+      std::vector<std::size_t> origin;
+      for (const Axis axis : file.stored) origin.push_back(chunk.lower[axis]);
+      sizes.insert(
+          sizes.end(), chunk.shape()[x_axis],
+          static_cast<float>(dataset.stored_bytes(origin)) / static_cast<float>(chunk.cells()));
+    }
+  }
+  return sizes;
 }
 
 class NetcdfSource : public Source {
@@ -80,6 +104,16 @@ class NetcdfSource : public Source {
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
                                const Velocities& fetched) override {
     return make_file_reader(file_of(snapshot), mappings_, box, snapshot, fetched);
+  }
+
+  std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land) override {
+    const InputFile& file = file_of(0);
+    const Storage& u = file.variables[0].storage;
+    if (u.kind == Storage::Kind::chunked && u.deflated)
+      return stored_bytes_for_each_cell(file, lines);
+    const bool is_plain =
+        u.kind == Storage::Kind::plain && file.variables[1].storage.kind == u.kind;
+    return is_plain ? Source::guess_sea(lines, zero_is_land) : std::vector<float>();
   }
 
  private:

@@ -29,6 +29,23 @@ std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxe
   return nothing;
 }
 
+std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_land) {
+  const std::int64_t columns = axes().shape()[x_axis];
+  const Velocities nothing;
+  Components<std::vector<float>> values{std::vector<float>(columns), std::vector<float>(columns)};
+  std::vector<float> sea;
+  for (const auto [level, row] : lines) {
+    const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
+    const std::unique_ptr<Reader> reader = open(box, 0, nothing);
+    const Components<Plane> planes = reader->read(level, Area::of(box));
+    for (const int c : {0, 1}) encodings(0)[c].unpack(planes[c].first, columns, values[c].data());
+    for (std::int64_t i = 0; i < columns; ++i) {
+      sea.push_back(is_sea(values[0][i], values[1][i], zero_is_land) ? 1 : 0);
+    }
+  }
+  return sea;
+}
+
 std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
                                    const bw::Box& box, std::span<const Area> areas) {
   const std::int64_t levels = box.shape()[depth_axis];

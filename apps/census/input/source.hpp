@@ -33,6 +33,11 @@ struct Area {
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
 
+struct Line {
+  std::int64_t level = 0;
+  std::int64_t row = 0;
+};
+
 // The encoded cells of an area, wherever they happen to lie.
 struct Plane {
   const std::byte* first = nullptr;
@@ -76,6 +81,10 @@ class Source {
   // `fetched` outlives the reader.
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
                                        const Velocities& fetched) = 0;
+
+  // A cheap guess at how much sea there is, in any unit, in each column of each of these rows of
+  // the first snapshot. Empty if there is no cheap way.
+  virtual std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land);
 };
 
 // Copies of some areas of the reader's box, each through all of its levels.
