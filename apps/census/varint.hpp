@@ -41,6 +41,7 @@ class Unpacker {
   bool done() const { return next_ == end_; }
 
   std::uint64_t whole() {
+    if (!done() && *next_ < std::byte{0x80}) return static_cast<std::uint64_t>(*next_++);
     return bw::read_varint([this] { return *take(1); });
   }
   template <std::floating_point Real>

@@ -32,6 +32,26 @@ class Word {
   std::size_t size_;
 };
 
+// Of a few rows.
+struct Reals {
+  Decimals x, y, depth, area, radius, min_w, mean_vorticity;
+
+  void round(std::span<const Row> rows) {
+    for (std::size_t i = 0; i < rows.size(); ++i) {
+      const Eddy& eddy = rows[i].eddy;
+      x.set(i, eddy.x);
+      y.set(i, eddy.y);
+      depth.set(i, eddy.depth);
+      area.set(i, eddy.area);
+      radius.set(i, rows[i].radius());
+      min_w.set(i, eddy.min_w);
+      mean_vorticity.set(i, eddy.mean_vorticity);
+    }
+    for (Decimals* column : {&x, &y, &depth, &area, &radius, &min_w, &mean_vorticity})
+      column->round();
+  }
+};
+
 class Printer {
  public:
   explicit Printer(const Axes& axes)
@@ -39,7 +59,19 @@ class Printer {
         polarities_{Word(axes.spherical ? "anticyclonic" : ""),
                     Word(axes.spherical ? "cyclonic" : "")} {}
 
-  char* print(const Row& row, char* out) const {
+  char* print(std::span<const Row> rows, char* out) const {
+    Reals reals;
+    while (!rows.empty()) {
+      const std::span<const Row> some = rows.first(std::min(rows.size(), Decimals::count));
+      rows = rows.subspan(some.size());
+      reals.round(some);
+      for (std::size_t i = 0; i < some.size(); ++i) out = print(some[i], reals, i, out);
+    }
+    return out;
+  }
+
+ private:
+  char* print(const Row& row, const Reals& reals, std::size_t index, char* out) const {
     const auto field = [&](char* end) {
       *end = ',';
       out = end + 1;
@@ -51,20 +83,19 @@ class Printer {
     field(rotations_[eddy.rotation > 0 ? 1 : 0].print(out));
     field(polarities_[row.cyclonic() ? 1 : 0].print(out));
     field(print_whole(eddy.cells, out));
-    field(print_decimal(eddy.x, out));
-    field(print_decimal(eddy.y, out));
-    field(print_decimal(eddy.depth, out));
+    field(reals.x.print(index, out));
+    field(reals.y.print(index, out));
+    field(reals.depth.print(index, out));
     field(levels_[eddy.top_level].print(out));
     field(levels_[eddy.bottom_level].print(out));
-    field(print_decimal(eddy.area, out));
-    field(print_decimal(row.radius(), out));
-    field(print_decimal(eddy.min_w, out));
-    field(print_decimal(eddy.mean_vorticity, out));
+    field(reals.area.print(index, out));
+    field(reals.radius.print(index, out));
+    field(reals.min_w.print(index, out));
+    field(reals.mean_vorticity.print(index, out));
     out[-1] = '\n';
     return out;
   }
 
- private:
   std::vector<Word> levels_;
   std::array<Word, 2> polarities_;
   std::array<Word, 2> rotations_{Word("-1"), Word("1")};
@@ -87,9 +118,7 @@ class Batch {
     for (const TrackedPage& page : std::exchange(pages_, {})) page.append_rows(rows_);
     rows_to_come_ = 0;
     char* const begin = reinterpret_cast<char*>(room_.data());
-    char* end = begin;
-    for (const Row& row : rows_) end = printer.print(row, end);
-    text_ = {begin, end};
+    text_ = {begin, printer.print(rows_, begin)};
   }
   std::string_view text() const { return text_; }
 

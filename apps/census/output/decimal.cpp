@@ -1,11 +1,14 @@
 #include "census/output/decimal.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
+
+#include "census/kernel.hpp"
 
 namespace census {
 namespace {
@@ -30,13 +33,16 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::uint64_t zero_characters = 0x3030'3030'3030'3030;
 constexpr std::uint32_t eight_digit_limit = 100'000'000;
 
-// Halves the number into fours, those into pairs and those into digits, all lanes at once.
-std::uint64_t eight_digits(std::uint32_t number) {
-  const std::uint64_t fours = number / 10'000 | std::uint64_t{number % 10'000} << 32;
-  const std::uint64_t hundreds = (fours * 10'486 >> 20) & 0x7f'0000'007f;
-  const std::uint64_t pairs = hundreds | (fours - 100 * hundreds) << 16;
-  const std::uint64_t tens = (pairs * 103 >> 10) & 0x000f'000f'000f'000f;
+// Halves the number into pairs, and both of those into digits at once.
+[[gnu::always_inline]] inline std::uint32_t four_digits(std::uint32_t number) {
+  const std::uint32_t hundreds = number * 5243 >> 19;
+  const std::uint32_t pairs = hundreds | (number - 100 * hundreds) << 16;
+  const std::uint32_t tens = (pairs * 103 >> 10) & 0x000f'000f;
   return tens | (pairs - 10 * tens) << 8;
+}
+
+std::uint64_t eight_digits(std::uint32_t number) {
+  return four_digits(number / 10'000) | std::uint64_t{four_digits(number % 10'000)} << 32;
 }
 
 void store(std::uint64_t eight, char* out) {
@@ -44,20 +50,26 @@ void store(std::uint64_t eight, char* out) {
   std::memcpy(out, &eight, sizeof eight);
 }
 
-struct Decimal {
-  char first;
-  std::uint64_t rest;  // eight digits
-  int exponent;        // of the first digit
-};
-
-Decimal round_to_digits(double size) {
-  const int binary_exponent = static_cast<int>(std::bit_cast<std::uint64_t>(size) >> 52) - 1023;
-  int exponent = (binary_exponent * 1233) >> 12;  // times log10(2): one short at most
-  const auto scaled = [&] { return size * powers[widest_exponent + digits - 1 - exponent] + 0.5; };
-  exponent += scaled() >= 1e9 ? 1 : 0;
-  const auto whole = static_cast<std::uint32_t>(scaled());
-  return {static_cast<char>('0' + whole / eight_digit_limit),
-          eight_digits(whole % eight_digit_limit), exponent};
+CENSUS_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __restrict exponents,
+                             std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
+                             std::uint32_t* __restrict last) {
+  for (std::size_t i = 0; i < Decimals::count; ++i) {
+    // On the bits, so that there is no branch. What this changes is not printed from here.
+    const auto bits = std::bit_cast<std::int64_t>(std::abs(numbers[i]));
+    const int binary_exponent = std::min(std::max(static_cast<int>(bits >> 52) - 1023, -170), 170);
+    const auto size =
+        std::bit_cast<double>((bits & ((1LL << 52) - 1)) | (binary_exponent + 1023LL) << 52);
+    const int guess = (binary_exponent * 1233) >> 12;  // times log10(2): one short at most
+    const int power = widest_exponent + digits - 1 - guess;
+    const double scaled = size * powers[power] + 0.5;
+    const double tenth = size * powers[power - 1] + 0.5;
+    exponents[i] = guess + (scaled >= 1e9 ? 1 : 0);
+    const auto whole =
+        static_cast<std::uint32_t>(static_cast<std::int32_t>(scaled >= 1e9 ? tenth : scaled));
+    first[i] = whole / eight_digit_limit;
+    middle[i] = four_digits(whole / 10'000 % 10'000);
+    last[i] = four_digits(whole % 10'000);
+  }
 }
 
 }  // namespace
@@ -74,16 +86,23 @@ char* print_whole(std::uint64_t number, char* out) {
   return out + 8 - leading_zeros;
 }
 
-char* print_decimal(double number, char* out) {
-  const double size = std::abs(number);
-  if (!(size > 1e-50 && size < 1e50)) {
+void Decimals::round() {
+  round_all(numbers_.data(), exponents_.data(), digits_[0].data(), digits_[1].data(),
+            digits_[2].data());
+}
+
+char* Decimals::print(std::size_t index, char* out) const {
+  const double number = numbers_[index];
+  if (!(std::abs(number) > 1e-50 && std::abs(number) < 1e50)) {
     if (number == 0) return print_whole(0, out);
     return std::to_chars(out, out + most_decimal_chars, number, std::chars_format::general, digits)
         .ptr;
   }
   *out = '-';
   out += number < 0 ? 1 : 0;
-  const auto [first, rest, exponent] = round_to_digits(size);
+  const int exponent = exponents_[index];
+  const auto first = static_cast<char>('0' + digits_[0][index]);
+  const std::uint64_t rest = digits_[1][index] | std::uint64_t{digits_[2][index]} << 32;
   const int kept =
       static_cast<int>(std::bit_width(rest) + 7) / 8;  // of `rest`, less its last zeros
   const bool scientific = exponent < -4 || exponent >= digits;
@@ -107,6 +126,13 @@ char* print_decimal(double number, char* out) {
   out[2] = static_cast<char>('0' + std::abs(exponent) / 10);
   out[3] = static_cast<char>('0' + std::abs(exponent) % 10);
   return out + 4;
+}
+
+char* print_decimal(double number, char* out) {
+  Decimals decimals;
+  decimals.set(0, number);
+  decimals.round();
+  return decimals.print(0, out);
 }
 
 }  // namespace census

@@ -1,16 +1,34 @@
 #pragma once
 
-#include <cstddef>
+// Numbers as text, in a fraction of the standard library's time.
+
+#include <array>
 #include <cstdint>
 
 namespace census {
 
-// Room that these may use, though they leave fewer. They return the end of the text.
+// Room that a number may use, though it leaves fewer. Whatever prints returns the end of the text.
 inline constexpr std::size_t most_decimal_chars = 32;
 
 char* print_whole(std::uint64_t number, char* out);
 
-// As printf's "%.9g", in a fraction of its time, except that a near tie may round either way.
+// Prints as "%.9g" does, except that a near tie may round either way. Rounding one number is a long
+// chain of steps, so many are rounded side by side.
+class Decimals {
+ public:
+  static constexpr std::size_t count = 64;
+
+  void set(std::size_t index, double number) { numbers_[index] = number; }
+  void round();
+  char* print(std::size_t index, char* out) const;
+
+ private:
+  std::array<double, count> numbers_{};
+  std::array<std::int32_t, count> exponents_;               // of the first digit
+  std::array<std::array<std::uint32_t, count>, 3> digits_;  // the first, four more, the last four
+};
+
+// For a lone number.
 char* print_decimal(double number, char* out);
 
 }  // namespace census

@@ -207,8 +207,19 @@ void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 
 void Keeper::tick() {
   store_.tick();
+  share_link();
   if (has_garbage_ && fenced_) collect_garbage();
   if (probe_at_ && context_.host_time >= *probe_at_) probe();
+}
+
+// Pieces come from many machines at once, and on a slow link each waits for the others.
+void Keeper::share_link() {
+  std::vector<Transfer*> transfers;
+  std::uint64_t bytes = 0;
+  for (auto& [manifest, holding] : holdings_) {
+    if (holding.of_pieces) bytes += transfers.emplace_back(&*holding.transfer)->bytes_asked();
+  }
+  for (Transfer* transfer : transfers) transfer->allow_for_others(bytes - transfer->bytes_asked());
 }
 
 void Keeper::probe() {

@@ -55,6 +55,7 @@ class Keeper {
   void give_up(Hash manifest);
   void on_write_failed();
   void distrust(Hash blob);
+  void share_link();
   void probe();
   void collect_garbage();
 

@@ -20,6 +20,10 @@ class Transfer {
   void want(Hash hash, std::uint64_t bytes);
   void ask();  // call after want()
 
+  // What other transfers have asked for may come first, over the same link.
+  std::uint64_t bytes_asked() const { return bytes_asked_; }
+  void allow_for_others(std::uint64_t bytes) { others_bytes_ = bytes; }
+
   void on_blob(const BlobGiven& given);
   void on_broken(const Address& node);
   void tick();
@@ -38,6 +42,7 @@ class Transfer {
   std::deque<Hash> to_ask_;
   std::set<Hash> asked_;
   std::uint64_t bytes_asked_ = 0;
+  std::uint64_t others_bytes_ = 0;
   std::uint64_t bytes_in_sink_ = 0;
   Time heard_at_{};
   Time waiting_since_{};  // unlike heard_at_, through tries that failed
