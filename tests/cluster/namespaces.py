@@ -4,14 +4,17 @@ The namespaces have no names. Each lives only as long as a process that reads a 
 none can collide with another test's or outlive this one, however it ends.
 """
 
+import collections
 import functools
 import itertools
 import subprocess
 from pathlib import Path
 
-from harness import words
+from harness import wait_until, words
 
 NODE_PORT = 7000
+
+Socket = collections.namedtuple("Socket", "port listens unsent_bytes")
 
 
 @functools.cache
@@ -62,6 +65,15 @@ class Host(Namespace):
 
     def __repr__(self):
         return self.address
+
+    def lose_unsent_packets(self):
+        """Behind a cut, its kernel keeps what dead processes had sent, and would deliver it later."""
+        self.run("sysctl -qw net.ipv4.tcp_orphan_retries=1")
+        wait_until(lambda: not any(row.unsent_bytes for row in self.sockets()), "dead connections to go")
+
+    def sockets(self):
+        rows = map(str.split, Path(f"/proc/{self.pid}/net/tcp").read_text().splitlines()[1:])
+        return [Socket(int(row[1].split(":")[1], 16), row[3] == "0A", int(row[4].split(":")[0], 16)) for row in rows]
 
     def fill_disk(self):
         with (self.disk / "ballast").open("ab", buffering=0) as ballast:

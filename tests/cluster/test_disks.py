@@ -17,6 +17,8 @@ def lose_all_but(cluster, survivor):
     heal_ledger = cluster.network.cut(cluster.etcd.hosts, [machine.host for machine in lost])
     for machine in lost:
         machine.kill()
+    for machine in lost:
+        machine.host.lose_unsent_packets()  # or a late heartbeat would end the pause for a moment
     heal()
     heal_ledger()
     status = cluster.wait_for(lambda status: status["missing_blocks"])

@@ -95,15 +95,10 @@ time.sleep(3600)
 """
 
 
-def listening_ports(host):
-    rows = [line.split() for line in Path(f"/proc/{host.pid}/net/tcp").open()]
-    return [str(int(row[1].split(":")[1], 16)) for row in rows if row[3] == "0A"]
-
-
 def test_garbage_and_silent_connections_harm_nothing(cluster, load):
     cluster.build(load).start().wait_for_commit()
     for machine in cluster:
-        ports = listening_ports(machine.host)
+        ports = [str(socket.port) for socket in machine.host.sockets() if socket.listens]
         assert str(NODE_PORT) in ports and len(ports) == 3
         stranger = cluster.jobs.spawn(
             cluster.desk.inside(sys.executable, "-c", STRANGER, machine.host.address, *ports), "")
