@@ -14,7 +14,7 @@ namespace bw {
 class Bytes {
  public:
   Bytes() = default;
-  explicit Bytes(std::size_t size);  // not zeroed; aligned to 16
+  explicit Bytes(std::size_t size) { allocate(size); }  // not zeroed; aligned to 16
   static Bytes copy_of(std::string_view text);
   static Bytes joined(std::span<const Bytes> parts);  // a lone part is not copied
 
@@ -47,15 +47,22 @@ class Bytes {
   }
 
   // Lengthens a buffer that is still being filled, and returns the new part. May move the rest.
-  std::byte* extend(std::size_t more);
+  std::byte* extend(std::size_t more) {
+    if (buffer_ != nullptr) return lengthen(more);
+    allocate(more);
+    return data_;
+  }
 
   friend bool operator==(const Bytes& a, const Bytes& b) { return a.text() == b.text(); }
 
  private:
   struct alignas(16) Buffer {
-    std::atomic<std::size_t> users;
+    std::atomic<std::uint32_t> users;
+    std::uint32_t shelf;  // in the cache of buffers
     std::size_t capacity;
   };
+  void allocate(std::size_t size);
+  std::byte* lengthen(std::size_t more);
   static void release(Buffer* buffer);
 
   void swap(Bytes& other) noexcept {

@@ -39,11 +39,23 @@ class Drafts {
   std::span<const Bytes> bodies() const { return bodies_; }
 
   // Room for one more message. Throws if `to` is not a link.
-  std::byte* append(BlockId to, std::uint64_t size);
+  std::byte* append(BlockId to, std::uint64_t size) {
+    // Most callbacks go through their links in order.
+    const std::size_t link = next_ < targets_.size() && targets_[next_] == to ? next_ : find(to);
+    next_ = link + 1;
+    const std::size_t padding = padding_after(size);
+    std::byte* room = bodies_[link].extend(sizeof size + size + padding);
+    std::memcpy(room, &size, sizeof size);
+    if (padding > 0) std::memset(room + sizeof size + size, 0, padding);
+    return room + sizeof size;
+  }
 
  private:
+  std::size_t find(BlockId to) const;
+
   std::span<const BlockId> targets_;
   std::span<Bytes> bodies_;
+  std::size_t next_ = 0;
 };
 
 [[noreturn]] void throw_no_such_block(BlockId to);

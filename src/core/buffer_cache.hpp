@@ -1,8 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
-#include <vector>
+#include <cstdint>
+#include <new>
+#include <utility>
 
 namespace bw {
 
@@ -11,19 +15,60 @@ namespace bw {
 // buffer that was just read is still in the processor's cache.
 class BufferCache {
  public:
+  struct Size {
+    std::size_t bytes;
+    std::uint32_t shelf;  // where buffers of this size are kept
+  };
+
   BufferCache();
   ~BufferCache();
   BufferCache(const BufferCache&) = delete;
   BufferCache& operator=(const BufferCache&) = delete;
 
-  // These work on any thread. allocate() may round `bytes` up, and free() takes that figure.
-  static void* allocate(std::size_t& bytes);
-  static void free(void* memory, std::size_t bytes);
+  // These three work on any thread.
+  static Size size_for(std::size_t bytes) {
+    if (current_ == nullptr || bytes > largest_bytes) return {bytes, no_shelf};
+    // Eight sizes for each doubling, so that at most an eighth is wasted.
+    bytes = std::max(bytes, smallest_bytes);
+    const std::uint32_t shift = std::bit_width(bytes - 1) - 4;
+    const std::size_t eighths = ((bytes - 1) >> shift) + 1;  // from 9 to 16
+    return {eighths << shift, static_cast<std::uint32_t>(8 * (shift - 3) + eighths - 9)};
+  }
+
+  static void* allocate(Size size) {
+    if (size.shelf == no_shelf || current_->shelves_[size.shelf] == nullptr) {
+      return ::operator new(size.bytes);
+    }
+    current_->spare_bytes_ -= size.bytes;
+    Spare*& top = current_->shelves_[size.shelf];
+    __builtin_prefetch(top->below);  // after a merge, all of them have left the processor's cache
+    return std::exchange(top, top->below);
+  }
+
+  static void free(void* memory, Size size) {
+    BufferCache* cache = current_;
+    if (cache == nullptr || size.shelf == no_shelf ||
+        cache->spare_bytes_ + size.bytes > most_spare_bytes) {
+      return ::operator delete(memory);
+    }
+    cache->spare_bytes_ += size.bytes;
+    Spare*& top = cache->shelves_[size.shelf];
+    top = new (memory) Spare{top};
+  }
 
  private:
-  static constexpr std::size_t size_classes = 8 * 16;
+  struct Spare {
+    Spare* below;
+  };
 
-  std::array<std::vector<void*>, size_classes> spare_;
+  static constexpr std::size_t smallest_bytes = 128;
+  static constexpr std::size_t largest_bytes = std::size_t{4} << 20;
+  static constexpr std::size_t most_spare_bytes = std::size_t{32} << 20;
+  static constexpr std::uint32_t no_shelf = 8 * 16;
+
+  [[gnu::tls_model("initial-exec")]] static inline thread_local BufferCache* current_ = nullptr;
+
+  std::array<Spare*, no_shelf> shelves_{};
   std::size_t spare_bytes_ = 0;
 };
 

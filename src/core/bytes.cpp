@@ -6,11 +6,11 @@
 
 namespace bw {
 
-Bytes::Bytes(std::size_t size) : size_(size) {
+void Bytes::allocate(std::size_t size) {
   if (size == 0) return;
-  std::size_t bytes = sizeof(Buffer) + size;
-  void* memory = BufferCache::allocate(bytes);
-  buffer_ = new (memory) Buffer{1, bytes - sizeof(Buffer)};
+  const BufferCache::Size room = BufferCache::size_for(sizeof(Buffer) + size);
+  size_ = size;
+  buffer_ = new (BufferCache::allocate(room)) Buffer{1, room.shelf, room.bytes - sizeof(Buffer)};
   data_ = reinterpret_cast<std::byte*>(buffer_ + 1);
 }
 
@@ -30,9 +30,9 @@ Bytes Bytes::joined(std::span<const Bytes> parts) {
   return whole;
 }
 
-std::byte* Bytes::extend(std::size_t more) {
-  const bool fits = buffer_ != nullptr && data_ == reinterpret_cast<std::byte*>(buffer_ + 1) &&
-                    size_ + more <= buffer_->capacity;
+std::byte* Bytes::lengthen(std::size_t more) {
+  const bool fits =
+      data_ == reinterpret_cast<std::byte*>(buffer_ + 1) && size_ + more <= buffer_->capacity;
   if (!fits) {
     Bytes larger(size_ + std::max(size_, more));
     if (size_ > 0) std::memcpy(larger.data_, data_, size_);
@@ -46,7 +46,7 @@ void Bytes::release(Buffer* buffer) {
   // A sole user has nobody to race with, and so skips the locked instruction.
   if (buffer->users.load(std::memory_order_acquire) == 1 ||
       buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-    BufferCache::free(buffer, sizeof(Buffer) + buffer->capacity);
+    BufferCache::free(buffer, {sizeof(Buffer) + buffer->capacity, buffer->shelf});
   }
 }
 

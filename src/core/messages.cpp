@@ -4,17 +4,13 @@
 
 namespace bw::detail {
 
-std::byte* Drafts::append(BlockId to, std::uint64_t size) {
+std::size_t Drafts::find(BlockId to) const {
   const auto link = std::ranges::lower_bound(targets_, to);
   if (link == targets_.end() || *link != to) {
     throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
                                 ", which is not one of its links");
   }
-  const std::size_t padding = padding_after(size);
-  std::byte* room = bodies_[link - targets_.begin()].extend(sizeof size + size + padding);
-  std::memcpy(room, &size, sizeof size);
-  if (padding > 0) std::memset(room + sizeof size + size, 0, padding);
-  return room + sizeof size;
+  return link - targets_.begin();
 }
 
 void throw_no_such_block(BlockId to) {
