@@ -17,6 +17,8 @@ namespace {
 
 // More runs spread a hot region over more workers. Fewer keep more links and merges inside one.
 constexpr std::uint32_t most_runs_per_worker = 8;
+// A job that can afford those gets still more if they cut fewer links, as when a lap is one row.
+constexpr std::uint32_t most_runs_that_fit = 64;
 constexpr std::uint32_t runs_without_links = 4;
 constexpr std::uint32_t least_run_blocks = 4;
 
@@ -256,7 +258,14 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
       std::max(std::min(all * affordable_share_of_links, workers * affordable_links_per_worker),
                fewest * affordable_beyond_fewest);
   const auto is_affordable = [&](const auto& entry) { return entry.second <= affordable; };
-  return in_laps(std::ranges::find_if(leaving, is_affordable)->first);
+  std::uint32_t laps = std::ranges::find_if(leaving, is_affordable)->first;
+  if (laps < most_runs_per_worker) return in_laps(laps);
+
+  for (std::uint32_t more = 2 * laps; more <= most_runs_that_fit; more *= 2) {
+    leaving[more] = count_links(in_laps(more), exchanges).leaving;
+    if (leaving[more] < leaving[laps]) laps = more;
+  }
+  return in_laps(laps);
 }
 
 Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,

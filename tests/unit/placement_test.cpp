@@ -98,9 +98,9 @@ TEST(Place, GivesAsManyRunsAsTheLinksAllow) {
     const std::array exchanges{Links::adjacent(grid, Neighbors::faces)};
     return place(grid.block_count(), {}, cluster(4, 4), Epoch(1), exchanges).runs.size() / 16;
   };
-  EXPECT_EQ(runs_per_worker({1, 1, 4096}), 8);  // a chain is cheap to cut anywhere
-  EXPECT_EQ(runs_per_worker({16, 16, 16}), 8);
-  EXPECT_EQ(runs_per_worker({64, 32, 32}), 1);  // each further run would cut two more planes
+  EXPECT_EQ(runs_per_worker({1, 1, 4096}), 8);   // a chain is cheap to cut anywhere
+  EXPECT_EQ(runs_per_worker({16, 16, 16}), 64);  // a quarter of each row cuts fewer than 8 runs
+  EXPECT_EQ(runs_per_worker({64, 32, 32}), 1);   // each further run would cut two more planes
 }
 
 TEST(Place, FollowsWeights) {
