@@ -3,24 +3,19 @@
 // All that the parts say to each other. Reports and orders each carry the sender's whole state
 // rather than a change to it, so that a lost one is made good by the next.
 
-#include <blockwork/messages.hpp>
 #include <chrono>
 #include <set>
 #include <variant>
 
+#include "protocol/letters.hpp"
 #include "protocol/record.hpp"
 
 namespace bw {
 
-using detail::Letter;
 using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::nanoseconds;  // on one process's steady clock
 
 // ---- Between workers
-
-struct Letters {
-  std::vector<Letter> letters;
-};
 
 // Merged values go down a tree of workers, each asking the one above it.
 struct ValueWanted {

@@ -39,6 +39,8 @@ class Worker {
   void take_costs(const std::function<void(BlockId, float seconds)>& take);
 
  private:
+  using Batches = std::map<WorkerId, Letters>;
+
   // All that is thrown away when no block here survives an epoch.
   struct Journey {
     Journey(Round start, std::uint64_t chunk_bytes, ValueTree::Send send)
@@ -61,6 +63,7 @@ class Worker {
   void finish(Resident& block, const Leg& leg);
   bool receive(Resident& block, const Leg& leg);
   void post(Letter&& letter);
+  void add_to(Batches& batches, Letter&& letter) const;
   void deliver(Resident& block, Letter&& letter);
   void on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters);
   void send_letters();
@@ -132,7 +135,7 @@ class Worker {
   std::uint64_t taken_bytes_ = 0;  // of restored states, since the node was last told
   std::size_t finished_ = 0;
   std::vector<Letter> drafted_;  // kept only for its capacity
-  std::map<WorkerId, std::vector<Letter>> outgoing_;
+  Batches outgoing_;
   std::vector<PeerMessage> from_later_epochs_;
 
   struct {

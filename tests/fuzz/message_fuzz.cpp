@@ -15,13 +15,16 @@ std::vector<Bytes> seeds() {
                       .progress = {.unreachable = {Life{1}}, .failure = Failure{}},
                       .parts = record.commit->parts,
                       .holds = {Hash{1, 2}}};
+  Letters letters;
+  letters.add({.body = payload});
+  letters.add({});
   return {to_bytes(NodeMessage{report}),
           to_bytes(NodeMessage{Update{.record = record}}),
           to_bytes(NodeMessage{Directive{.errands = {Errand{}}}}),
           to_bytes(NodeMessage{Support{}}),
           to_bytes(NodeMessage{BlobsWanted{.hashes = {Hash{1, 2}}}}),
           to_bytes(NodeMessage{BlobGiven{.blob = payload}}),
-          to_bytes(PeerMessage{.body = Letters{{Letter{}, Letter{}}}}),
+          to_bytes(PeerMessage{.body = letters}),
           to_bytes(PeerMessage{.body = ValueWanted{}}),
           to_bytes(PeerMessage{.body = ValueGiven{.value = payload}}),
           to_bytes(Manifest(3))};
@@ -30,6 +33,13 @@ std::vector<Bytes> seeds() {
 bool parse(const Bytes& input) {
   const auto from_node = read_and_write_back<NodeMessage>(input);
   const auto from_worker = read_and_write_back<PeerMessage>(input);
+  try {
+    if (const auto* letters = from_worker ? std::get_if<Letters>(&from_worker->body) : nullptr) {
+      letters->open();
+    }
+  } catch (const Malformed&) {
+    return false;
+  }
   const auto manifest = read_and_write_back<Manifest>(input);
   return from_node || from_worker || manifest;
 }

@@ -94,18 +94,16 @@ void Worker::prepare_replay(Epoch known) {
   if (!journey_->log.covers(committed())) return raise_doubt("log-incomplete");
 
   journey_->log.await_replay(is_restored);
-  for (Letter letter : journey_->log.sent()) {
-    if (!is_restored(letter.to)) continue;
-    if (Resident* local = residents_.find(letter.to)) {
-      deliver(*local, std::move(letter));
-    } else {
-      outgoing_[placement.find(letter.to).worker].push_back(std::move(letter));
-    }
-  }
+  Batches again;  // not `outgoing_`, which would log them twice
+  journey_->log.for_each_sent([&](Letter letter) {
+    if (!is_restored(letter.to)) return;
+    Resident* local = residents_.find(letter.to);
+    local != nullptr ? deliver(*local, std::move(letter)) : add_to(again, std::move(letter));
+  });
+  for (auto& [worker, letters] : again) send_to(worker, std::move(letters));
 }
 
 bool Worker::is_replayed(const Letter& letter) {
-  if (!journey_->log.awaiting()) return false;
   const ReplayLog::Match match = journey_->log.match(letter);
   if (match == ReplayLog::Match::differs) raise_doubt("letter-differs");
   return match != ReplayLog::Match::is_new;

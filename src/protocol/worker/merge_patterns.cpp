@@ -51,17 +51,21 @@ class FoldRound final : public GroupRound {
 
   void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
     if (letters.empty()) return;
-    order_.sort(letters);
+    BW_REQUIRE(merge_.scan ? !data.carried.empty() : data.carried.size() == 1);
+    data.carried.resize(data.carried.size() + letters.size());
+    const std::span<Bytes> values = std::span(data.carried).last(letters.size() + 1);
 
     // Each value must begin where the one before it ends.
-    std::uint64_t covered = order_.position_of(block.id());
-    BW_REQUIRE(merge_.scan ? !data.carried.empty() : data.carried.size() == 1);
+    const std::uint64_t first = order_.position_of(block.id());
+    std::vector<bool> taken(values.size());
     for (Letter& letter : letters) {
-      covered += stride_;
-      check_letters(order_.position_of(letter.from) == covered);
-      data.carried.push_back(std::move(letter.body));
+      const std::uint64_t position = order_.position_of(letter.from);
+      const std::uint64_t member = (position - first) / stride_;
+      check_letters(follows(position) && member < values.size() && !taken[member]);
+      taken[member] = true;
+      values[member] = std::move(letter.body);
     }
-    Bytes folded = merge_.fold(std::span(data.carried).last(letters.size() + 1));
+    Bytes folded = merge_.fold(values);
     if (!merge_.scan) data.carried.clear();
     data.carried.push_back(std::move(folded));
   }

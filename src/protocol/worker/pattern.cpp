@@ -5,6 +5,15 @@
 namespace bw {
 namespace {
 
+// A binary search without branches, since letters come in no order that a processor can predict.
+std::size_t place_among(std::span<const BlockId> rising, BlockId block) {
+  std::size_t place = 0;
+  for (std::size_t left = rising.size(); left > 1; left -= left / 2) {
+    place += rising[place + left / 2].value <= block.value ? left / 2 : 0;
+  }
+  return place;
+}
+
 class ExchangeRound final : public Pattern {
  public:
   explicit ExchangeRound(const detail::Exchange& exchange) : exchange_(exchange) {}
@@ -15,28 +24,38 @@ class ExchangeRound final : public Pattern {
 
   void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
     const std::span<const BlockId> targets = exchange_.links.targets(block.id());
-    bodies_.clear();
-    bodies_.resize(targets.size());
-    detail::Drafts drafts(targets, bodies_);
+    if (bodies_.size() < targets.size()) bodies_.resize(targets.size());
+    Bytes* body = bodies_.data();
+    detail::Drafts drafts(targets, {body, targets.size()});
     exchange_.send(data.state.get(), drafts, block);
 
-    std::size_t target = 0;
+    auto target = targets.begin();
     for (const BlockId partner : exchange_.links.partners(block.id())) {
-      const bool drafted = target < targets.size() && targets[target] == partner;
-      out.push_back(
-          {block.round(), block.id(), partner, drafted ? std::move(bodies_[target++]) : Bytes()});
+      Letter& letter = out.emplace_back(block.round(), block.id(), partner);
+      if (target == targets.end() || *target != partner) continue;
+      letter.body = std::move(*body++);
+      ++target;
     }
   }
 
   void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    check_letters(
-        std::ranges::equal(letters, exchange_.links.partners(block.id()), {}, &Letter::from));
-    exchange_.receive(data.state.get(), letters, block);
+    const std::span<const BlockId> partners = exchange_.links.partners(block.id());
+    if (ordered_.size() < partners.size()) ordered_.resize(partners.size());
+    const std::span<Letter> ordered(ordered_.data(), partners.size());
+    for (Letter& letter : letters) {
+      const std::size_t place = place_among(partners, letter.from);
+      check_letters(partners[place] == letter.from && ordered[place].round == Round());
+      ordered[place] = std::move(letter);
+    }
+    exchange_.receive(data.state.get(), ordered, block);
+    for (Letter& letter : ordered) letter = {};
   }
 
  private:
   const detail::Exchange& exchange_;
-  mutable std::vector<Bytes> bodies_;  // kept only for its capacity
+  // Blank between calls. After a failure, the patterns are made anew.
+  mutable std::vector<Bytes> bodies_;
+  mutable std::vector<Letter> ordered_;
 };
 
 }  // namespace

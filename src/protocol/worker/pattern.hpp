@@ -31,7 +31,7 @@ class Pattern {
 
   virtual void send(BlockData& data, const Block& block, std::vector<Letter>& out) const = 0;
 
-  // `letters` come by rising sender.
+  // `letters` are as many as it expects, in any order.
   virtual void receive(BlockData& data, const Block& block, std::span<Letter> letters) const = 0;
 };
 

@@ -4,13 +4,21 @@
 
 namespace bw {
 
-void ReplayLog::on_sent(const Letter& letter) {
+void ReplayLog::on_sent(const Letters& letters) {
   if (!keeping_) {
-    forgotten_ = std::max(forgotten_, letter.round);
+    forgotten_ = std::max(forgotten_, letters.last_round());
     return;
   }
-  sent_.push_back(letter);
-  sent_bytes_ += cost_of(letter);
+  sent_.push_back(letters.trimmed());
+  sent_bytes_ += sent_.back().bytes();
+}
+
+void ReplayLog::for_each_sent(const std::function<void(Letter)>& take) const {
+  for (const Letters& batch : sent_) {
+    for (Letter& letter : batch.open()) {
+      if (letter.round > forgotten_) take(std::move(letter));
+    }
+  }
 }
 
 void ReplayLog::on_received(const Letter& letter) {
@@ -24,14 +32,14 @@ void ReplayLog::on_received(const Letter& letter) {
 void ReplayLog::forget_through(Round round) {
   forgotten_ = std::max(forgotten_, round);
   std::erase_if(receipts_, [&](const Receipt& receipt) { return receipt.round <= round; });
-  std::erase_if(sent_, [&](const Letter& letter) { return letter.round <= round; });
+  std::erase_if(sent_, [&](const Letters& batch) { return batch.last_round() <= round; });
   sent_bytes_ = 0;
-  for (const Letter& letter : sent_) sent_bytes_ += cost_of(letter);
+  for (const Letters& batch : sent_) sent_bytes_ += batch.bytes();
 }
 
 void ReplayLog::give_up() {
   Round last = forgotten_;
-  for (const Letter& letter : sent_) last = std::max(last, letter.round);
+  for (const Letters& batch : sent_) last = std::max(last, batch.last_round());
   for (const Receipt& receipt : receipts_) last = std::max(last, receipt.round);
   forget_through(last);
   keeping_ = false;

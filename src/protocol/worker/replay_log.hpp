@@ -16,10 +16,10 @@ class ReplayLog {
  public:
   explicit ReplayLog(Round start) : forgotten_(start) {}
 
-  void on_sent(const Letter& letter);
+  void on_sent(const Letters& letters);
   void on_received(const Letter& letter);
 
-  const std::deque<Letter>& sent() const { return sent_; }
+  void for_each_sent(const std::function<void(Letter)>& take) const;
   std::size_t bytes() const { return sent_bytes_ + receipts_.size() * sizeof(Receipt); }
 
   // Whether it has everything after `round`.
@@ -50,11 +50,9 @@ class ReplayLog {
     auto key() const { return std::tuple(round, from, to); }
   };
 
-  static std::size_t cost_of(const Letter& letter) { return sizeof letter + letter.body.size(); }
-
   bool keeping_ = true;
   Round forgotten_;
-  std::deque<Letter> sent_;
+  std::deque<Letters> sent_;
   std::size_t sent_bytes_ = 0;
   std::deque<Receipt> receipts_;
   std::vector<Receipt> awaited_;  // by key

@@ -11,42 +11,21 @@ namespace {
 // more, and delays a commit, whose cut is at the furthest round.
 constexpr std::uint64_t rounds_in_band = 16;
 
+constexpr std::size_t cache_line_bytes = 64;
+// Beyond these, the processor's own prefetching has time to take over.
+constexpr std::size_t most_prefetched_letters = 32;
+constexpr std::size_t most_prefetched_bytes = 512;
+
 }  // namespace
-
-void Mailbox::put(Letter&& letter, Round now) {
-  BW_REQUIRE(letter.round >= now);
-  if (letter.round == now) {
-    current_.push_back(std::move(letter));
-  } else if (letter.round == now + 1) {
-    next_.push_back(std::move(letter));
-  } else {
-    later_.push_back(std::move(letter));
-    std::ranges::push_heap(later_, std::greater(), &Letter::round);
-  }
-}
-
-void Mailbox::turn_to(Round now) {
-  current_.clear();
-  current_.swap(next_);
-  while (!later_.empty() && later_.front().round == now + 1) {
-    std::ranges::pop_heap(later_, std::greater(), &Letter::round);
-    next_.push_back(std::move(later_.back()));
-    later_.pop_back();
-  }
-}
 
 void Residents::on_epoch(const Decomposition& decomposition, const Placement& placement,
                          WorkerId self, Epoch known, Round next, Resident::Phase phase) {
   Residents fresh;
   for (const Placement::Run& run : placement.runs) {
     if (run.worker != self) continue;
-    if (fresh.stretches_.empty() || fresh.stretches_.back().blocks.end != run.blocks.first) {
-      fresh.stretches_.push_back({run.blocks, fresh.blocks_.size()});
-    }
-    fresh.stretches_.back().blocks.end = run.blocks.end;
     for (BlockId id = run.blocks.first; id < run.blocks.end; id = id + 1) {
       if (run.since > known) {
-        fresh.blocks_.push_back({.id = id, .phase = phase, .round = next});
+        fresh.blocks_.push_back({.round = next, .phase = phase, .id = id});
       } else {
         BW_REQUIRE(find(id) != nullptr);
         fresh.blocks_.push_back(std::move(*find(id)));
@@ -54,7 +33,7 @@ void Residents::on_epoch(const Decomposition& decomposition, const Placement& pl
     }
   }
   *this = std::move(fresh);
-  rank_blocks(decomposition);
+  index_blocks(decomposition);
 
   slowest_ =
       blocks_.empty() ? next : std::ranges::min_element(blocks_, {}, &Resident::round)->round;
@@ -69,20 +48,20 @@ void Residents::on_epoch(const Decomposition& decomposition, const Placement& pl
   }
 }
 
-void Residents::rank_blocks(const Decomposition& decomposition) {
+void Residents::index_blocks(const Decomposition& decomposition) {
+  if (blocks_.empty()) return;
+  first_ = blocks_.front().id;
+  by_id_.resize(blocks_.back().id.value - first_.value + 1);
   std::vector<BlockId> ids;
-  for (const Resident& block : blocks_) ids.push_back(block.id);
+  for (Resident& block : blocks_) {
+    by_id_[block.id.value - first_.value] = &block;
+    ids.push_back(block.id);
+  }
   for (const BlockId id : morton_order(decomposition, std::move(ids))) {
     by_rank_.push_back(find(id));
     by_rank_.back()->rank = by_rank_.size() - 1;
   }
-}
-
-Resident* Residents::find(BlockId block) {
-  const auto end_of = [](const Stretch& stretch) { return stretch.blocks.end; };
-  const auto stretch = std::ranges::upper_bound(stretches_, block, {}, end_of);
-  if (stretch == stretches_.end() || block < stretch->blocks.first) return nullptr;
-  return &blocks_[stretch->index + (block.value - stretch->blocks.first.value)];
+  runnable_ = RankQueue(blocks_.size());
 }
 
 void Residents::wake(Resident& block, bool first) {
@@ -92,7 +71,7 @@ void Residents::wake(Resident& block, bool first) {
   } else if (first) {
     urgent_.push_back(&block);
   } else {
-    runnable_.push((block.round.value / rounds_in_band) << 32 | block.rank);
+    runnable_.push(block.round.value / rounds_in_band, block.rank);
   }
 }
 
@@ -113,8 +92,8 @@ Resident* Residents::next() {
     block = late_.front();
     late_.pop_front();
   } else if (!runnable_.empty()) {
-    block = by_rank_[static_cast<std::uint32_t>(runnable_.top())];
-    runnable_.pop();
+    block = by_rank_[runnable_.pop()];
+    prefetch_for(*block);
   } else if (!loadable_.empty()) {
     block = loadable_.front();
     loadable_.pop_front();
@@ -123,6 +102,23 @@ Resident* Residents::next() {
   }
   block->queued = false;
   return block;
+}
+
+// A small block's time goes in waiting for memory: its letters, its state, and the blocks that it
+// will answer. Asked for together, they come in little more than the time of one.
+[[gnu::always_inline]] inline void Residents::prefetch_for(const Resident& block) {
+  __builtin_prefetch(block.data.state.get());
+  __builtin_prefetch(&block.heat);
+  if (block.mailbox.current().size() > most_prefetched_letters) return;
+  for (const Letter& letter : block.mailbox.current()) {
+    __builtin_prefetch(find(letter.from));
+    const std::size_t bytes = std::min(letter.body.size(), most_prefetched_bytes);
+    if (bytes == 0) continue;
+    for (std::size_t at = 0; at < bytes; at += cache_line_bytes) {
+      __builtin_prefetch(letter.body.data() + at);
+    }
+    __builtin_prefetch(letter.body.data() + bytes - 1);
+  }
 }
 
 void Residents::park(Resident& block) {

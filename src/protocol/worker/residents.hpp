@@ -1,32 +1,18 @@
 #pragma once
 
-// The blocks on one worker: where each stands, the letters that wait for it, and which can run.
+// The blocks on one worker: where each stands, and which can run.
 
 #include <deque>
-#include <queue>
 #include <set>
 
 #include "protocol/worker/heat.hpp"
+#include "protocol/worker/mailbox.hpp"
 #include "protocol/worker/pattern.hpp"
+#include "protocol/worker/rank_queue.hpp"
 
 namespace bw {
 
-// Letters for one block, kept apart by round.
-class Mailbox {
- public:
-  // `now` is the round that the block is in.
-  void put(Letter&& letter, Round now);
-  std::vector<Letter>& current() { return current_; }
-  // Drops the current letters; the block has gone on to `now`.
-  void turn_to(Round now);
-
- private:
-  std::vector<Letter> current_;
-  std::vector<Letter> next_;
-  std::vector<Letter> later_;  // a heap, the earliest first. Long only in a replay
-};
-
-struct Resident {
+struct alignas(64) Resident {
   enum class Phase : std::uint8_t {
     absent,    // waits for its saved state
     unloaded,  // can be loaded, or decoded from `saved`
@@ -36,20 +22,23 @@ struct Resident {
     finished,
   };
 
-  BlockId id;
-  std::uint32_t rank = 0;  // in Morton order, among the blocks of its worker
+  // The coming of a letter touches only the first cache line, which ends inside the mailbox.
+  Round round;
+  std::uint32_t expected = 0;  // letters, once it has sent
   Phase phase = Phase::absent;
   bool queued = false;
   bool parked = false;
   bool in_cut = false;  // has been saved for the open cut
-  Round round;
-  std::size_t expected = 0;  // letters, once it has sent
-  BlockData data;
   Mailbox mailbox;
-  BlockHeat heat;
-  Bytes saved;
-  bool is_latecomer = false;  // has joined blocks that were under way, and must catch up
 
+  BlockData data;
+  BlockId id;
+  std::uint32_t rank = 0;  // in Morton order, among the blocks of its worker
+  BlockHeat heat;
+  bool is_latecomer = false;  // has joined blocks that were under way, and must catch up
+  Bytes saved;
+
+  bool has_its_letters() const { return mailbox.current().size() >= expected; }
   bool loaded() const { return phase > Phase::unloaded; }
 };
 
@@ -62,7 +51,10 @@ class Residents {
 
   std::span<Resident> all() { return blocks_; }
   std::size_t size() const { return blocks_.size(); }
-  Resident* find(BlockId block);
+  Resident* find(BlockId block) {
+    const std::uint32_t offset = block.value - first_.value;
+    return offset < by_id_.size() ? by_id_[offset] : nullptr;
+  }
 
   // The queue of blocks that may be able to run. Loaded blocks go first, since others may be
   // waiting for them, and the lowest in Morton order first among them. That takes a corner of the
@@ -89,19 +81,15 @@ class Residents {
   Round slowest() const { return slowest_; }
 
  private:
-  struct Stretch {
-    BlockRange blocks;
-    std::size_t index;
-  };
-
-  void rank_blocks(const Decomposition& decomposition);
+  void index_blocks(const Decomposition& decomposition);
+  void prefetch_for(const Resident& block);
 
   std::vector<Resident> blocks_;  // by rising id
-  std::vector<Stretch> stretches_;
+  BlockId first_;
+  std::vector<Resident*> by_id_;  // from `first_` on
   std::vector<Resident*> by_rank_;
   std::vector<Resident*> urgent_;
-  // Each is a band of rounds in its upper half, and a rank in its lower.
-  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> runnable_;
+  RankQueue runnable_;
   std::deque<Resident*> loadable_;
   std::deque<Resident*> late_;
   std::set<std::pair<std::uint32_t, Resident*>> in_line_;

@@ -63,7 +63,7 @@ void Worker::run(Resident& block) {
       worked = worked || !leg.chores.empty() || leg.merge == nullptr;
     }
     if (block.phase == Phase::prepared && !send(block, leg)) return;
-    if (worked && block.mailbox.current().size() == block.expected) {
+    if (worked && block.has_its_letters()) {
       return residents_.wake(block, /*first=*/!block.data.carried.empty());
     }
     if (!receive(block, leg)) return;
@@ -189,22 +189,21 @@ Block Worker::context(const Resident& block, const Leg& leg, std::int64_t iterat
   return {plan_.decomposition, block.id, block.round, Moment(leg.start.values, iteration)};
 }
 
-void Worker::post(Letter&& letter) {
-  if (Resident* local = residents_.find(letter.to)) {
-    if (!is_replayed(letter)) deliver(*local, std::move(letter));
-    return;
-  }
-  const WorkerId worker = view_->placement.find(letter.to).worker;
-  if (worker.machine != self_.machine) journey_->log.on_sent(letter);
-  outgoing_[worker].push_back(std::move(letter));
+inline void Worker::post(Letter&& letter) {
+  Resident* local = residents_.find(letter.to);
+  if (local == nullptr) return add_to(outgoing_, std::move(letter));
+  if (!journey_->log.awaiting() || !is_replayed(letter)) deliver(*local, std::move(letter));
+}
+
+void Worker::add_to(Batches& batches, Letter&& letter) const {
+  batches[view_->placement.find(letter.to).worker].add(std::move(letter));
 }
 
 void Worker::deliver(Resident& block, Letter&& letter) {
   if (letter.round < block.round) return raise_doubt("letter-unexpected");
   const bool is_current = letter.round == block.round;
   block.mailbox.put(std::move(letter), block.round);
-  if (is_current && block.phase == Phase::sent &&
-      block.mailbox.current().size() >= block.expected) {
+  if (is_current && block.phase == Phase::sent && block.has_its_letters()) {
     residents_.wake(block, /*first=*/!block.data.carried.empty());
   }
 }
@@ -216,7 +215,7 @@ void Worker::on_peer_message(PeerMessage message) {
   }
   if (halted()) return;
   if (auto* letters = std::get_if<Letters>(&message.body)) {
-    on_letters(message.epoch, message.from, std::move(letters->letters));
+    on_letters(message.epoch, message.from, letters->open());
   } else if (message.epoch < view_->epoch) {
     // The tree has changed, and everyone asks again.
   } else if (const auto* wanted = std::get_if<ValueWanted>(&message.body)) {
@@ -235,7 +234,7 @@ void Worker::on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters)
   };
   for (Letter& letter : letters) {
     if (epoch < view_->epoch && (is_restored(letter.from) || is_restored(letter.to))) continue;
-    if (is_replayed(letter)) continue;
+    if (journey_->log.awaiting() && is_replayed(letter)) continue;
     if (from.machine != self_.machine) journey_->log.on_received(letter);
     Resident* block = residents_.find(letter.to);
     BW_REQUIRE(block != nullptr);
@@ -244,7 +243,10 @@ void Worker::on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters)
 }
 
 void Worker::send_letters() {
-  for (auto& [worker, letters] : outgoing_) send_to(worker, Letters{std::move(letters)});
+  for (auto& [worker, letters] : outgoing_) {
+    if (worker.machine != self_.machine) journey_->log.on_sent(letters);
+    send_to(worker, std::move(letters));
+  }
   outgoing_.clear();
 }
 

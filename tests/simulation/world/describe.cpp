@@ -45,7 +45,7 @@ std::string show(const Progress& progress) {
 }
 
 std::string show(const Letters& batch) {
-  return list("letters", batch.letters, [](const Letter& letter) {
+  return list("letters", batch.open(), [](const Letter& letter) {
     return format("r{}:{}>{}", letter.round.value, letter.from.value, letter.to.value);
   });
 }

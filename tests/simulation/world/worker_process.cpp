@@ -103,7 +103,7 @@ void WorkerProcess::send(const Member& member, std::uint16_t peer_slot, PeerMess
   const std::size_t bytes = put_on_wire(world_.hardware, message);
   if (const auto* batch = std::get_if<Letters>(&message.body)) {
     Machine& to = world_.machine_named(member.node.name);
-    for (const Letter& letter : batch->letters) world_.tell(&Observer::on_letter, letter, to);
+    for (const Letter& letter : batch->open()) world_.tell(&Observer::on_letter, letter, to);
   }
   auto deliver = [this, message = std::move(message)](Process& to) mutable {
     if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
