@@ -12,7 +12,8 @@ namespace {
 
 // By default, the network of our test machines.
 struct Question {
-  std::uint32_t blocks = 0;
+  std::vector<std::int64_t> blocks;  // along each axis
+  bw::PlacementHints placement;
   std::uint16_t machines = 1;
   std::uint16_t processes = 1;
   bw::MergeFacts facts{.sample = {.value_bytes = 64}};
@@ -37,9 +38,13 @@ void describe(CLI::App& app, Question& question) {
     question.facts.kind = kinds.at(name);
   };
   bw::MergeSample& sample = question.facts.sample;
-  app.add_option("--blocks", question.blocks, "how many")
+  app.add_option("--blocks", question.blocks,
+                 "how many, or Z,Y,X for a grid whose neighbors exchange")
       ->required()
+      ->delimiter(',')
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
       ->check(CLI::Range(1, 1 << 26));
+  add("--stripe", question.placement.stripe, "the job's hint, if it gives one", 0);
   add("--value-bytes", sample.value_bytes, "of one block", 0);
   app.add_option_function<std::string>("--kind", set_kind, "arrays and spread ones can be split")
       ->default_str("plain")
@@ -55,20 +60,28 @@ void describe(CLI::App& app, Question& question) {
   add("--intake-mbit-s", question.intake_mbit_s, "from several to one, if that is more", 0);
 }
 
-bw::CostModel model_for(Question question) {
+// As the job would be placed, which depends on its links.
+bw::Placement placement_for(const Question& question) {
+  std::vector<bw::Capacity> machines;
+  for (int machine = 0; machine < question.machines; ++machine) {
+    machines.push_back({bw::MachineId(machine), question.processes});
+  }
+  const bw::Decomposition grid(bw::Grid{.blocks = bw::Coords(question.blocks)});
+  std::vector<bw::Links> exchanges;
+  if (grid.axes() > 1) exchanges.push_back(bw::Links::adjacent(grid, bw::Neighbors::faces));
+  return bw::place(grid.block_count(), question.placement, machines, bw::Epoch(1), exchanges);
+}
+
+bw::CostModel model_for(Question question, const bw::Placement& placement) {
   constexpr double bytes_per_mbit = 1e6 / 8;
   const bw::NetworkSpeed network{
       question.round_trip_ms / 2e3, question.message_ms / 1e3,
       question.stream_mbit_s * bytes_per_mbit,
       std::max(question.stream_mbit_s, question.intake_mbit_s) * bytes_per_mbit};
-  std::vector<bw::Capacity> machines;
-  for (int machine = 0; machine < question.machines; ++machine) {
-    machines.push_back({bw::MachineId(machine), question.processes});
-  }
   question.facts.sample.combine_time =
       std::chrono::nanoseconds(static_cast<std::int64_t>(question.combine_us * 1e3));
   if (question.facts.kind == bw::MergeKind::spread) question.facts.result_bytes = 0;
-  return {question.facts, network, bw::place(question.blocks, {}, machines, bw::Epoch(1)), {}};
+  return {question.facts, network, placement, {}};
 }
 
 // Equal groups, with what is left over last.
@@ -89,7 +102,9 @@ int plan(const Words& words) {
   describe(app, question);
   parse(app, words);
 
-  bw::CostModel model = model_for(question);
+  const bw::Placement placement = placement_for(question);
+  const std::uint32_t blocks = placement.block_count();
+  bw::CostModel model = model_for(question, placement);
   const bw::MergeChoice best = model.choose();
   std::set<std::string> shown;
   const auto show = [&](std::string_view what, const bw::MergeChoice& choice) {
@@ -101,13 +116,13 @@ int plan(const Words& words) {
   fmt::print("{:<16}{:>13}{:>9}  {}\n", "", "predicted ms", "fan-out", "schedule");
   show("auto", best);
   if (best.split_levels > 0) show("best unsplit", model.choose({.split = bw::Split::never}));
-  show("pairwise", model.price(groups_of(2, question.blocks), 0));
-  show("one receiver", model.price(groups_of(UINT32_MAX, question.blocks), 0));
-  for (std::uint32_t size = 2; size < question.blocks; size *= 2) {
-    show(fmt::format("groups of {}", size), model.choose({groups_of(size, question.blocks)}));
+  show("pairwise", model.price(groups_of(2, blocks), 0));
+  show("one receiver", model.price(groups_of(UINT32_MAX, blocks), 0));
+  for (std::uint32_t size = 2; size < blocks; size *= 2) {
+    show(fmt::format("groups of {}", size), model.choose({groups_of(size, blocks)}));
   }
-  if (const std::uint64_t absent = bw::count_absent(best.schedule, question.blocks)) {
-    fmt::print("Each of these pads the {} blocks with {} absent ones.\n", question.blocks, absent);
+  if (const std::uint64_t absent = bw::count_absent(best.schedule, blocks)) {
+    fmt::print("Each of these pads the {} blocks with {} absent ones.\n", blocks, absent);
   }
   return 0;
 }
