@@ -127,6 +127,9 @@ void stamp(State& state, std::size_t way, const bw::Block& block) {
 
 void print(const Options& options, const bw::Result& result, Times times) {
   for (std::size_t way = 0; way < times.size(); ++way) {
+    // In the first lap, whichever way comes early also grows the others' windows and buffers.
+    if (options.laps > 1) times[way].erase(times[way].begin(), times[way].begin() + options.burst);
+    const std::vector<double> in_turn = times[way];
     std::ranges::sort(times[way]);
     const auto quantile = [&](std::size_t quarters) {
       return times[way][times[way].size() * quarters / 4];
@@ -134,10 +137,12 @@ void print(const Options& options, const bw::Result& result, Times times) {
     const bw::MergeReport& merge = result.merges[way];
     fmt::print(
         R"({{"way": "{}", "bytes": {}, "schedule": [{}], "split_levels": {}, "fan_out": {}, )"
-        R"("predicted_ms": {:.3f}, "median_ms": {:.3f}, "quartiles_ms": [{:.3f}, {:.3f}]}})"
+        R"("predicted_ms": {:.3f}, "median_ms": {:.3f}, "quartiles_ms": [{:.3f}, {:.3f}], )"
+        R"("times_ms": [{:.3f}]}})"
         "\n",
         options.ways[way], options.bytes, fmt::join(merge.schedule, ", "), merge.split_levels,
-        merge.fan_out, merge.predicted_seconds * 1e3, quantile(2), quantile(1), quantile(3));
+        merge.fan_out, merge.predicted_seconds * 1e3, quantile(2), quantile(1), quantile(3),
+        fmt::join(in_turn, ", "));
   }
 }
 
@@ -146,7 +151,8 @@ int run(const bw::RunOptions& run_options) {
   CLI::App app("Times one merge in several ways.");
   app.add_option("--blocks", options.blocks)->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.bytes, "of each value");
-  app.add_option("--laps", options.laps, "turns that each way gets")->check(CLI::PositiveNumber);
+  app.add_option("--laps", options.laps, "turns for each way; the first of several is not timed")
+      ->check(CLI::PositiveNumber);
   app.add_option("--burst", options.burst, "timed merges in a turn")->check(CLI::PositiveNumber);
   app.add_option("WAY", options.ways)->required();
   try {
