@@ -10,8 +10,7 @@ namespace {
 
 constexpr NetworkSpeed inside_machine;
 constexpr double block_round_seconds = 40e-9;  // every block passes through every round
-constexpr double waking_seconds = 30e-6;       // a worker is slower to answer than a node's echo
-constexpr double sending_excess = 0.5;  // over the mean of sending a message and receiving one
+constexpr double sending_excess = 0.7;  // over the mean of sending a message and receiving one
 constexpr double letter_seconds = 100e-9;
 constexpr double copy_seconds_per_byte = 0.1e-9;
 constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
@@ -24,12 +23,18 @@ constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
 constexpr double byte_crowding = 1.5;
-constexpr double message_crowding = 4;
+constexpr double message_crowding = 5;
 constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
 // If several streams together are this much faster than one, the wire was not what held them back.
 constexpr double gain_with_room_to_spare = 2.5;
 // A wire carries both ways at once, and a processor does not. Anything slower than this is a wire.
 constexpr double slowest_processor_bytes_per_second = 300e6;
+
+// A few throttled streams leave the wire idle at times, and many overflow its queue all the same.
+constexpr double most_throttled_bytes_on_wire = 48 << 10;
+constexpr double idle_share_of_one_stream = 0.3;
+constexpr double streams_that_fit = 7;
+constexpr double overflow_share = 0.05;  // lost to each further one
 
 // Below this, splitting could save less than a noisy measurement can promise.
 constexpr std::uint64_t least_split_bytes = 16 << 10;
@@ -44,29 +49,47 @@ struct Traffic {
   double bytes = 0;  // each way, if there are both sources and targets
 };
 
+bool wire_is_full(const NetworkSpeed& network) {
+  return network.intake_bytes_per_second <
+         gain_with_room_to_spare * network.stream_bytes_per_second;
+}
+
+// Whether the wire is the limit, and holds so little that a throttled stream still fills it.
+bool needs_throttle(const NetworkSpeed& network) {
+  const double rate = network.intake_bytes_per_second;
+  return wire_is_full(network) && rate < slowest_processor_bytes_per_second &&
+         rate * 2 * network.latency_seconds < most_throttled_bytes_on_wire;
+}
+
+// How much longer than their bytes alone the streams of a split round take.
+double contention(double streams, const NetworkSpeed& network) {
+  if (!needs_throttle(network)) return 1 + (wire_is_full(network) ? collision_share * streams : 0);
+  return 1 + idle_share_of_one_stream / std::max(streams, 1.0) +
+         overflow_share * std::max(streams - streams_that_fit, 0.0);
+}
+
 double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
   const double peers = traffic.sources + traffic.targets;
   const double rate = std::min(std::max(peers, 1.0) * network.stream_bytes_per_second,
                                network.intake_bytes_per_second);
   const double further_messages = std::max(traffic.sources - 1, 0.0) * (1 - sending_excess) +
                                   std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
-  const double latency = std::min(peers, 1.0) * (network.latency_seconds + waking_seconds);
+  const double letter_bytes = traffic.bytes / std::max({traffic.sources, traffic.targets, 1.0});
+  const double filling = std::min(letter_bytes, packet_bytes) / network.intake_bytes_per_second;
+  const double latency = std::min(peers, 1.0) * network.latency_seconds + filling;
   const double messages = further_messages * network.message_seconds;
   const double on_wire = traffic.bytes / rate;
   if (traffic.sources == 0 || traffic.targets == 0) return latency + messages + on_wire;
 
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
   const double on_processor = message_crowding * messages + byte_crowding * handling;
-  const bool wire_is_full =
-      network.intake_bytes_per_second < gain_with_room_to_spare * network.stream_bytes_per_second;
-  const double collisions = 1 + (wire_is_full ? collision_share * traffic.sources : 0);
-  return latency + std::max(on_wire * collisions, on_processor);
+  return latency + std::max(on_wire * contention(traffic.sources, network), on_processor);
 }
 
-// The cost of holding `bytes` at once, beyond the two values that any fold needs.
-double waiting_seconds(double bytes, double value_bytes) {
+// The cost of holding `bytes` at once, beyond what any way of making `result_bytes` needs.
+double waiting_seconds(double bytes, double result_bytes) {
   const auto beyond = [&](double room) {
-    return std::max(0.0, bytes - std::max(room, 2 * value_bytes));
+    return std::max(0.0, bytes - std::max(room, 2 * result_bytes));
   };
   return beyond(cache_bytes) * cold_seconds_per_byte +
          beyond(recycled_bytes) * fresh_seconds_per_byte;
@@ -81,9 +104,10 @@ std::string describe(const NetworkSpeed& network) {
       network.stream_bytes_per_second / 1e6, network.intake_bytes_per_second / 1e6);
 }
 
+double MergeSample::exponent() const { return std::log2(std::clamp(growth, 1.0F, 2.0F)); }
+
 double MergeSample::bytes_of(double blocks) const {
-  const double exponent = std::log2(std::clamp(growth, 1.0F, 2.0F));
-  return static_cast<double>(value_bytes) * std::pow(blocks, exponent);
+  return static_cast<double>(value_bytes) * std::pow(blocks, exponent());
 }
 
 CostModel::CostModel(const MergeFacts& facts, const NetworkSpeed& network,
@@ -164,8 +188,12 @@ double CostModel::round_seconds(Stage from, Stage to) {
                                  seconds_for(crossing(&Shape::workers), inside_machine));
   // A worker's share of one group's values is all there before any of it is folded.
   const double together = std::max(1.0, receivers / shape(reach).workers.per_run);
+  const double result_bytes = facts_.sample.bytes_of(count(to.span, 1));
+  const double holding = waiting_seconds(together * runs * bytes / receivers, result_bytes);
+  // A value that grows cannot be folded in place: every level writes all of it anew.
+  const double rewriting = facts_.sample.exponent() * result_bytes * fresh_seconds_per_byte;
   const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers) +
-                           waiting_seconds(together * runs * bytes / receivers, bytes) / together +
+                           holding / together + rewriting +
                            (receivers > 1 ? bytes / receivers * copy_seconds_per_byte : 0);
   const double seconds = moving + shape(to.stride).workers.most_runs * receiving +
                          shape(1).workers.most_runs * block_round_seconds;
@@ -193,7 +221,11 @@ double CostModel::hand_back_seconds(std::uint32_t fan_out) {
 }
 
 MergeChoice CostModel::price(Schedule schedule, std::uint32_t split_levels) {
-  MergeChoice choice{std::move(schedule), split_levels, widest_fan_out, facts_.sample.value_bytes};
+  MergeChoice choice{.schedule = std::move(schedule),
+                     .split_levels = split_levels,
+                     .fan_out = widest_fan_out,
+                     .throttled = split_levels > 0 && needs_throttle(network_),
+                     .value_bytes = facts_.sample.value_bytes};
   for (std::uint32_t fan_out = widest_fan_out / 2; fan_out > 0; fan_out /= 2) {
     if (hand_back_seconds(fan_out) < hand_back_seconds(choice.fan_out)) choice.fan_out = fan_out;
   }

@@ -15,8 +15,11 @@ struct NetworkSpeed {
   double latency_seconds = 10e-6;        // one way
   double message_seconds = 6e-6;         // for each further peer that a worker deals with at once
   double stream_bytes_per_second = 2e9;  // from one peer
-  double intake_bytes_per_second = 2e9;  // from several at once
+  double intake_bytes_per_second = 3e9;  // from several at once
 };
+
+// A receiver can do nothing until this much of a message has left its sender.
+inline constexpr double packet_bytes = 64 << 10;
 
 std::string describe(const NetworkSpeed& network);
 
@@ -26,6 +29,7 @@ struct MergeSample {
   float growth = 1;  // the size of two values combined over that of one: 1 for a sum, 2 for a list
   std::chrono::nanoseconds combine_time{};  // for two values; 0 if it had no two to try
 
+  double exponent() const;  // of the block count in a value's size: 0 for a sum, 1 for a list
   // The size of the value of this many blocks.
   double bytes_of(double blocks) const;
 };

@@ -27,6 +27,7 @@ struct MergeChoice {
   Schedule schedule;
   std::uint32_t split_levels = 0;  // the last so many go radix-k
   std::uint32_t fan_out = 8;       // machines below each, in the tree that hands the result back
+  bool throttled = false;          // its streams would overflow the queue of a slow link
   // For the report.
   std::uint64_t value_bytes = 0;
   double predicted_seconds = 0;

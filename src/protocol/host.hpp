@@ -81,6 +81,10 @@ class WorkerHost : public Host {
  public:
   virtual void send(const Member& machine, std::uint16_t slot, PeerMessage message) = 0;
 
+  // Whether each connection that is sent on from now keeps only a little in flight. That changes
+  // nothing but speed: see journal/radix-k.md.
+  virtual void throttle(bool /*on*/) {}
+
   // That life is over: drop its connections, and whatever is queued on them.
   virtual void hang_up(Life life) = 0;
 

@@ -81,6 +81,7 @@ class Worker {
   void on_value(bool is_as_before);
   void stop_watch(const Resident& block, const Leg& leg);
   void sample_merge();
+  bool is_throttled(Round round) const;
 
   // worker/epochs.cpp: following orders, and recovery.
   void on_orders(Orders orders);

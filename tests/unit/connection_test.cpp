@@ -80,6 +80,20 @@ TEST_F(Connection, ALargeFrameKeepsItsPlaceAndLetsOtherWorkRunMeanwhile) {
   EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large, Bytes::copy_of("last")}));
 }
 
+TEST_F(Connection, AThrottledOneHandsTheKernelLittleAndLosesNothing) {
+  listen();
+  dial(secret_, "worker");
+  dialer_->throttle(true);  // before it is open
+  run_until_received(1);
+  const Bytes large = Bytes::copy_of(std::string(900 << 10, 'x'));
+  dialer_->send(make_frame(secret_.job(), large));
+  our_io_.run_for(50ms);
+  EXPECT_GT(dialer_->queued_bytes(), large.size() / 2);
+  dialer_->throttle(false);
+  run_until_received(2);
+  EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large}));
+}
+
 TEST_F(Connection, DialsAgainInSilenceIfItsGreetingIsDropped) {
   dial(secret_, "worker");
   while (!Fd(accept(listening_.get(), nullptr, nullptr))) our_io_.run_for(1ms);

@@ -41,7 +41,7 @@ TEST(CostModel, PadsToTheNextPowerOfTwo) {
 TEST(CostModel, FollowsTheNetwork) {
   const MergeFacts facts{.sample = {64 << 10}};
   const MergeChoice when_far = choice(facts, far, placed(32, 32));
-  const MergeChoice when_narrow = choice(facts, narrow, placed(32, 32));
+  const MergeChoice when_narrow = choice({.sample = {1 << 20}}, narrow, placed(32, 32));
   EXPECT_EQ(when_far.schedule, Schedule{32});
   EXPECT_EQ(when_narrow.schedule, Schedule(5, 2));
   EXPECT_GE(when_far.fan_out, 31U);
@@ -52,6 +52,25 @@ TEST(CostModel, FollowsTheNetwork) {
 TEST(CostModel, GivesAGrowingValueFewerLevels) {
   EXPECT_LE(choice({.sample = {64 << 10, 2}}, narrow, placed(32, 32)).schedule.size(), 2U);
   EXPECT_GT(choice({.sample = {64 << 10, 1}}, narrow, placed(32, 32)).schedule.size(), 2U);
+}
+
+// Each level writes the list anew, and holding its pieces costs no more than holding it.
+TEST(CostModel, GathersALongListFromManyMachinesInOneLevel) {
+  const MergeFacts facts{.sample = {2000, 2}, .hands_back = false};
+  const Schedule best = choice(facts, {1e-3, 50e-6, 70e6, 70e6}, placed(65'536, 256, 16)).schedule;
+  EXPECT_LE(best.size(), 3U);
+  EXPECT_GE(best.back(), 64U);
+}
+
+TEST(CostModel, ThrottlesOnlySplitMergesOnANearAndNarrowWire) {
+  const auto throttled = [](const NetworkSpeed& network, Split split) {
+    return choice({MergeKind::gathered, {4 << 20}}, network, placed(32, 32), {.split = split})
+        .throttled;
+  };
+  EXPECT_TRUE(throttled(narrow, Split::always));
+  EXPECT_FALSE(throttled(narrow, Split::never));
+  EXPECT_FALSE(throttled({20e-3, 50e-6, 12e6, 12e6}, Split::always));
+  EXPECT_FALSE(throttled(NetworkSpeed(), Split::always));
 }
 
 TEST(CostModel, JudgesLocalityInTheMergeOrder) {
@@ -85,6 +104,9 @@ TEST(CostModel, SplitsAsSeparateMachinesWant) {
   EXPECT_EQ(chosen(64 << 10, {0.42e-3, 22e-6, 69e6, 257e6}), "4,8");
   EXPECT_EQ(chosen(64 << 10, {0.49e-3, 39e-6, 44e6, 173e6}), "4,8");
   EXPECT_EQ(chosen(2 << 20, {20.9e-3, 72e-6, 2e6, 6e6}), "32 split");
+  EXPECT_EQ(chosen(64 << 10, {20.9e-3, 66e-6, 61e6, 78e6}), "32");
+  EXPECT_EQ(chosen(64 << 10, {0.7e-3, 80e-6, 12.5e6, 12.5e6}), "8,4 split");
+  EXPECT_EQ(chosen(4 << 20, {0.7e-3, 80e-6, 12.5e6, 12.5e6}), "8,4 split");
 }
 
 TEST(CostModel, KeepsToTheHints) {

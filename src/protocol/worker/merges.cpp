@@ -53,6 +53,11 @@ void Worker::take_letters(Resident& block, const Leg& leg, std::span<Letter> let
   if (is_timed) watch_.on_folded(host_.now() - start);
 }
 
+bool Worker::is_throttled(Round round) const {
+  const detail::Merge* merge = journey_->itinerary->at(round).merge;
+  return merge != nullptr && schedules_.at(merge->index).throttled;
+}
+
 Bytes Worker::conclude_merge(Resident& block, const Leg& leg) {
   return conclude(*leg.merge, order_, block.data, context(block, leg, leg.cursor.iteration()));
 }

@@ -245,12 +245,14 @@ void Worker::on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters)
 void Worker::send_letters() {
   for (auto& [worker, letters] : outgoing_) {
     if (worker.machine != self_.machine) journey_->log.on_sent(letters);
+    host_.throttle(is_throttled(letters.last_round()));
     send_to(worker, std::move(letters));
   }
   outgoing_.clear();
 }
 
 void Worker::send_to(WorkerId worker, PeerMessage::Body body) {
+  if (std::holds_alternative<ValueGiven>(body)) host_.throttle(false);
   host_.send(view_->member(worker.machine), worker.slot, {view_->epoch, self_, std::move(body)});
 }
 

@@ -66,8 +66,11 @@ class WorkerProcess final : public WorkerHost {
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override {
     std::shared_ptr<Dialer>& dialer = dialers_[{machine.crew.life, slot}];
     if (!dialer) dialer = dial(machine, slot);
+    if (machine.crew.life != life_) dialer->throttle(throttled_);
     dialer->send(make_frame(job_.secret.job(), message));
   }
+
+  void throttle(bool on) override { throttled_ = on; }
 
   void hang_up(Life life) override {
     auto peer = dialers_.lower_bound({life, 0});
@@ -142,6 +145,7 @@ class WorkerProcess final : public WorkerHost {
   Listener remote_;
   Listener local_;
   std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
+  bool throttled_ = false;
   Worker worker_;
 };
 

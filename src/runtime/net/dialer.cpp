@@ -34,6 +34,11 @@ void Dialer::send(Frame frame, Haste haste) {
   watch();
 }
 
+void Dialer::throttle(bool on) {
+  if (std::exchange(throttled_, on) == on) return;
+  if (stage_ == Stage::open) set_throttle(channel_->socket(), on);
+}
+
 void Dialer::close() {
   stage_ = Stage::closed;
   asio::error_code ignored;
@@ -96,6 +101,7 @@ void Dialer::on_proof() {
   }
   stage_ = Stage::open;
   keep_alive(socket_, 0s);
+  if (throttled_) set_throttle(socket_, true);
   channel_->open(std::move(socket_), {.on_end = [weak = weak_from_this()](std::string_view why) {
                    if (const auto self = weak.lock()) self->give_up(why);
                  }});

@@ -29,6 +29,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
          OnBroken on_broken);
 
   void send(Frame frame, Haste haste = Haste::at_once);
+  void throttle(bool on);  // see set_throttle
   std::uint64_t queued_bytes() const { return channel_->queued_bytes(); }
   void close();
 
@@ -59,6 +60,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   asio::steady_timer watch_timer_;
   bool watching_ = false;
   PathWatch path_;
+  bool throttled_ = false;
 };
 
 }  // namespace bw

@@ -88,6 +88,14 @@ void retry_steadily(Socket& socket) {
   set_option(socket.native_handle(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
+void set_throttle(Socket& socket, bool on) {
+  constexpr int least_timeout_us = 45;  // TCP_RTO_MIN_US, since Linux 6.15
+  const int handle = socket.native_handle();
+  set_option(handle, IPPROTO_TCP, least_timeout_us, on ? 20'000 : 200'000);
+  set_option(handle, SOL_SOCKET, SO_SNDBUF, on ? 32 << 10 : 2 << 20);
+  if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);  // the kernel sizes it again
+}
+
 void keep_alive(Socket& socket, std::chrono::seconds interval) {
   const int seconds = static_cast<int>(interval.count());
   if (seconds > 0) {

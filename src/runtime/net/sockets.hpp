@@ -39,6 +39,10 @@ void widen_send_buffer(int socket);
 // off.
 void retry_steadily(Socket& socket);
 
+// For one of many streams that share a slow link: keeps so little in flight that the link's queue
+// seldom overflows, and does not wait 200 ms to repeat what was lost when it does.
+void set_throttle(Socket& socket, bool on);
+
 // Has the kernel probe an idle peer after this long, and end the connection after a few go
 // unanswered. A stopped peer's kernel still answers. 0 turns it off.
 void keep_alive(Socket& socket, std::chrono::seconds interval);
