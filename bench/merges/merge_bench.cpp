@@ -11,6 +11,8 @@
 
 #include <CLI/CLI.hpp>
 #include <blockwork/blockwork.hpp>
+#include <numeric>
+#include <random>
 
 namespace {
 
@@ -115,6 +117,20 @@ void declare(bw::Job<State>& job, const std::string& way, const std::array<Answe
   }
 }
 
+// A way inherits windows and buffers from the one before, so each lap after the first has an order
+// of its own. Every machine draws the same.
+std::vector<std::size_t> shuffled_turns(const Options& options) {
+  std::vector<std::size_t> lap(options.ways.size());
+  std::iota(lap.begin(), lap.end(), 0);
+  std::vector<std::size_t> turns;
+  std::mt19937 random(options.laps);
+  for (std::int64_t done = 0; done < options.laps; ++done) {
+    turns.insert(turns.end(), lap.begin(), lap.end());
+    std::ranges::shuffle(lap, random);
+  }
+  return turns;
+}
+
 // The first merge of a burst still overlaps the last of the way before, or opens connections.
 void stamp(State& state, std::size_t way, const bw::Block& block) {
   if (block.id() != bw::BlockId(0)) return;
@@ -164,12 +180,15 @@ int run(const bw::RunOptions& run_options) {
   const std::array answers{serial_fold(options, 0), serial_fold(options, 1)};
   bw::Job<State> job(run_options, bw::Grid{.blocks = {options.blocks}});
   job.load([] { return State{}; }, bw::Rereadable{});
-  job.repeat(options.laps, [&] {
+  const std::vector<std::size_t> turns = shuffled_turns(options);
+  job.repeat(std::ssize(turns), [&] {
     for (std::size_t way = 0; way < options.ways.size(); ++way) {
-      job.repeat(options.burst + 1, [&] {
+      const auto burst = [&] {
         declare(job, options.ways[way], answers);
         job.each([way](State& state, const bw::Block& block) { stamp(state, way, block); });
-      });
+      };
+      job.when([&turns, way](const bw::Moment& now) { return turns[now.iteration()] == way; },
+               [&] { job.repeat(options.burst + 1, burst); });
     }
   });
   const auto times = job.merge([](State& state) { return state.times; },
