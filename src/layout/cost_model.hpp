@@ -12,7 +12,7 @@ namespace bw {
 
 // What it costs to get bytes from one worker to another. The defaults hold inside a machine.
 struct NetworkSpeed {
-  double latency_seconds = 10e-6;        // one way
+  double latency_seconds = 40e-6;        // one way, which is mostly waking up
   double message_seconds = 6e-6;         // for each further peer that a worker deals with at once
   double stream_bytes_per_second = 2e9;  // from one peer
   double intake_bytes_per_second = 3e9;  // from several at once

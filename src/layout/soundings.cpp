@@ -9,7 +9,8 @@ constexpr std::size_t most_empty_volleys = 8;  // to one node and to many, in tu
 constexpr std::size_t nodes_for_message_cost = 16;
 constexpr double most_message_share = 0.25;     // of the latency
 constexpr double most_message_seconds = 80e-6;  // it is work for a processor, however far it goes
-constexpr double long_enough_seconds = 0.02;    // for a volley, and for a small merge to wait
+constexpr double loopback_message_seconds = 14e-6;
+constexpr double long_enough_seconds = 0.02;  // for a volley, and for a small merge to wait
 
 // Smaller values are not worth a probe, and a volley costs no more than a few of the merge's own.
 constexpr double least_bytes_worth_probing = 16 << 10;
@@ -98,7 +99,7 @@ void Soundings::plan_after(Volley volley) {
 std::optional<NetworkSpeed> Soundings::network_for(double value_bytes) {
   if (is_one_host_) {
     network_.latency_seconds = NetworkSpeed().latency_seconds;
-    network_.message_seconds = NetworkSpeed().message_seconds;
+    network_.message_seconds = loopback_message_seconds;
   }
   const bool knows_latency = is_one_host_ || !wants_empty_echoes() ||
                              (empty_volleys_ >= 2 && spent_seconds_ > long_enough_seconds);
