@@ -64,7 +64,8 @@ With a short queue the time over the minimum is TCP's own backing off, which we 
   for a backlog somewhere: a black hole stops the job's traffic, and a crowd does not. Those cases take 6 s again.
 - A machine that loses 40% of its packets is now borne for longer: a drill took 83 s, where it had taken 31.
 - A queue that is full at once, in front of the coordinator, can still cost one eviction, as can one that is fed only by
-  workers that are inside long callbacks. In the simulator it never cost a second.
+  workers that are inside long callbacks. So can a sender whose own deep queue fills at once, since its word of the lag
+  waits there too (3 of 5 runs at 20 Mbit/s: 17 s rather than 10). None of these was seen to cost a second eviction.
 
 ## A slow disk, likewise
 A node wrote its log on the thread that sends heartbeats, so a disk that hung a write would have got it evicted. We found
