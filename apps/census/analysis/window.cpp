@@ -23,12 +23,10 @@ constexpr int huge = 16;
 
 template <bool Marked>
 [[gnu::always_inline]] inline int chart_cell(float& u, float& v, bool zero_is_land, int if_land) {
-  const int if_huge =
-      (std::abs(u) > safe_from_overflow) | (std::abs(v) > safe_from_overflow) ? huge : 0;
-  if constexpr (Marked) {
-    return (std::isnan(u) | std::isnan(v) ? if_land : 0) |
-           (std::isnan(u) & std::isnan(v) ? 0 : sea) | if_huge;
-  }
+  const auto huge_if = [](float value) { return std::abs(value) > safe_from_overflow ? huge : 0; };
+  const int if_huge = huge_if(u) | huge_if(v);
+  if constexpr (Marked)
+    return (std::isnan(u) ? if_land : sea) | (std::isnan(v) ? if_land : sea) | if_huge;
   const bool wet = is_sea(u, v, zero_is_land);
   u = wet ? u : undefined;
   v = wet ? v : undefined;
