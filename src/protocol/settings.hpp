@@ -21,6 +21,8 @@ struct Settings {
   std::uint64_t chunk_bytes = hand_back_chunk_bytes;
   // A node fetches no more saved states for a worker that has this much still to take.
   std::uint64_t restore_window_bytes = std::uint64_t{64} << 20;
+  // The end of a round that took a worker this long is reported before the next callback begins.
+  Duration slow_round = std::chrono::milliseconds(40);
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
   // How many nodes each passes a new record on to.

@@ -108,6 +108,7 @@ class Worker {
 
   // worker/reports.cpp
   std::optional<Time> report();
+  bool time_round();
   void sample_state_size();
   std::optional<Load> measure_load();
   std::vector<BlockCost> block_costs();
@@ -155,6 +156,8 @@ class Worker {
   Progress progress_;
   Progress reported_;
   Time reported_at_{};
+  Time round_ended_at_{};
+  bool slow_round_ended_ = false;  // since the last report
   Time next_size_sample_{};
   std::size_t size_samples_ = 0;
 };

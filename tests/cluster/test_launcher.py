@@ -57,6 +57,11 @@ def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
 
 
+def test_status_shows_the_round_before_a_long_callback(probe):
+    job = probe.set("hold").start("--processes", BLOCKS)
+    assert job.wait_for_round(2)["round"] == 2  # block 5 is held in round 3
+
+
 def test_one_copy_is_not_a_committed_round(probe):
     job = probe.start("--processes 2 --commit 5")
     assert job.wait_for(lambda status: status["commits"] > 0)["committed_round"] is None

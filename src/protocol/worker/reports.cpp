@@ -40,7 +40,7 @@ std::optional<Time> Worker::report() {
   progress_.doubt = journey_ && journey_->doubt;
   progress_.failure = journey_ ? journey_->failure : std::nullopt;
 
-  const bool urgent = is_news(progress_, reported_);
+  const bool urgent = std::exchange(slow_round_ended_, false) || is_news(progress_, reported_);
   if (!urgent && progress_.slowest == reported_.slowest) return std::nullopt;
   const Time now = host_.now();
   if (!urgent && now < reported_at_ + between_reports) return reported_at_ + between_reports;
@@ -54,6 +54,14 @@ std::optional<Time> Worker::report() {
   host_.tell_node(progress_);
   // Measuring runs callbacks, and one that failed is news.
   return running && halted() ? std::optional(now) : std::nullopt;
+}
+
+// Every block here has finished a round. True if it was slow: then the next may be too, and nothing
+// can be reported from inside its callbacks.
+bool Worker::time_round() {
+  const Time now = host_.now();
+  slow_round_ended_ |= now - std::exchange(round_ended_at_, now) >= settings_.slow_round;
+  return slow_round_ended_;
 }
 
 std::optional<Round> Worker::slowest() const {

@@ -26,7 +26,7 @@ bool Worker::step(Duration slice) {
     guard(block->id, block->round, [this, block] { run(*block); });
     const Time start = std::exchange(now, host_.now());
     WorkerHeat::charge(block->heat, now - start);
-  } while (now < end);
+  } while (now < end && !slow_round_ended_);
   return true;
 }
 
@@ -66,7 +66,9 @@ void Worker::run(Resident& block) {
     if (worked && block.has_its_letters()) {
       return residents_.wake(block, /*first=*/!block.data.carried.empty());
     }
+    const Round slowest = residents_.slowest();
     if (!receive(block, leg)) return;
+    if (residents_.slowest() != slowest && time_round()) return residents_.wake(block, true);
   }
 }
 

@@ -139,24 +139,31 @@ TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
   EXPECT_GT(pauses, 0);
 }
 
+// Without what has come since, which would change the order of the seed's events.
+Scenario as_first_found(std::uint64_t seed) {
+  Scenario scenario = draw_scenario(seed, /*may_gather=*/false);
+  scenario.settings.slow_round = Duration::max();
+  return scenario;
+}
+
 // Two worker cuts and a full disk get one of two machines given up on, and all of them heal. It
 // takes ten faults, so this is the seed that found it.
 TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
-  sim::Run run(draw_scenario(524514, false), false);
+  sim::Run run(as_first_found(524514), false);
   EXPECT_FALSE(run.finish().violation);
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
 // A full disk is freed while its machine is paused, and the job ends just after that one wakes.
 TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
-  sim::Run run(draw_scenario(247875, false), false);
+  sim::Run run(as_first_found(247875), false);
   EXPECT_FALSE(run.finish().violation);
   EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
 }
 
 // A result with one copy is proposed beside a full disk, and lands after that has been freed.
 TEST(Story, AnEndingLandsLate) {
-  EXPECT_FALSE(sim::Run(draw_scenario(135200, false), false).finish().violation);
+  EXPECT_FALSE(sim::Run(as_first_found(135200), false).finish().violation);
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
