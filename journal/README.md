@@ -43,6 +43,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
+| [census-death](census-death.md) | Lost blocks replay first, the log grows with spare memory, and blocks are weighed by their sea. |
 | [census-input](census-input.md) | What random files showed against the reference, and which are now refused. |
 
 ## Testing

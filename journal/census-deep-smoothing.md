@@ -49,7 +49,8 @@ same. The runs took 18.7, 14.8 and 17.0 s; the host was too busy to say what the
 With cuts 4,1,8,8 and 1,1,8,8 ghosts cross machines: for the first, about 1.2 MB a pass from each worker.
 Stops after 9 and 10 s were replayed. But the log for replay holds 256 MB, and once it is over that,
 recovery is by rollback, as we saw for a stop after 12 s. Committing whenever the log fills would cure
-this, but at more than the 2% that `auto` may spend, so we left it.
+this, but at more than the 2% that `auto` may spend, so we left it. The limit has since been lifted:
+see [census-death](census-death.md).
 
 **A move that could gain nothing.** One undisturbed run copied all of its state, for 10 s, to move 77
 blocks after the last swap. The move had been priced by the laps left to the slowest block, while its

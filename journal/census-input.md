@@ -35,3 +35,27 @@ Only collectors hold rows, so the sample for `auto` saw values of one byte. Fixi
 census would have thrown away what is measured of the network. So `MergeHints::list_bytes` replaces
 the sample, with a guess of a byte for 32 cells, and the cost model chooses. Between stand-ins it picks
 one level or two, by the probe's figures; we did not time it over a real network.
+
+## Files like a model's output
+We made seven, all shuffled and deflated, with fill on land, noise, and sea that shrinks with depth. Each ran with the default
+cut and with one that splits its chunks, undisturbed and through a stop and a kill. All catalogs of a file were the same to
+the byte, and the reference agreed with them. Single runs of b8d941b on 4 machines of 4 workers, on a busy shared host:
+
+| cells | type | chunks | default cut, s | processor, s | other cut | s | processor, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 x 10 x 1200 x 1800 | float | 1,5,300,450 | 0.61 | 2.7 | 6,1,8,8 | 0.56 | 2.6 |
+| 1 x 24 x 2041 x 4320 | packed short | 1,7,341,720 | 0.63 | 2.9 | 1,1,8,8 | 0.77 | 4.3 |
+| 4320 x 8640, very noisy | float | the library's | 0.56 | 1.3 | 1,1,8,8 | 0.86 | 3.6 |
+| 128 x 720 x 1440 | packed int | 64,144,288 | 0.66 | 2.8 | 16,1,4,4 | 1.15 | 10.0 |
+| 4 x 12 x 1200 x 1800 | float | a slice | 0.41 | 2.7 | 4,1,8,8 | 0.82 | 7.2 |
+| the same | packed short | 1,1,30,40 | 0.36 | 2.3 | 4,1,8,8 | 0.42 | 2.8 |
+| 2 x 16 x 1200 x 1800 | float | a snapshot | 1.42 | 2.2 | 2,1,8,8 | 1.28 | 12.6 |
+
+What we could mend was the uneven load: see [census-death](census-death.md). The rest:
+
+- **Inflating is 40%** of the processor time. ISA-L 2.30 was 15 to 23% slower than libdeflate on six files, the real one included.
+- **Unshuffling is 6 to 12%.** We blamed the remainders of short rows, but whole vectors gained nothing: it waits for its stores.
+- **A cut through large chunks** has several workers inflate the same one. Sending the cells instead would be slower on a real
+  network. In the last row that also took 3.7 GB for 0.55 GB of input.
+- **A cold cache** costs what the disk takes: 2.6 s for desk size against 0.6, at about 2 GB/s.
+- **One snapshot of 2.8 million eddies** (the noisy file, unsmoothed) took 3.3 s, of which 1.5 were its one collector's.

@@ -56,3 +56,22 @@ The field and the catalog are the same to the byte with SSE, AVX2 (both under QE
 For the first job above: smoothing 29%; W, moments and keeping candidates 12%; labels 14%; copies and
 unpacking 10%; the rest is mostly page faults, mapping, and comparing snapshots. Start-up is 55 ms.
 A deflated file spends nearly two thirds of its time loading, which is mostly inflating.
+
+## Charting the coasts
+Without AVX-512 the test for land was half of a pass, and most cells are far from any. Eight passes of u and v over the
+synthetic ocean's coasts, in ns for each cell, in a loop of their own on a busy shared host (median of 21):
+
+| | AVX2, rows of 288 | AVX-512, 288 | AVX-512, 1,024 | AVX-512, 288, 17 passes |
+| --- | --- | --- | --- | --- |
+| test every cell, as above | 5.6 | 2.2 | 2.9 | 5.6 |
+| add first, and again with tests if that gave NaN | 4.1 | 2.3 | 3.0 | 5.7 |
+| a chart: skip land, and test only along coasts | 2.5 | 1.7 | 2.1 | 4.4 |
+| the same, down all passes for one group of columns | 2.6 | 1.9 | 2.2 | 4.6 |
+| **the same, four rows to a step** (a8b6e9f) | 2.7 | 1.7 | 1.8 | 3.4 |
+| the same, with those rows kept in registers | 2.4 | 1.8 | 2.3 | 3.4 |
+
+So a mask made once can be right after all. Smoothing makes new land only by overflow, which takes a value above 1e37;
+once the chart has seen one, every cell is tested for the rest of that slice. `vfixupimm` went out.
+
+On an idle AMD host, desk size with `--smooth 292` went from 19.1 (21.3) s to 14.0 (15.0), as median (worst) of three, and the
+first job above from 0.45 to 0.41. Prefetching the candidates for labelling gained nothing that we could measure.

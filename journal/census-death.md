@@ -1,0 +1,74 @@
+# What a death costs the census
+
+Times are seconds from launch to exit on 8 machines of 1 worker, as the median (worst) of three, on a virtual machine of
+32 AMD EPYC cores that ran nothing else. A machine stops by `SIGSTOP`. "Before" is b8d941b, run in turn with the new code.
+Every catalog equalled the undisturbed one of both versions to the byte.
+
+## The worst runs were probably the host's
+In [results](results.md) each worst run was 2.5 to 2.8 s over its median. We suspected a timeout, a long callback or a
+move, and ran b8d941b again, with its events and each worker's processor time (desk size, `--smooth 292`):
+
+| run | undisturbed | its processor time | m0 stops at 60% | replay begins after |
+| --- | --- | --- | --- | --- |
+| 1 | 21.3 | 153 | 25.4 | 1.6 |
+| 2 | 19.1 | 142 | 21.0 | 1.5 |
+| 3 | 15.5 | 121 | 19.8 | 1.6 |
+
+The same work took a quarter more processor time in one minute than in another, with nothing else running. No run had a
+commit, a move or a late epoch, and the coordinator's death was noticed at most 0.2 s later than another's. The three old
+worst runs were all 13 to 15% over their medians, as one slow minute would make them. Their logs are gone, so this is
+an inference. Memory that the host has never given out is slow too: a first run took 29 s of system time, the next two 9.
+
+## The floor
+Seven workers must do an eighth of the job, so a death adds a seventh of the undisturbed time. It adds up to 1.5 s more if
+the survivors have nothing to do while it is noticed, which is so only near the end or where ghosts cross machines.
+The benchmark's cut was already near that floor. Of ten other shapes, three kinds were not.
+
+| `--synthetic`, `--smooth`, `--blocks` | stops | before | with the death | now | with the death |
+| --- | --- | --- | --- | --- | --- |
+| 320,16,1024,2048; 8; 320,1,8,8 | m0 at 60% | 17.4 (20.4) | 20.2 (21.1) | 14.8 (16.2) | 17.1 (19.6) |
+| 4,16,1024,2048; 600; 4,1,8,8 | m2 at 40% | 8.7 (9.4) | 13.9 (14.9) | 7.2 (7.6) | 8.8 (9.6) |
+| 128,16,1024,2048; 8; 1,1,8,8 | m3 at 80% | 12.9 (13.3) | 25.7 (26.2) | 8.7 (9.1) | 11.2 (13.3) |
+
+"Now" includes the faster [smoothing](census-speed.md#charting-the-coasts). The figures below are single runs on a **busy
+shared host** of Intel cores.
+
+## Lost blocks waited their turn (the second row)
+A worker loaded a block only when none could run. So where the dead machine shared a snapshot with one survivor, the other
+six finished their own work before the replay began, and that survivor then did the rest of its own alone. Lost blocks
+are now loaded at once (d6c5c21): 7.5 s against 8.7. On the benchmark's cut this made no difference that we could see.
+
+## The log filled (the third row)
+A cut that leaves time whole sends 470 MB of ghosts from each worker. The log held 256 MB, so recovery was by rollback.
+
+| option | |
+| --- | --- |
+| commit when the log fills | not built: it copies the volume to save on the surface |
+| spill it to the disk | not built: deep smoothing logs 300 MB/s on each worker, more than a disk takes |
+| lift the limit for every job | the hot drill fills it too, and would pay for fresh pages that it now uses again |
+| **lift it for the census** (f8fa468) | its state is too dear to commit, so it has the most to lose |
+
+`--replay-log MB` sets the limit for any job. Logs may always fill an eighth of the host's memory, and now grow beyond that
+while less than half of it is in use. The price can be high: desk size with `--smooth 292` and cut 1,1,8,8 kept 21 GB of
+logs, far over the census's allowance of memory, and spent a quarter of its processor time in the kernel.
+
+Those blocks also took half a second for one callback, in which their worker neither sent nor read, and workers were idle
+for over a third of the run. A block of many snapshots now takes them in batches of 4 million cells. Only the first batch
+counts in `read_seconds`.
+
+## Land made the load uneven
+With one snapshot, the busiest machine had twice the work of the idlest, and a replay was shared out by count. The census
+now gives weights (0700967), from up to 128 rows of the first snapshot. For a deflated file it uses the chunks' sizes, and
+inflates nothing. That land costs 0.3 of sea is a guess, which we did not tune.
+
+| busiest worker's processor time over the mean, two runs | equal weights | by sea |
+| --- | --- | --- |
+| synthetic 1,32,8192,8192, cut 1,1,32,32 | 1.17, 1.16 | 1.09, 1.08 |
+| the same with another seed and the default cut | 1.24, 1.22 | 1.15, 1.20 |
+| a deflated snapshot of 24 levels, with more land below, 2 machines | 1.33, 1.28 | 1.08, 1.08 |
+
+## What remains
+- Eight lost blocks on seven workers cost a quarter of the run, not a seventh. Cut finer; the default does.
+- A survivor that stalled on the dead machine gets as many lost blocks as one that ran on.
+- Where a cut splits deflated chunks, every survivor inflates all the chunks that its share touches.
+- Survivors could begin a replay before the verdict. We did not build that: it gains at most 1.5 s, in some runs.
