@@ -114,8 +114,9 @@ def take_part(options, job, run, folder):
         events.append(event("catalog", sha256=digest, bytes=catalog.stat().st_size))
         catalog.replace(options.scratch / f"{run.split('+')[0]}.csv")  # the last of each load is kept
     for log in (folder / "store/logs").glob("*.jsonl"):
-        # A loss of power may leave a line cut short.
-        events += [json.loads(line) for line in log.read_text().splitlines() if line[:1] + line[-1:] == "{}"]
+        # A kill or a loss of power may leave a note cut short, and the next on the same line.
+        notes = (line[line.rfind('{"time":'):] for line in log.read_text().splitlines())
+        events += [json.loads(note) for note in notes if note[:1] + note[-1:] == "{}"]
     # Connections break by the thousand as a job ends.
     return [one for one in events if one["event"] != "connection-broke"]
 

@@ -71,8 +71,9 @@ class Recorder:
 
 
 def whole_lines(path):
-    """A process that is killed may leave half a line."""
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    """A process that is killed may leave half a line. In the system's logs, another process then adds to it."""
+    lines = path.read_text().split("\n")[:-1]
+    return [json.loads(line[line.rindex('{"time":'):] if path.suffix == ".jsonl" else line) for line in lines]
 
 
 def spans(notes):

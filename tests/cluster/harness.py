@@ -135,9 +135,9 @@ class Job:
         return [] if is_reused else found
 
     def events(self):
-        """Every note in the job's logs, by time, but for one that is being written."""
+        """Every note in the job's logs, by time, but for any that is being written or was cut short by a kill."""
         lines = (line for log in self.dir.glob("logs/*.jsonl") for line in log.open() if line.endswith("\n"))
-        return sorted(map(json.loads, lines), key=lambda note: note["time"])
+        return sorted((json.loads(line[line.rindex('{"time":'):]) for line in lines), key=lambda note: note["time"])
 
     def check_nothing_crashed(self):
         """The job would recover from a bug that ends one of its processes, and so hide it."""

@@ -110,6 +110,16 @@ def test_a_failure_is_shown_as_text(jobs, look):
     assert seen["state"] == "failed" and "</script><b>no</b>" in seen["notices"]
 
 
+def test_a_note_that_was_cut_short_does_not_hide_the_next(jobs):
+    job = jobs.start("drill --machines 2 --processes 1 --commit 5")
+    commits = job.outcome()["commits"]
+    for log in job.dir.glob("logs/*.jsonl"):
+        log.write_text("".join(line[:30] + line for line in log.read_text().splitlines(keepends=True)))
+    page = jobs.folder / "report.html"
+    assert blockwork("report", job.dir, "-o", page).returncode == 0
+    assert page.read_text().count('"event":"commit"') >= commits > 0
+
+
 def test_logs_on_other_machines(jobs, look):
     secret, stores = jobs.folder / "secret", [jobs.folder / "a", jobs.folder / "b"]
     blockwork("secret", secret)

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "runtime/launcher/status.hpp"
+#include "runtime/machine/event_log.hpp"
 
 namespace report {
 namespace {
@@ -24,7 +25,7 @@ struct Logs {
 void read_events(const fs::path& file, std::vector<Json>& events) {
   std::ifstream lines(file);
   for (std::string line; std::getline(lines, line);) {
-    Json note = Json::parse(line, nullptr, false);  // the last line may be half written
+    Json note = Json::parse(bw::EventLog::last_note_in(line), nullptr, false);
     if (note.is_object() && note["time"].is_number() && note["event"].is_string()) {
       events.push_back(std::move(note));
     }

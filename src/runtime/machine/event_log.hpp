@@ -18,6 +18,9 @@ class EventLog {
   using Time = std::chrono::system_clock::time_point;
   void write(std::string_view event, std::string_view detail, Time at = Time::clock::now());
 
+  // A kill or a full disk can cut a note short, and the next one then follows on the same line.
+  static std::string_view last_note_in(std::string_view line);
+
  private:
   fs::path path_;
   std::string author_;
