@@ -19,10 +19,24 @@ commit, a move or a late epoch, and the coordinator's death was noticed at most 
 worst runs were all 13 to 15% over their medians, as one slow minute would make them. Their logs are gone, so this is
 an inference. Memory that the host has never given out is slow too: a first run took 29 s of system time, the next two 9.
 
+It happened again with the new code, and worse. Desk size now needs `--smooth 460` to last 15 s:
+
+| | one after another | its processor time | beside an undisturbed run: adds | processor time over that run's |
+| --- | --- | --- | --- | --- |
+| undisturbed | 17.2 (20.2) | 130 (143) | | |
+| m5 stops at 40% | 20.6 (22.2) | 145 (146) | | |
+| m0 at 60% | 26.8 (30.4) | 188 (210) | 1.5, 1.6, 5.4 | 1.13, 1.04, 1.12 |
+| m3 at 80% | 25.5 (27.6) | 183 (196) | 3.0, 3.2, 4.5 | 1.11, 1.13, 1.15 |
+
+One after another, the last two rows **missed** the allowance of 6.4 s. In the four slow runs every survivor was busy to
+the end and used a quarter to a half more processor time than in the first repeat, and the host reported that it kept our
+cores waiting. So we ran each death again at the same moment as an undisturbed job, on other cores (stops after 11 and 15 s
+of about 21). All six then met the allowance, and the extra processor time was little more than the lost work.
+
 ## The floor
 Seven workers must do an eighth of the job, so a death adds a seventh of the undisturbed time. It adds up to 1.5 s more if
 the survivors have nothing to do while it is noticed, which is so only near the end or where ghosts cross machines.
-The benchmark's cut was already near that floor. Of ten other shapes, three kinds were not.
+The benchmark's cut was already near that floor. Of nine other shapes, three kinds were not.
 
 | `--synthetic`, `--smooth`, `--blocks` | stops | before | with the death | now | with the death |
 | --- | --- | --- | --- | --- | --- |

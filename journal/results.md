@@ -32,7 +32,7 @@ The drills' options are in `bench/drill.py`. The long census is desk size with `
 a machine stops by `SIGSTOP`, so no connection closes. Memory is the sum of proportional set sizes.
 
 - **A death** costs about 1.5 s to notice, and then the replay of 128 blocks on seven workers. In each of the three
-  cases the worst run was 2.5 to 2.8 s over the median, and we did not find out why.
+  cases the worst run was 2.5 to 2.8 s over the median, probably because the host was slow for a minute: see [census-death](census-death.md).
 - **HEAVY** is about 70% the drill's own sweep, which has a fast and a slow speed; we suspected its alignment.
   **FINE** has a flat profile, with 35% in the drill's own code. See [worker-speed](worker-speed.md).
 - **The hot drills** are within the noise of their target: a series on another machine gave 0.61 and 0.62.
