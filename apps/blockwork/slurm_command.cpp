@@ -12,6 +12,7 @@
 #include "commands.hpp"
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/machines.hpp"
+#include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/status.hpp"
 #include "runtime/words.hpp"
 

@@ -4,7 +4,7 @@
 #include <link.h>
 #include <sys/stat.h>
 
-#include "protocol/outcome.hpp"
+#include "protocol/plan_checks.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "protocol/outcome.hpp"
+#include "protocol/plan_checks.hpp"
 
 namespace bw::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <blockwork/detail/callbacks.hpp>
 
-#include "protocol/outcome.hpp"
+#include "protocol/plan_checks.hpp"
 #include "runtime/check/algebra.hpp"
 #include "runtime/launcher/machines.hpp"
 

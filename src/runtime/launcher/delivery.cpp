@@ -1,9 +1,6 @@
 #include "runtime/launcher/delivery.hpp"
 
-#include <fmt/format.h>
-
 #include <condition_variable>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "protocol/outcome.hpp"
@@ -11,28 +8,8 @@
 namespace bw {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 constexpr Clock::duration head_start = 10s;
 constexpr Clock::duration head_start_without_a_sign = 2s;
-
-double in_thousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
-
-void print(const Json& outcome) {
-  std::puts(outcome.dump(-1, ' ', false, Json::error_handler_t::replace).c_str());
-  std::fflush(stdout);
-}
-
-Json json_of(const MergeReport& merge) {
-  return {{"schedule", merge.schedule},
-          {"auto", merge.automatic},
-          {"split_levels", merge.split_levels},
-          {"absent_blocks", merge.absent_blocks},
-          {"fan_out", merge.fan_out},
-          {"value_bytes", merge.value_bytes},
-          {"predicted_ms", in_thousandths(merge.predicted_seconds * 1000)},
-          {"measured_ms", in_thousandths(merge.measured_seconds * 1000)}};
-}
 
 }  // namespace
 
@@ -92,47 +69,6 @@ void record_delivery(LedgerClient& ledger, const std::string& machine) {
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch)
     // The other holder will write it too. The same output twice is better than none.
   }
-}
-
-void say_what_auto_chose(const Result& result) {
-  for (std::size_t index = 0; index < result.merges.size(); ++index) {
-    const MergeReport& merge = result.merges[index];
-    if (!merge.automatic || merge.schedule.empty()) continue;
-    const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
-    const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
-    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", index + 1,
-                    describe(merge.schedule, merge.split_levels),
-                    merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
-                    merge.measured_seconds > 0 ? measured : ""));
-  }
-}
-
-void print_outcome(const Result& result) {
-  Json outcome = {{"state", "done"}};
-  for (const auto& [name, value] : result.notes) {
-    outcome.emplace(name, std::visit([](const auto& held) { return Json(held); }, value));
-  }
-  outcome["seconds"] = in_thousandths(seconds_since_process_start());
-  outcome["read_seconds"] = in_thousandths(result.read_seconds);
-  outcome["schedules"] = result.schedules;
-  outcome["merges"] = Json::array();
-  for (const MergeReport& merge : result.merges) outcome["merges"].push_back(json_of(merge));
-  outcome["commits"] = result.commits;
-  outcome["recoveries"] = result.recoveries;
-  outcome["blocks_moved"] = result.blocks_moved;
-  print(outcome);
-}
-
-void print_delivery_elsewhere(std::string_view machine) {
-  print({{"state", "done"},
-         {"delivered_by", machine},
-         {"seconds", in_thousandths(seconds_since_process_start())}});
-}
-
-void print_failure(std::string_view reason) {
-  print({{"state", "failed"},
-         {"reason", reason},
-         {"seconds", in_thousandths(seconds_since_process_start())}});
 }
 
 }  // namespace bw

@@ -32,12 +32,4 @@ class SignOfLife {
 bool is_our_turn_to_deliver(LedgerClient& ledger, const std::string& machine);
 void record_delivery(LedgerClient& ledger, const std::string& machine);
 
-// The lines that --json prints.
-void print_outcome(const Result& result);
-void print_delivery_elsewhere(std::string_view machine);
-void print_failure(std::string_view reason);
-
-// A line on standard error for each such merge.
-void say_what_auto_chose(const Result& result);
-
 }  // namespace bw

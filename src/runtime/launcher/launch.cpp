@@ -4,6 +4,7 @@
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/machines.hpp"
 #include "runtime/launcher/prepare.hpp"
+#include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/progress_display.hpp"
 #include "runtime/machine/event_log.hpp"
 

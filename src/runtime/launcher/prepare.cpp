@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include "protocol/outcome.hpp"
+#include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/words.hpp"
 

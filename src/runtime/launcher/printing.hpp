@@ -1,0 +1,18 @@
+#pragma once
+
+// What a launcher prints when its job has ended.
+
+#include <blockwork/result.hpp>
+#include <string_view>
+
+namespace bw {
+
+// The lines that --json prints.
+void print_outcome(const Result& result);
+void print_delivery_elsewhere(std::string_view machine);
+void print_failure(std::string_view reason);
+
+// A line on standard error for each such merge.
+void say_what_auto_chose(const Result& result);
+
+}  // namespace bw
