@@ -29,7 +29,7 @@ second after it begins, some sender has an acknowledgement that took half a seco
 
 A starved stream has no round trip to show. So while it goes unanswered, its sender *knocks*: it opens new connections
 to the same port, and closes them when the peer's kernel answers. If they are answered from the start, the link is only
-crowded, and half of the time starved counts as lag. If the first answer comes late, a cut has healed, and nothing counts.
+crowded, and the silence grows by the time starved. If the first answer comes late, a cut has healed, and nothing counts.
 Nor does it count unless, somewhere in the job, bulk traffic is moving and backed up.
 
 Each node reports its machine's worst lag, and the coordinator hands back the worst of all. Up to 350 ms nothing
@@ -48,8 +48,13 @@ at 100 Mbit/s and 19 s at 10.
 | 10 Mbit/s, 1.5 kB | 16 MiB | stopped (13) | stopped (2) | 21.0 (0) | 20.5 (0) |
 | | 100 kB | stopped (7) | stopped (6) | 26.6 (0) | 21.5 (0) |
 
-Those are the times at 6d95d7b. With the last change below they were 16 to 31 s, with no eviction and one change of coordinator.
+Those are the times at 6d95d7b. With the rule of the backlog (378b6c3) they were 16 to 31 s, with no eviction and one change of coordinator.
 With a short queue the time over the minimum is TCP's own backing off, which we left.
+
+**On the 32 separate machines** (9dffc6e) the job that never ended took 19, 25 and 27 s for two merges, and one of 16 MiB
+values took 103 s, of which the bytes need 84. One run of the four still made two evictions, with the coordinator as the receiver:
+lag was first noted after 1.5 s, just too late. Starving used to count only once it had lasted a second; now it counts from
+the first knock that is answered.
 
 ## What it costs, and what went wrong
 - A death during or soon after crowding is noticed later: in 2.8 s at a lag of 1 s. The lag is remembered for 20 s, or

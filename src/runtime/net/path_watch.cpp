@@ -99,8 +99,8 @@ void PathWatch::hear_knocks() {
     return true;
   });
   // With no crowd anywhere, something is dropping this one stream, or its large packets: a cut.
-  // Half of the time lets a heartbeat starve a little longer than this has.
-  if (gauge_.worst().backed_up) gauge_.measure(starved_ / 2);
+  if (starved_ == 0s || !gauge_.worst().backed_up) return;
+  gauge_.measure(pace::tolerable_lag + starved_ / 2);  // lengthens `silence` by the time starved
 }
 
 Clock::duration PathWatch::stretched(Clock::duration wait) const {
