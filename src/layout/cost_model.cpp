@@ -32,9 +32,9 @@ constexpr double slowest_processor_bytes_per_second = 300e6;
 
 // A few throttled streams leave the wire idle at times, and many overflow its queue all the same.
 constexpr double most_throttled_bytes_on_wire = 48 << 10;
-constexpr double idle_share_of_one_stream = 0.3;
-constexpr double streams_that_fit = 7;
-constexpr double overflow_share = 0.05;  // lost to each further one
+constexpr double idle_share_of_one_stream = 0.5;
+constexpr double queue_bytes = 512 << 10;
+constexpr double loss_penalty = 1.5;  // times the time to send the lost bytes
 
 // Below this, splitting could save less than a noisy measurement can promise.
 constexpr std::uint64_t least_split_bytes = 16 << 10;
@@ -61,11 +61,14 @@ bool needs_throttle(const NetworkSpeed& network) {
          rate * 2 * network.latency_seconds < most_throttled_bytes_on_wire;
 }
 
-// How much longer than their bytes alone the streams of a split round take.
-double contention(double streams, const NetworkSpeed& network) {
-  if (!needs_throttle(network)) return 1 + (wire_is_full(network) ? collision_share * streams : 0);
-  return 1 + idle_share_of_one_stream / std::max(streams, 1.0) +
-         overflow_share * std::max(streams - streams_that_fit, 0.0);
+// The time on the wire of a split round's streams, where their bytes alone would take `seconds`.
+double contended(double seconds, double streams, double letter_bytes, const NetworkSpeed& network) {
+  if (!needs_throttle(network)) {
+    return seconds * (1 + (wire_is_full(network) ? collision_share * streams : 0));
+  }
+  const double lost_bytes = streams * std::min(letter_bytes, 2 * packet_bytes) - queue_bytes;
+  return seconds * (1 + idle_share_of_one_stream / std::max(streams, 1.0)) +
+         loss_penalty * std::max(lost_bytes, 0.0) / network.intake_bytes_per_second;
 }
 
 double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
@@ -83,7 +86,8 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
 
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
   const double on_processor = message_crowding * messages + byte_crowding * handling;
-  return latency + std::max(on_wire * contention(traffic.sources, network), on_processor);
+  return latency +
+         std::max(contended(on_wire, traffic.sources, letter_bytes, network), on_processor);
 }
 
 // The cost of holding `bytes` at once, beyond what any way of making `result_bytes` needs.

@@ -10,7 +10,9 @@ constexpr std::size_t nodes_for_message_cost = 16;
 constexpr double most_message_share = 0.25;     // of the latency
 constexpr double most_message_seconds = 80e-6;  // it is work for a processor, however far it goes
 constexpr double loopback_message_seconds = 14e-6;
-constexpr double long_enough_seconds = 0.02;  // for a volley, and for a small merge to wait
+constexpr double long_enough_seconds = 0.02;  // for a volley
+constexpr double small_merge_waits_seconds = 0.1;
+constexpr double least_straggling_share = 0.33;
 
 // Smaller values are not worth a probe, and a volley costs no more than a few of the merge's own.
 constexpr double least_bytes_worth_probing = 16 << 10;
@@ -28,7 +30,8 @@ constexpr double jitter_share = 0.03;  // of a round trip: nothing shorter can b
 bool Soundings::is_far() const { return round_trip_seconds_ > far_round_trip_seconds; }
 
 bool Soundings::wants_empty_echoes() const {
-  return empty_volleys_ < (is_far() ? most_empty_volleys / 2 : most_empty_volleys);
+  const bool is_slow = round_trip_seconds_ > long_enough_seconds;
+  return empty_volleys_ < (is_slow ? most_empty_volleys / 2 : most_empty_volleys);
 }
 
 std::optional<Soundings::Volley> Soundings::next() const {
@@ -54,15 +57,16 @@ void Soundings::record_empty(std::span<const double> arrivals) {
   if (std::isinf(many_echoes_seconds_)) network_.latency_seconds = one_way;
   if (arrivals.size() == 1) return;
 
-  // Each further node was one message out and one in. But on busy machines most of the extra is the
-  // wait for the slowest, which a round pays only once.
+  // Each further node was one message out and one in. But some of the extra, and on busy machines
+  // most, is the wait for the slowest, which a round pays only once.
   many_echoes_seconds_ = std::min(many_echoes_seconds_, arrivals.back());
   const double extra = many_echoes_seconds_ / 2 - one_way;
   const auto further = static_cast<double>(arrivals.size() - 1);
   network_.message_seconds =
       std::max(std::min({extra / further, one_way * most_message_share, most_message_seconds}),
                NetworkSpeed().message_seconds);
-  network_.latency_seconds = one_way + std::max(extra - further * network_.message_seconds, 0.0);
+  network_.latency_seconds = one_way + std::max(extra - further * network_.message_seconds,
+                                                extra * least_straggling_share);
 }
 
 void Soundings::record_large(Volley volley, std::span<const double> arrivals) {
@@ -102,7 +106,7 @@ std::optional<NetworkSpeed> Soundings::network_for(double value_bytes) {
     network_.message_seconds = loopback_message_seconds;
   }
   const bool knows_latency = is_one_host_ || !wants_empty_echoes() ||
-                             (empty_volleys_ >= 2 && spent_seconds_ > long_enough_seconds);
+                             (empty_volleys_ >= 2 && spent_seconds_ > small_merge_waits_seconds);
   if (value_bytes < least_bytes_worth_probing) {
     return knows_latency ? std::optional(network_) : std::nullopt;
   }

@@ -106,6 +106,7 @@ TEST(CostModel, SplitsAsSeparateMachinesWant) {
   EXPECT_EQ(chosen(2 << 20, {20.9e-3, 72e-6, 2e6, 6e6}), "32 split");
   EXPECT_EQ(chosen(64 << 10, {20.9e-3, 66e-6, 61e6, 78e6}), "32");
   EXPECT_EQ(chosen(64 << 10, {0.7e-3, 80e-6, 12.5e6, 12.5e6}), "8,4 split");
+  EXPECT_EQ(chosen(2 << 20, {0.7e-3, 80e-6, 12.5e6, 12.5e6}), "4,8 split");
   EXPECT_EQ(chosen(4 << 20, {0.7e-3, 80e-6, 12.5e6, 12.5e6}), "8,4 split");
 }
 
