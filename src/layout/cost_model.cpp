@@ -23,6 +23,7 @@ constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
 constexpr double byte_crowding = 1.5;
+constexpr double waiting_for_one_stream = 0.3;  // more streams fill each other's gaps
 constexpr double message_crowding = 5;
 constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
 // If several streams together are this much faster than one, the wire was not what held them back.
@@ -85,7 +86,8 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
   if (traffic.sources == 0 || traffic.targets == 0) return latency + messages + on_wire;
 
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
-  const double on_processor = message_crowding * messages + byte_crowding * handling;
+  const double crowding = byte_crowding + waiting_for_one_stream / std::max(traffic.sources, 1.0);
+  const double on_processor = message_crowding * messages + crowding * handling;
   return latency +
          std::max(contended(on_wire, traffic.sources, letter_bytes, network), on_processor);
 }
@@ -276,6 +278,9 @@ MergeChoice CostModel::choose(const MergeHints& hints) {
     const std::vector<Path> whole = cheapest_paths({}, {}, false);
     choices.push_back(price(whole.back().schedule, 0));
     for (std::size_t doublings = 0; may_split && doublings + 1 < whole.size(); ++doublings) {
+      // Splitting inside a worker would only make more letters.
+      const bool is_last = doublings + 2 == whole.size();
+      if (!is_last && shape(2ULL << doublings).workers.per_run <= 1) continue;
       const Stage start = after_level({}, 1U << doublings, false);
       const Schedule all = cheapest_paths(start, whole[doublings], true).back().schedule;
       choices.push_back(price(all, all.size() - whole[doublings].schedule.size()));
