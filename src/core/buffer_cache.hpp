@@ -8,6 +8,8 @@
 #include <new>
 #include <utility>
 
+#include "core/prefetch.hpp"
+
 namespace bw {
 
 // While one exists, the buffers of Bytes that its thread frees are kept for that thread to use
@@ -41,7 +43,7 @@ class BufferCache {
     }
     current_->spare_bytes_ -= size.bytes;
     Spare*& top = current_->shelves_[size.shelf];
-    __builtin_prefetch(top->below);  // after a merge, all of them have left the processor's cache
+    prefetch(top->below);  // after a merge, all of them have left the processor's cache
     return std::exchange(top, top->below);
   }
 

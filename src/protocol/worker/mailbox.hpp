@@ -13,6 +13,11 @@ class Mailbox {
     (letter.round == now ? current_ : next_).push_back(std::move(letter));
   }
 
+  // Where such a letter would go, to prefetch.
+  const Letter* room_for(Round round, Round now) const {
+    return std::to_address((round == now ? current_ : next_).end());
+  }
+
   std::vector<Letter>& current() { return current_; }
   const std::vector<Letter>& current() const { return current_; }
 

@@ -48,7 +48,10 @@ class ExchangeRound final : public Pattern {
       ordered[place] = std::move(letter);
     }
     exchange_.receive(data.state.get(), ordered, block);
-    for (Letter& letter : ordered) letter = {};
+    for (Letter& letter : ordered) {
+      letter.round = {};
+      letter.body = {};
+    }
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/prefetch.hpp"
 #include "core/require.hpp"
 
 namespace bw {
@@ -11,10 +12,14 @@ namespace {
 // more, and delays a commit, whose cut is at the furthest round.
 constexpr std::uint64_t rounds_in_band = 16;
 
-constexpr std::size_t cache_line_bytes = 64;
-// Beyond these, the processor's own prefetching has time to take over.
+// A small block's time goes in waiting for memory. So at each stage of its turn, what the next will
+// touch is prefetched, for a block with no more partners than this.
 constexpr std::size_t most_prefetched_letters = 32;
-constexpr std::size_t most_prefetched_bytes = 512;
+
+std::span<const Letter> first_letters(const Resident& block) {
+  const std::span<const Letter> letters = block.mailbox.current();
+  return letters.first(std::min(letters.size(), most_prefetched_letters));
+}
 
 }  // namespace
 
@@ -72,6 +77,9 @@ void Residents::wake(Resident& block, bool first) {
     urgent_.push_back(&block);
   } else {
     runnable_.push(block.round.value / rounds_in_band, block.rank);
+    prefetch(block.data.state.get());
+    prefetch(&block.heat);
+    prefetch(first_letters(block).data(), first_letters(block).size_bytes());
   }
 }
 
@@ -93,7 +101,10 @@ Resident* Residents::next() {
     late_.pop_front();
   } else if (!runnable_.empty()) {
     block = by_rank_[runnable_.pop()];
-    prefetch_for(*block);
+    for (const Letter& letter : first_letters(*block)) {
+      prefetch(letter.body.data(), letter.body.size());
+      prefetch(find(letter.from));
+    }
   } else if (!loadable_.empty()) {
     block = loadable_.front();
     loadable_.pop_front();
@@ -102,23 +113,6 @@ Resident* Residents::next() {
   }
   block->queued = false;
   return block;
-}
-
-// A small block's time goes in waiting for memory: its letters, its state, and the blocks that it
-// will answer. Asked for together, they come in little more than the time of one.
-[[gnu::always_inline]] inline void Residents::prefetch_for(const Resident& block) {
-  __builtin_prefetch(block.data.state.get());
-  __builtin_prefetch(&block.heat);
-  if (block.mailbox.current().size() > most_prefetched_letters) return;
-  for (const Letter& letter : block.mailbox.current()) {
-    __builtin_prefetch(find(letter.from));
-    const std::size_t bytes = std::min(letter.body.size(), most_prefetched_bytes);
-    if (bytes == 0) continue;
-    for (std::size_t at = 0; at < bytes; at += cache_line_bytes) {
-      __builtin_prefetch(letter.body.data() + at);
-    }
-    __builtin_prefetch(letter.body.data() + bytes - 1);
-  }
 }
 
 void Residents::park(Resident& block) {
@@ -143,6 +137,11 @@ void Residents::advance(Resident& block) {
     slowest_ = slowest_ + 1;
   }
   block.round = block.round + 1;
+  for (const Letter& letter : first_letters(block)) {  // it is likely to answer them
+    if (Resident* partner = find(letter.from)) {
+      prefetch(partner->mailbox.room_for(block.round, partner->round), sizeof letter);
+    }
+  }
   block.phase = Resident::Phase::ready;
   block.mailbox.turn_to(block.round);
 }

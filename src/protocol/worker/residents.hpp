@@ -82,7 +82,6 @@ class Residents {
 
  private:
   void index_blocks(const Decomposition& decomposition);
-  void prefetch_for(const Resident& block);
 
   std::vector<Resident> blocks_;  // by rising id
   BlockId first_;

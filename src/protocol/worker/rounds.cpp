@@ -191,7 +191,7 @@ Block Worker::context(const Resident& block, const Leg& leg, std::int64_t iterat
   return {plan_.decomposition, block.id, block.round, Moment(leg.start.values, iteration)};
 }
 
-inline void Worker::post(Letter&& letter) {
+[[gnu::flatten]] inline void Worker::post(Letter&& letter) {
   Resident* local = residents_.find(letter.to);
   if (local == nullptr) return add_to(outgoing_, std::move(letter));
   if (!journey_->log.awaiting() || !is_replayed(letter)) deliver(*local, std::move(letter));

@@ -1,7 +1,6 @@
 #include "runtime/machine/worker_process.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -11,6 +10,7 @@
 #include "protocol/worker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
+#include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
@@ -23,7 +23,7 @@ constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks.
-constexpr Clock::duration spin = 100us;
+const Clock::duration spin = getenv("BW_SPIN") ? 3000us : 100us;
 
 class WorkerProcess final : public WorkerHost {
  public:
@@ -51,6 +51,7 @@ class WorkerProcess final : public WorkerHost {
     while (!io_.stopped()) {
       const bool more = worker_.step(slice);
       meter_.read(worker_);
+      heap_.on_round(worker_.slowest().value_or(Round()));
       const std::optional<Time> wake = worker_.flush();
       if (!more) await_event(wake);
       io_.poll();
@@ -131,6 +132,7 @@ class WorkerProcess final : public WorkerHost {
                         });
   }
 
+  Heap heap_;
   const JobSetup& job_;
   Life life_;
   Vitals& vitals_;
@@ -148,16 +150,6 @@ class WorkerProcess final : public WorkerHost {
   bool throttled_ = false;
   Worker worker_;
 };
-
-// What a round frees, the next wants again, and fresh pages are dear. See journal/worker-speed.md.
-void keep_freed_memory() {
-  constexpr int stride_bytes = 64 << 20;
-  constexpr int most_idle_bytes = 1 << 30;
-  constexpr int least_mapped_bytes = 32 << 20;  // the most that glibc allows
-  mallopt(M_TOP_PAD, stride_bytes);
-  mallopt(M_TRIM_THRESHOLD, most_idle_bytes);
-  mallopt(M_MMAP_THRESHOLD, least_mapped_bytes);
-}
 
 void start_beating(Vitals& vitals) {
   std::thread([&vitals] {
@@ -190,7 +182,6 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   yield_to_nodes(job.workers_per_core);
   if (job.plan.on_worker_start) job.plan.on_worker_start();
   vitals.in_callback = false;
-  keep_freed_memory();
   const BufferCache buffers;
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge).run();
 }

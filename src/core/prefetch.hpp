@@ -1,0 +1,19 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+namespace bw {
+
+// Asks for memory that will be wanted soon, and does not wait for it. Any address will do. It is
+// always inlined, since GCC takes a function that only prefetches for one that does nothing.
+[[gnu::always_inline]] inline void prefetch(const void* first, std::size_t bytes = 1) {
+  constexpr std::size_t line_bytes = 64;
+  constexpr std::size_t most_bytes = 512;  // from there on, the processor sees it coming
+  bytes = std::min(bytes, most_bytes);
+  const auto* memory = static_cast<const char*>(first);
+  for (std::size_t at = 0; at < bytes; at += line_bytes) __builtin_prefetch(memory + at);
+  if (bytes > 1) __builtin_prefetch(memory + bytes - 1);
+}
+
+}  // namespace bw
