@@ -37,7 +37,7 @@ void Heap::on_round(Round finished) {
   if (pages_ == Pages::undecided) {
     if (finished < least_rounds || Clock::now() < began_at_ + least_age) return;
     const char* end = end_of_use();
-    const bool suits = !getenv("BW_SMALL") && end - begin_ >= 2 * huge_page_bytes && end - begin_ <= most_moved_bytes;
+    const bool suits = end - begin_ >= 2 * huge_page_bytes && end - begin_ <= most_moved_bytes;
     pages_ = suits ? Pages::huge : Pages::small;
     for (char* page = begin_; suits && page < end; page += huge_page_bytes) {
       madvise(page, huge_page_bytes, collapse);

@@ -23,7 +23,7 @@ constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks.
-const Clock::duration spin = getenv("BW_SPIN") ? 3000us : 100us;
+constexpr Clock::duration spin = 100us;
 
 class WorkerProcess final : public WorkerHost {
  public:
