@@ -22,8 +22,9 @@ namespace {
 constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
-// more than a whole round of small blocks.
-constexpr Clock::duration spin = 100us;
+// more than a whole round of small blocks. Work earns it longer, so an idle worker wastes little.
+constexpr Clock::duration least_spin = 100us;
+constexpr Clock::duration most_spin = 3ms;
 
 class WorkerProcess final : public WorkerHost {
  public:
@@ -53,7 +54,11 @@ class WorkerProcess final : public WorkerHost {
       meter_.read(worker_);
       heap_.on_round(worker_.slowest().value_or(Round()));
       const std::optional<Time> wake = worker_.flush();
-      if (!more) await_event(wake);
+      if (more) {
+        earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
+      } else {
+        await_event(wake);
+      }
       io_.poll();
     }
   }
@@ -107,10 +112,13 @@ class WorkerProcess final : public WorkerHost {
 
  private:
   void await_event(std::optional<Time> wake) {
-    const Clock::time_point end = Clock::now() + spin;
+    const Clock::time_point end = Clock::now() + least_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
-      if (io_.poll_one() > 0) return;
+      if (io_.poll_one() == 0) continue;
+      earned_spin_ = std::clamp(end - Clock::now(), Clock::duration(), earned_spin_);
+      return;
     }
+    earned_spin_ = {};
     wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
   }
 
@@ -141,6 +149,7 @@ class WorkerProcess final : public WorkerHost {
   EventLog log_;
   LogPool log_pool_;
   Meter meter_;
+  Clock::duration earned_spin_{};
   std::uint64_t stream_ = random_number();
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
