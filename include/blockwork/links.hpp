@@ -32,6 +32,11 @@ class Links {
   // each other in every round, so none gets far ahead and memory stays bounded.
   std::span<const BlockId> partners(BlockId block) const { return partners_->of(block); }
 
+  // For each of its partners, where `block` stands among that one's partners.
+  std::span<const std::uint32_t> places(BlockId block) const {
+    return {places_->data() + partners_->starts[block.value], partners(block).size()};
+  }
+
   std::uint32_t block_count() const { return targets_->starts.size() - 1; }
 
  private:
@@ -49,6 +54,7 @@ class Links {
 
   std::shared_ptr<const Table> targets_;
   std::shared_ptr<const Table> partners_;
+  std::shared_ptr<const std::vector<std::uint32_t>> places_;
 };
 
 }  // namespace bw

@@ -14,11 +14,14 @@ namespace detail {
 // All that one block says to another in one round: any number of messages, each after its length
 // and padded. Its arrival closes the link for that round, so it is sent even when empty.
 struct Letter {
+  static constexpr std::uint32_t anywhere = UINT32_MAX;
+
   Round round;
   BlockId from;
   BlockId to;
   Bytes body;
-  std::uint32_t step = 0;  // of the plan, which decides what the body holds
+  std::uint32_t place = anywhere;  // among those that its receiver gets in this round, from 0
+  std::uint32_t step = 0;          // of the plan, which decides what the body holds
 };
 
 // The same in a redistribution, where it may pass through other blocks on its way.

@@ -50,6 +50,12 @@ Links::Links(std::uint32_t block_count, const TargetsOf& targets_of) {
   const Table sources = targets_->reversed();
   partners_ =
       sources == *targets_ ? targets_ : std::make_shared<const Table>(targets_->united(sources));
+
+  std::vector<std::uint32_t> places;
+  places.reserve(partners_->blocks.size());
+  std::vector<std::uint32_t> met(block_count);  // how many of each block's partners
+  for (const BlockId partner : partners_->blocks) places.push_back(met[partner.value]++);
+  places_ = std::make_shared<const std::vector<std::uint32_t>>(std::move(places));
 }
 
 Links Links::adjacent(const Decomposition& decomposition, Neighbors neighbors,

@@ -244,7 +244,7 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
   std::map<std::uint32_t, double, std::greater<>> leaving;  // by laps
   double all = 0;
   double fewest = std::numeric_limits<double>::max();
-  for (std::uint32_t laps = 1; laps <= most_runs_per_worker; laps *= 2) {
+  for (std::uint32_t laps = 1; laps <= (getenv("BW_LAPS") ? atoi(getenv("BW_LAPS")) : most_runs_per_worker); laps *= 2) {
     const LinkCount count = count_links(in_laps(laps), exchanges);
     leaving[laps] = count.leaving;
     all = count.all;

@@ -25,7 +25,7 @@ class SteadyCost {
 struct BlockHeat {
   std::optional<float> lap_seconds;  // so far, once the block has begun a lap here
   SteadyCost cost;
-  Duration untaken{};  // see Worker::take_costs
+  float untaken_seconds = 0;  // see Worker::take_costs
 };
 
 // A worker's cost is not the sum of its blocks': whatever slows the whole worker strikes a
@@ -33,9 +33,9 @@ struct BlockHeat {
 class WorkerHeat {
  public:
   static void charge(BlockHeat& block, Duration spent) {
-    block.untaken += spent;
-    if (!block.lap_seconds) return;
-    *block.lap_seconds += std::chrono::duration<float>(spent).count();
+    const float seconds = static_cast<float>(spent.count()) * 1e-9F;
+    block.untaken_seconds += seconds;
+    if (block.lap_seconds) *block.lap_seconds += seconds;
   }
 
   void begin_lap(BlockHeat& block, std::size_t blocks) {

@@ -46,12 +46,12 @@ class FoldRound final : public GroupRound {
     const std::uint64_t position = order_.position_of(block.id());
     if (!follows(position)) return;
     const BlockId leader = order_.at(position - position % span_);
-    out.push_back({block.round(), block.id(), leader, data.take_last()});
+    const auto place = static_cast<std::uint32_t>(position % span_ / stride_ - 1);
+    out.push_back({block.round(), block.id(), leader, data.take_last(), place});
   }
 
   void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
     if (letters.empty()) return;
-    order_.sort(letters);
 
     // Each value must begin where the one before it ends.
     std::uint64_t covered = order_.position_of(block.id());

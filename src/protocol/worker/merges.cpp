@@ -46,7 +46,6 @@ void Worker::enter_merge(Resident& block, const Leg& leg) {
 }
 
 void Worker::take_letters(Resident& block, const Leg& leg, std::span<Letter> letters) {
-  std::ranges::sort(letters, {}, &Letter::from);
   const bool is_timed =
       leg.merge != nullptr && !letters.empty() && watch_.is_filling(opening_of(block, leg));
   const Time start = is_timed ? host_.now() : Time();

@@ -20,11 +20,12 @@ class ExchangeRound final : public Pattern {
     detail::Drafts drafts(targets, bodies_);
     exchange_.send(data.state.get(), drafts, block);
 
-    std::size_t target = 0;
-    for (const BlockId partner : exchange_.links.partners(block.id())) {
-      const bool drafted = target < targets.size() && targets[target] == partner;
-      out.push_back(
-          {block.round(), block.id(), partner, drafted ? std::move(bodies_[target++]) : Bytes()});
+    const std::span<const BlockId> partners = exchange_.links.partners(block.id());
+    const std::span<const std::uint32_t> places = exchange_.links.places(block.id());
+    for (std::size_t i = 0, target = 0; i < partners.size(); ++i) {
+      const bool drafted = target < targets.size() && targets[target] == partners[i];
+      out.emplace_back(block.round(), block.id(), partners[i],
+                       drafted ? std::move(bodies_[target++]) : Bytes(), places[i]);
     }
   }
 

@@ -30,7 +30,7 @@ class Pattern {
 
   virtual void send(BlockData& data, const Block& block, std::vector<Letter>& out) const = 0;
 
-  // `letters` come by rising sender.
+  // `letters` are in their places, or in any order if they were sent to none.
   virtual void receive(BlockData& data, const Block& block, std::span<Letter> letters) const = 0;
 };
 

@@ -57,7 +57,7 @@ std::optional<Round> Worker::slowest() const {
 
 void Worker::take_costs(const std::function<void(BlockId, float)>& take) {
   for (Resident& block : residents_.all()) {
-    take(block.id, std::chrono::duration<float>(std::exchange(block.heat.untaken, {})).count());
+    take(block.id, std::exchange(block.heat.untaken_seconds, 0.0F));
   }
 }
 

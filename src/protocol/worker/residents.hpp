@@ -3,30 +3,16 @@
 // The blocks on one worker: where each stands, the letters that wait for it, and which can run.
 
 #include <deque>
-#include <queue>
 #include <set>
 
 #include "protocol/worker/heat.hpp"
+#include "protocol/worker/mailbox.hpp"
 #include "protocol/worker/pattern.hpp"
+#include "protocol/worker/rank_queue.hpp"
 
 namespace bw {
 
-// Letters for one block, kept apart by round.
-class Mailbox {
- public:
-  // `now` is the round that the block is in.
-  void put(Letter&& letter, Round now);
-  std::vector<Letter>& current() { return current_; }
-  // Drops the current letters; the block has gone on to `now`.
-  void turn_to(Round now);
-
- private:
-  std::vector<Letter> current_;
-  std::vector<Letter> next_;
-  std::vector<Letter> later_;  // a heap, the earliest first. Long only in a replay
-};
-
-struct Resident {
+struct alignas(64) Resident {
   enum class Phase : std::uint8_t {
     absent,    // waits for its saved state
     unloaded,  // can be loaded, or decoded from `saved`
@@ -36,19 +22,21 @@ struct Resident {
     finished,
   };
 
+  // All that the coming of a letter touches is in the first cache line.
   BlockId id;
   std::uint32_t rank = 0;  // in Morton order, among the blocks of its worker
   Phase phase = Phase::absent;
   bool queued = false;
   bool parked = false;
-  bool in_cut = false;  // has been saved for the open cut
+  bool in_cut = false;         // has been saved for the open cut
+  std::uint32_t expected = 0;  // letters, once it has sent
   Round round;
-  std::size_t expected = 0;  // letters, once it has sent
-  BlockData data;
   Mailbox mailbox;
+  BlockData data;
   BlockHeat heat;
   Bytes saved;
 
+  bool has_its_letters() const { return mailbox.count(round) >= expected; }
   bool loaded() const { return phase > Phase::unloaded; }
 };
 
@@ -61,7 +49,10 @@ class Residents {
 
   std::span<Resident> all() { return blocks_; }
   std::size_t size() const { return blocks_.size(); }
-  Resident* find(BlockId block);
+  Resident* find(BlockId block) {
+    const std::uint32_t offset = block.value - first_.value;
+    return offset < by_id_.size() ? by_id_[offset] : nullptr;
+  }
 
   // The queue of blocks that may be able to run. Loaded blocks go first, since others may be
   // waiting for them, and the lowest in Morton order first among them. That takes a corner of the
@@ -71,7 +62,7 @@ class Residents {
   void wake(Resident& block, bool first = false);
   Resident* next();
   bool idle() const {
-    return urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty();
+    return deck_.empty() && urgent_.empty() && runnable_.empty() && loadable_.empty() && in_line_.empty();
   }
 
   // Queues a block behind all other work, and by `rank` among its like. True once its turn has
@@ -86,19 +77,15 @@ class Residents {
   Round slowest() const { return slowest_; }
 
  private:
-  struct Stretch {
-    BlockRange blocks;
-    std::size_t index;
-  };
-
-  void rank_blocks(const Decomposition& decomposition);
+  void index_blocks(const Decomposition& decomposition);
 
   std::vector<Resident> blocks_;  // by rising id
-  std::vector<Stretch> stretches_;
+  BlockId first_;
+  std::vector<Resident*> by_id_;  // from `first_` on
   std::vector<Resident*> by_rank_;
   std::vector<Resident*> urgent_;
-  // Each is a band of rounds in its upper half, and a rank in its lower.
-  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> runnable_;
+  RankQueue runnable_;
+  std::vector<Resident*> deck_;
   std::deque<Resident*> loadable_;
   std::set<std::pair<std::uint32_t, Resident*>> in_line_;
   const Resident* has_turn_ = nullptr;

@@ -63,7 +63,7 @@ void Worker::run(Resident& block) {
       worked = worked || !leg.chores.empty() || leg.merge == nullptr;
     }
     if (block.phase == Phase::prepared && !send(block, leg)) return;
-    if (worked && block.mailbox.current().size() == block.expected) {
+    if (worked && block.has_its_letters()) {
       return residents_.wake(block, /*first=*/!block.data.carried.empty());
     }
     if (!receive(block, leg)) return;
@@ -158,10 +158,13 @@ void Worker::finish(Resident& block, const Leg& leg) {
 }
 
 bool Worker::receive(Resident& block, const Leg& leg) {
-  std::vector<Letter>& letters = block.mailbox.current();
-  if (letters.size() < block.expected) return false;
-  check_letters(letters.size() == block.expected);
-  check_letters(std::ranges::count(letters, leg.cursor.step, &Letter::step) == std::ssize(letters));
+  if (!block.has_its_letters()) return false;
+  const std::span<Letter> letters = block.mailbox.letters(block.round);
+  const auto belongs = [&](const Letter& letter) {
+    return letter.round == block.round && letter.step == leg.cursor.step;
+  };
+  check_letters(block.mailbox.count(block.round) == block.expected &&
+                letters.size() == block.expected && std::ranges::all_of(letters, belongs));
 
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
@@ -197,8 +200,7 @@ void Worker::deliver(Resident& block, Letter&& letter) {
   if (letter.round < block.round) return raise_doubt("letter-unexpected");
   const bool is_current = letter.round == block.round;
   block.mailbox.put(std::move(letter), block.round);
-  if (is_current && block.phase == Phase::sent &&
-      block.mailbox.current().size() >= block.expected) {
+  if (is_current && block.phase == Phase::sent && block.has_its_letters()) {
     residents_.wake(block, /*first=*/!block.data.carried.empty());
   }
 }

@@ -62,6 +62,7 @@ class RouteRound final : public Pattern {
   }
 
   void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
+    std::ranges::sort(letters, {}, &Letter::from);
     for (Letter& letter : letters) data.carried.push_back(std::move(letter.body));
     if (!is_last_) return;
     std::vector<Letter> arrived;
