@@ -12,7 +12,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
 | [placement](placement.md) | One stretch for each machine, and as many runs for each worker as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move only for a lasting cause, and by a whole commit. |
-| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep. |
+| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
 

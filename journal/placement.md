@@ -39,13 +39,30 @@ cb5cb32, d38e0e9 and 4876249, in seconds, on several hosts.
 
 No one number suits all, so `place` now counts the links of the plan's exchanges that would leave a
 worker with 1, 2, 4 and 8 runs. It takes the most runs that cut at most a quarter of the links and
-512 for each worker, or else at most 1.25 times the fewest. That gives 8 for 16x16x16 blocks and 1
+512 for each worker, or else at most 1.25 times the fewest. That gave 8 for 16x16x16 blocks and 1
 for FINE. The limits were fitted to these drills, and we have no other timed load to confirm them
 by, except that the synthetic census also likes few runs: 0.63 s and 950 MB with 1, 0.64 s and
 1,055 MB with 4, 0.69 s and 1,190 MB with 8. A plan with no exchange keeps 4.
 
 As plain structs a run takes 16 bytes, and etcd takes 1.5 MiB at most. Packed it takes 2: a size and
 a slot, with the machine and epoch only where they change. Gaps and overlaps cannot be expressed.
+
+## Runs that fit the grid
+With 8 runs, two workers held all of the drill's fixed hot blocks, and used 4.5 times the processor
+time of most others. With 64, a lap is one row of 16 blocks: each worker has a column of its machine's
+planes, only 13% of the links leave a worker, and any hot stretch of ids falls on all of a machine's
+workers alike. So a job that can afford 8 runs now gets 16, 32 or 64 if that cuts fewer links.
+Seconds, in turn on one idle host:
+
+| | 8 runs | 64 | MPI |
+| --- | --- | --- | --- |
+| `--hot fixed` | 7.17, 5.55 | 4.36, 3.74 | 9.84 |
+| `--hot moving` | 5.49, 5.10 | 4.01, 4.35 | |
+| HEAVY | 10.09 | 8.79 | 8.50 |
+
+A wrong guess: 16 runs cut 40% fewer of FINE's links than 1 does, but took 7.45 and 6.70 s against
+6.62 and 5.86. We suspect that neighbors no longer go through their shared face at the same time.
+So a job that cannot afford 8 runs is left as it was.
 
 ## Lost blocks
 This was reasoned, not measured. When one of M machines restarts empty, giving it all of its blocks

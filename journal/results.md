@@ -115,3 +115,8 @@ between these commits too, so the gain is not alignment's alone for certain.
 **The NumPy stencil** again, on an idle host of 32 Intel cores: 5.90 (6.20) as a job and 5.59 (5.67) bare, or 5.6% more.
 The job's time outside the stencil's calls was 7.1% of that inside. So the aim of 10% is met there and was missed on B,
 where the bare loop itself varied by a third.
+
+## Later, the drills at dbe8375
+On a further machine like A, in turn with MPI, **all four are met**: FINE 5.92 (6.20) against 4.18, a ratio of 1.42; HEAVY 7.70
+(7.93) against 8.30, 0.93; hot fixed 4.35 (4.63) against 10.22, 0.43; hot moving 3.68 (3.79) against 8.78, 0.42. MPI was slower
+there than on A, and FINE has little margin. See [worker-speed](worker-speed.md).

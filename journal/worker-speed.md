@@ -1,4 +1,4 @@
-# The worker's speed: the order of blocks matters most
+# The worker's speed: the order of blocks, and then the cost of a letter
 
 **Problem.** The engine should run the drill as fast as `reference/drill_mpi.cpp` over TCP. At
 153a436 it took 1.3 times as long on large blocks (HEAVY in `bench/drill.py`), and over 3 times as
@@ -10,8 +10,23 @@ tenants: compare within a table only. The trials were switched on by `BW_TRY_*` 
 commits named.
 
 ## Where it stands
-At c0543b9, alternating with MPI, three runs each (MPI's hot fixed once). **All four targets are
-missed in this run**, the hot ones narrowly.
+**All four targets are met**, FINE narrowly. These are the medians (and worst) of three runs in turn,
+at dbe8375 less a few later commits elsewhere, with every answer checked. "Before" is 70e96b4.
+
+| | before | now | MPI | ratio of medians | our worst to MPI's median | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| FINE | 9.25 (30.3) | 5.92 (6.20) | 4.18 (4.74) | 1.42 | 1.48 | 1.5 |
+| HEAVY | not run | 7.70 (7.93) | 8.30 (9.11) | 0.93 | 0.96 | 1.05 |
+| hot fixed | 7.39 (7.40) | 4.35 (4.63) | 10.22 (11.26) | 0.43 | 0.45 | 0.6 |
+| hot moving | 4.40 (4.58) | 3.68 (3.79) | 8.78 (9.26) | 0.42 | 0.43 | 0.6 |
+
+This host was slower than some: MPI has taken 3.3 for FINE and 7.4 for HEAVY elsewhere, so FINE may
+still miss on another. During the first runs (the 30.3) the machine waited long for its host's cores.
+[The cost of a letter](#the-cost-of-a-letter) has the steps that led here from the next table.
+
+## After the first tuning
+At c0543b9, alternating with MPI, three runs each (MPI's hot fixed once). All four targets were
+missed in this run, the hot ones narrowly.
 
 | | Blockwork | MPI | ratio of medians | target |
 | --- | --- | --- | --- | --- |
@@ -118,3 +133,96 @@ cores, load 5 to 10), with 4 machines of 4 workers. Seconds:
 | FINE, 200 rounds | 1.52, 1.64, 1.80 | 1.74, 1.77, 1.94 |
 
 They help FINE by about 7%, and cost the main job a sixth and the worst runs more. We removed them.
+(They are back for small heaps that last, below.)
+
+## The cost of a letter
+**Problem.** FINE still took 2.2 times as long as MPI. These machines have no hardware counters, so
+we counted with Callgrind: for each block and round the drill ran 3,400 instructions and the engine
+about 4,400. One worker alone took 0.8 us for that, and one of 16 took twice as long or more, since
+it waits for its neighbors and so keeps less in the cache. Both instructions and misses had to go.
+
+### What was kept
+| change | why |
+| --- | --- |
+| A batch (`Letters`) is packed as it fills. The same bytes are the frame, and one entry of the log. | A logged letter kept its buffer, so the next was written to fresh memory. Each was also serialized twice, field by field. |
+| A pattern puts each letter in its place; nothing is sorted. | The sort, and at a merge's leader a sort of 4,095 |
+| A bit for each runnable block (`RankQueue`), and a table from id to block | A heap and a binary search |
+| Inline paths for a new buffer and for the next link in order | Three calls and a search for each message |
+| What a letter's coming touches of a block is in one cache line. | |
+| Prefetching: a block's list of letters when it wakes, their bodies and senders when it starts, and the room for its answers while it works | Each miss waited for the one before. |
+| A heap of 4 to 48 MiB moves to huge pages after 16 rounds and 0.1 s. | The census that they slowed has 9 rounds, so it never gets them. |
+| Work earns a worker up to 3 ms of looking for letters before it sleeps. | It slept at every merge. |
+
+The engine now runs about 3,300 instructions (counted before the last prefetches). The drill's own
+code is unchanged. A receipt is still kept for each letter: a replay makes other batches than the
+first run did, so a digest of a batch could not be matched.
+
+### The trials
+FINE, in seconds. Each table is from one host. The first two have 150 rounds, and two runs each.
+
+| with a fixed place for each letter (2cb3343, "Try a fixed place for each letter in its mailbox, and ways of prefetching") | 1 run for each worker | 16 |
+| --- | --- | --- |
+| MPI | 1.26, 1.28 | |
+| before | 2.22, 2.10 | |
+| no prefetching | 2.12, 2.03 | 2.24, 2.21 |
+| the bodies, as a block starts | 1.78, 1.97 | 1.89, 1.89 |
+| the bodies, as it wakes | 1.77, 1.78 | 2.00, 1.98 |
+| the block woken last runs first | 2.50, 2.30 | 2.31, 2.30 |
+| three blocks chosen ahead, and prefetched in stages | 1.92, 1.77 | 2.07, 1.87 |
+| and the places of their answers | 1.92, 1.86 | 1.98, 1.77 |
+| and buffers stay with their links | 2.00, 1.89 | 1.84, 1.74 |
+| and one round at a time, by id, as MPI goes | 2.17, 2.09 | 2.26, 2.00 |
+
+**Fixed places lost.** Writing a letter straight into its place reads that place first, which is a
+miss: delivery took 15% of the profile, against 9% for appending to a list. So letters are appended,
+and are put in order by their receiver, in memory that it has just used.
+
+| with lists again (not committed) | |
+| --- | --- |
+| MPI | 1.33, 1.22 |
+| prefetching the bodies as a block starts | 1.73, 1.53 |
+| and its senders, and the next block | 1.69, 1.60 |
+| the same, and lists are handed from block to block | 1.71, 1.61 |
+| the same, reading the clock for every 8th block | 1.61, 1.50 |
+| the same, all in huge pages | 1.46, 1.49 |
+| the same, with slices of 200 us; of 1,000 | 1.71, 1.60; 1.57, 1.71 |
+| the same, with one merge rather than 15 | 1.46, 1.47 |
+
+The last two have 300 rounds and packed batches, and give the median (and range) of five runs.
+
+| each on top of those above | |
+| --- | --- |
+| MPI | 2.15 (2.05-2.42) |
+| 1cc6f60 | 3.71 (3.20-3.85) |
+| the heap moves to huge pages | 3.37 (3.14-3.64) |
+| light blocks are timed 8 at a time (removed) | 3.45 (3.16-3.57) |
+| prefetching as a block wakes | 3.15 (3.00-3.35) |
+| all in huge pages from the start | 3.06 (2.73-3.12) |
+
+| with the heap also growing in huge pages | |
+| --- | --- |
+| MPI | 2.17 (2.07-2.24) |
+| as it is | 3.04 (2.88-3.18) |
+| prefetching the room for answers (kept, and in the rows below) | 2.98 (2.83-3.12) |
+| prefetching the whole of the next spare buffer (removed) | 3.12 (2.89-3.23) |
+| no huge pages | 3.03 (2.94-3.27) |
+| always looking for 3 ms before sleeping | 2.87 (2.72-2.95) |
+
+Several of these steps are within the noise one by one; huge pages gained 9% on one host and 2% on
+the next. The wait is earned rather than fixed so that idle workers on a shared host do not burn it.
+
+### HEAVY and the hot drills
+Their gain is mostly a better [placement](placement.md#runs-that-fit-the-grid). Three quarters of
+HEAVY is the drill's own sweep. From the same loop and flags, GCC 12 fuses pairs of passes in our
+program and not in MPI's, so that ratio is not the engine's alone.
+
+### What it cost the census
+Nothing that we could measure. At desk size, synthetic, on a busy shared host, three runs each: 0.56
+to 0.60 s before and 0.57 to 0.59 after, with a largest process of 73 to 77 MB and 72 to 78, and the
+same catalog. That was before the longer wait.
+
+### What is left
+The drill's own code is still only about 30% of FINE's profile, and the kernel 16%. A letter is still
+allocated, moved three times and freed. Letters that stay in place on each link could save a guessed
+10 to 20%, but need a second way of delivery beside the one that replay uses; we did not build it.
+Merges are about 8%. A plain merge still encodes and decodes each value inside a worker.
