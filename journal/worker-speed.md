@@ -151,7 +151,7 @@ it waits for its neighbors and so keeps less in the cache. Both instructions and
 | What a letter's coming touches of a block is in one cache line. | |
 | Prefetching: a block's list of letters when it wakes, their bodies and senders when it starts, and the room for its answers while it works | Each miss waited for the one before. |
 | A heap of 4 to 48 MiB moves to huge pages after 16 rounds and 0.1 s. | The census that they slowed has 9 rounds, so it never gets them. |
-| Work earns a worker up to 3 ms of looking for letters before it sleeps. | It slept at every merge. |
+| Work earns a worker up to 3 ms of looking for letters before it sleeps. | Blocks wait for their neighbors often, and briefly. |
 
 The engine now runs about 3,300 instructions (counted before the last prefetches). The drill's own
 code is unchanged. A receipt is still kept for each letter: a replay makes other batches than the
