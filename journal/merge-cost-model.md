@@ -8,8 +8,8 @@ of 8, or 4 above 1 MiB) could not know that.
 ## The model (`src/layout/cost_model.cpp`)
 A merge costs the sum of its rounds, and a round what its busiest worker pays:
 
-    latency + further peers x cost of a message + bytes / min(peers x one stream, intake)
-      + folding + memory for values that wait + 40 ns for every block
+    latency + a first packet + further peers x cost of a message + bytes / min(peers x one stream, intake)
+      + folding + memory for values that wait + rewriting a value that grew + 40 ns for every block
 
 Which letters cross workers or machines follows from how many of each a run of blocks touches, in the
 declared order and the present placement. A shortest path over the doublings gives the best power-of-two
@@ -21,116 +21,116 @@ receiver 233, and no single number makes groups of 4 beat both.
 
 **What is measured.** The first worker to reach a merge reports the values' size, and times a pair that
 the merge will combine anyway. (With one block on each worker there is none: growth is taken as 1 and the
-time guessed.) The coordinator times empty echoes from one node and from 16 as the job starts. Only for a
-result of 16 KiB or more does it ask for large echoes, from one node and from four, growing until one
-takes 20 ms or is 8 values or 2 MiB long. Speeds inside a machine are constants.
+time guessed.) The coordinator times empty echoes from one node and from 16 as the job starts, beside the
+loading. Only for a result of 16 KiB or more does it ask for large ones, from four nodes and then from one.
+`src/layout/soundings.cpp` reads them. Speeds inside a machine are constants, and so are latency and the
+cost of a message between stand-ins, where a small merge waits for no echo.
 
-In a split round messages cost four times as much, and overlap with the wire. Splitting must promise a
-gain of 10% to be chosen.
+In a split round messages cost five times as much, and overlap with the wire. Splitting must promise a
+gain of 10% to be chosen. On a slow link it is [throttled](radix-k.md#on-a-slow-link).
 
 ## On 32 separate machines
-Virtual machines of one core (AMD EPYC, TCP with BBR), one block on each, arrays gathered, and etcd on the
-root's machine. Traffic goes through tunnels that use the same core. **Speeds vary between machines by up
-to a factor of two, and between runs.** "Far" adds 20 ms each way; "capped" is 100 Mbit/s each way.
-`merge_bench` checked every answer. A run takes the median of 4 to 50 merges for each way; times are the
-medians of the runs, in ms. Ratios are `auto` over that run's best fixed way: median / worst, target 1.1.
+Virtual machines of one core (AMD EPYC, TCP with BBR, packets of 60 kB), one block on each, arrays gathered,
+and etcd on another. Traffic goes through tunnels that use the same core. **Speeds vary between machines by
+up to a factor of two, and between runs.** "Far" adds 20 ms each way; "capped" is 100 Mbit/s each way.
+`merge_bench` checked every answer, and no job made a recovery. These are three runs of the model at 660fd93.
+A run takes the median of 9 to 96 merges for each way (2 or 3 for unsplit rivals at 2 MiB and capped 64 KiB);
+times are the medians of the runs, in ms. Ratios are `auto` over that run's best fixed way: median / worst,
+target 1.1. Rivals that earlier runs had shown to be far behind were left out; [`timings.csv`](../bench/merges/timings.csv) has all that ran.
 
-| | value | runs | auto | best fixed | ratio | ratio if none may split | pairwise | one receiver |
+| | value | auto | best fixed | ratio | before | if none may split | pairwise | one receiver |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| plain | 64 B | 4 | 4.7 (4,8; once 32) | 4.5 (16,2 or 8,4) | 1.05 / **1.65** | 1.04 / 1.11 | 5.7 | 5.5 |
-| | 64 KiB | 3 | 8.4 (4,8) | 8.1 (4,4,2 or 8,4) | 1.10 / **1.12** | 1.02 / 1.11 | 9.8 | 14.0 |
-| | 2 MiB | 4 | 44 (4,8 split) | 35 (split, 2 or 3 levels) | **1.36 / 1.53** | 1.21 / 1.22 | 97 | 297 |
-| far | 64 B | 3 | 68 (32; once 4,8) | 47 (32) | **1.44 / 1.88** | 1.05 / 1.07 | 127 | 47 |
-| | 64 KiB | 2 | 72 (32 split) | 60 (32) | **1.21 / 1.29** | 1.23 / 1.31 | 136 | 60 |
-| | 2 MiB | 2 | 121 (32 split) | 97 (32 split) | **1.24 / 1.27** | 1.90 / 1.94 | 485 | 426 |
-| capped | 64 B | 2 | 6.8 (4,8 or 32) | 5.6 (16,2 or 4,4,2) | **1.22 / 1.37** | 1.17 / 1.30 | 7.0 | 6.9 |
-| | 64 KiB | 3 | 22.4 (8,4 or 16,2 split) | 18.9 (8,4 split) | **1.11 / 1.24** | 1.06 / 1.06 | 61 | 338 |
-| | 2 MiB | 2 | 808 (4,8 split) | 815 (pairs or 4,8 split) | 1.00 / 1.07 | 1.41 / 1.43 | 888 | did not finish |
+| plain | 64 B | 5.8 (32) | 5.7 (32) | 1.00 / 1.02 | 1.05 / 1.65 | 1.03 / 1.05 | 9.5 | 5.7 |
+| | 64 KiB | 8.0 (4,8) | 7.9 (4,8) | 1.02 / 1.05 | 1.10 / 1.12 | 1.01 / **1.10** | 13.8 | 10.4 |
+| | 2 MiB | 41 (4,8 split) | 35 (8,4 or 4,8 split) | **1.22 / 1.23** | 1.36 / 1.53 | **1.14 / 1.37** | 94 | 260 |
+| far | 64 B | 47 (32) | 46 (32) | 1.02 / 1.02 | 1.44 / 1.88 | 1.01 / 1.03 | 131 | 46 |
+| | 64 KiB | 52 (32) | 53 (32) | 0.98 / 1.00 | 1.21 / 1.29 | 0.97 / 0.98 | 140 | 53 |
+| | 2 MiB | 93 (32 split) | 93 (32 split) | 1.00 / 1.01 | 1.24 / 1.27 | 0.96 / 1.04 | 268 | 283 |
+| capped | 64 B | 7.5 (32) | 7.2 (32) | 1.04 / 1.07 | 1.22 / 1.37 | 1.01 / 1.05 | 12.0 | 7.2 |
+| | 64 KiB | 23 (8,4 split) | 25 (two split levels) | 0.98 / 1.02 | 1.11 / 1.24 | 0.98 / 1.00 | 66 | 337 |
+| | 2 MiB | 457 (4,8 split) | 436 (4,8 or 4,4,2 split) | 1.01 / 1.05 | 1.00 / 1.07 | not run | 1,024 | 11,800 |
 
-**The target is met in every run of one row, and by the median in two of nine;** a third is on the line. The choice does follow
-the best one: fewer levels when far, splitting from 64 KiB when capped and at 2 MiB when not. The rows for
-64 B and for capped 2 MiB include a run from before the corrections below, which do not change those
-choices. The last of those rows leaves out the unsplit groups of 8 and more. The misses have three causes:
+**The target is met in every run of eight rows, and missed for 2 MiB on the plain network.** There 8,4 split
+won twice and was 4% behind once, and the model had priced the two alike. It now prefers 8,4 (c5b9c3f), **which no fresh run has
+confirmed.** The constants were fitted on the kind of machine that then judged them, some on the very same machines.
 
-- **Noise, which here exceeds 10%.** For far 2 MiB and capped 64 KiB, `auto` mostly chose the very schedule
-  that won. For plain 2 MiB one schedule took 35 and 63 ms under two names in one run, and 57 and 37 in
-  another. The least of 16 noisy medians flatters the rivals, and `auto` always goes first in a lap. Still,
-  8,4 split usually beat 4,8 split, which the model prices the same to 1%.
-- **The first merge chooses too early.** With 20 ms added it has two echoes, which we think still pay for
-  opening connections, and takes a message to cost 1.1 to 2.4 ms instead of 0.05. So it hands back in two
-  levels. The job's second merge, the one that may not split, is within 7%. The plain and capped runs that
-  chose 32 for 64 B had measured 0.7 to 0.9 ms one way, against 0.35 to 0.65. Not mended.
-- **Large echoes stop growing too soon.** Any that takes 20 ms is trusted, so on the far network the first
-  one is, at 2 MB/s, which looks like TCP's slow start. Predictions for 2 MiB are 3 to 30 times too high,
-  and 64 KiB is split needlessly. Capped, one stream often reads 5 MB/s instead of 12, and groups of 4 are
-  chosen over pairs. One plain run read 2 MB/s too. Not mended: echoes should grow until they last several
-  round trips. Only repeated merges were timed; a single one would meet cold connections itself.
+Part of the gain over "before" is in the measuring. `auto` used to go first in every lap, where it opened the
+connections and always followed the same way, and it ran up to 24% behind its own schedule under
+another name. Laps are now shuffled, and the first is not timed. So **these are warm merges.** The first few on
+the far network take 180, 100 and 85 ms for 64 KiB, and the model does not price opening a connection.
 
-Where latency is all, the model is right: far unsplit merges of 64 B were predicted to 2% (12% at worst)
-once the echoes were in.
+One receiver at 100 Mbit/s used to be evicted again and again. At 9dffc6e it finished three times in three, once with
+two needless recoveries, and took 11 to 12 s a merge where the wire needs 5.2. With 16 MiB it took 51 s, and none.
 
-**One receiver on a full link does not finish.** With 31 machines sending 2 MiB each to one at 100 Mbit/s,
-which needs over 5 s, the receiver is evicted as cut off or silent within 4 s. The next to hold the root
-meets the same end. Both tries made 22 recoveries, and were stopped after 90 and 60 s; the second had etcd
-on another machine. No wrong answer was given, and none of the other 41 jobs made a recovery. `auto` never
-chose this, but `--schedule 32` can, and a merge of long lists brings as much to its root. Not mended.
-
-**What these runs corrected** (0d6b147):
-
-| the model had | measured | ratio before | after |
-| --- | --- | --- | --- |
-| a split round pay 1.5 latencies, and streams collide on any network | one latency; when far, one split level is best | 1.68 (far, 2 MiB), 1.65 (4 MiB) | 1.24, 1.08 |
-| a split round's messages cost 1.5 times the usual | 3 to 5 times, by a rough fit | 1.44 (plain, 64 KiB) | 0.99 and 1.46 |
-| any predicted gain justify splitting | split merges run further behind their predictions | 0.99 and 1.46 | 1.10 and 1.12 |
-
-The constants were fitted on the machines that then judged them. Asking a gain of 25% also stopped
-16 stand-ins from splitting 2 MiB, which gave 1.22 to 1.68 on a busy host, against 1.25 to 1.47 when they split.
-
-## On one idle host
-16 stand-in machines on 32 cores, at 12d327c, before the corrections above. Medians in ms of one run;
-[results](results.md) has the machine and the other rivals.
-
-| value | auto | predicted | best fixed | ratio | auto, not split | predicted | best not split |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 64 B | 0.27 (16) | 0.46 | 0.23 (4,4) | **1.15** | 0.26 (16) | 0.46 | 0.23 |
-| 64 KiB | 0.62 (4,4) | 0.81 | 0.61 (4,4) | 1.01 | 0.61 (4,4) | 0.81 | 0.61 |
-| 2 MiB | 5.35 (16 split) | 5.93 | 5.20 (8,2 split) | 1.03 | 6.54 (pairs) | 8.18 | 6.69 |
-
-Here the model is high, by 11 to 77%. The one miss is 0.04 ms behind the best.
-
-## Its errors on one host
+## Its errors
 ![predicted against measured](merge-cost-model.png)
 
-The plot and the table are from before those corrections, and from one **busy shared host**, with a load of
-45 to 105 on 32 cores. The capped rows use 32 network namespaces with a token bucket each way.
-Medians in ms, from the last run, one block on each
-machine, arrays gathered:
+Predicted over measured, for every way and run above but the spread ones: the median, and the 10th to the 90th percentile.
 
-| | value | auto | best fixed | ratio | auto, not split | best not split | pairwise | one receiver |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 16 stand-ins | 64 B | 2.3 (16) | 2.5 (16) | 0.95 | 2.5 (16) | 2.5 | 3.1 | 2.5 |
-| | 64 KiB | 2.7 (4,4) | 2.6 (16) | 1.04 | 2.6 (4,4) | 2.6 | 2.7 | 2.6 |
-| | 2 MiB | 17.3 (4,4 split) | 12.1 (16 split) | **1.42** | 18.9 (pairs) | 14.7 | 16.1 | 25.2 |
-| 32 at 100 Mbit/s | 64 B | 2.8 (32) | 3.2 (32) | 0.88 | 3.2 (32) | 3.2 | 3.8 | 3.2 |
-| | 64 KiB | 21.1 (4,8 split) | 12.7 (8,4 split) | **1.67** | 32.7 (pairs) | 31.9 | 31.9 | 170 |
-| | 2 MiB | 512 (4,8 split) | 381 (8,4 split) | **1.34** | 941 (pairs) | 924 | 924 | 5,542 |
+| | not split | split |
+| --- | --- | --- |
+| plain | 0.79 (0.63 to 1.13) | 1.08 (0.84 to 1.41) |
+| far | 1.01 (0.71 to 1.68) | 1.17 (0.89 to 1.41) |
+| capped | 0.88 (0.70 to 1.02) | 0.89 (0.75 to 1.26) |
 
-The target of 10% is missed in three rows. How much of that is noise is not known: one schedule under two
-names differed by up to 27% within a run, the 2 MiB stand-in row gave 0.95, 1.10 and 1.15 in earlier runs
-(of earlier versions of the model), and in the quietest run 4,8 split took 11.2 ms for 64 KiB against a
-best of 11.0.
+The four points far above the line are one job of the twelve far ones that needed large echoes. It read 13 MB/s
+instead of 200, as slow start would make it. Such a reading would make 64 KiB take a level too many.
 
-Where the wire is the limit, unsplit merges are predicted to 2% (median; 15% at worst). Where waiting for a
-core is the limit, the model is low by up to 11 times, since it keeps the least of several echoes.
+## What the echoes really said
+We logged the arrival of each one. Times are in ms.
 
-Radix-k of 4 MiB at 100 Mbit/s took 843 ms gathered and 773 ms spread, against 1,832 ms for pairs, which
-is the best unsplit: 2.2 times as fast. [Separate machines](radix-k.md#on-32-separate-machines) reached only 1.6.
+| network | echoes | arrived at | the old reading | now |
+| --- | --- | --- | --- | --- |
+| far | one empty, then 16 | 122; 41.7 to 44.6 | 61 one way, or 1 to 2 a message | the first of any volley gives the round trip, and a message costs at most 0.08 |
+| far | four of 128 KiB | 121 to 126, then 42.7, 43.7, 82.9, 83.2 | 2 to 6 MB/s | a late echo waited a round trip for its window: the best of the first so many counts |
+| capped | one of 256 KiB | 28.5 | 5 to 10 MB/s, and 11 from four | the first packet crosses both links in turn: 12.5 |
+| plain | four of 512 KiB | 8 to 11.5 | 210 MB/s | about the same |
+
+We had expected that echoes should grow until they last several round trips. That was tried: it took over a second on
+the far network, and still read 30 to 160 MB/s. Three small volleys take 0.4 s. A slow wire takes two, and 0.1 s.
+
+The first packet also explains why pairs took 61 ms for 64 KiB when capped, where 39 was predicted, and lost to 4,4,2.
+
+## Choosing again from measured times
+A merge inside a loop could try its best few schedules and keep the quickest, with each choice in the ledger
+from a given round. We did not build it, but replayed it on the recorded times of 27 jobs: try the model's
+three best for three merges each, keep the least median, and judge on the later merges.
+
+| | mean ratio to the best fixed way | worst | jobs beyond 1.1 |
+| --- | --- | --- | --- |
+| the model's choice | 1.01 | 1.19 | 1 |
+| the trial's | 1.04 | 1.32 | 4 |
+
+A short trial picks the noise. On the plain network every third or fourth merge of 2 MiB takes twice as long, whatever its
+schedule, TCP's congestion control or the commits; we suspect the host's limit on each machine's processor time.
+A long trial would help only a loop of hundreds of merges, and would put more state into replay.
+
+## Values that grow
+For the census's catalog on 256 machines `auto` chose 4,512,2,2,2,2,2, and 1024,64 was 0.6 s faster. The model charged a wide
+level for holding its values at once, which a list must do anyway, and charged nothing for writing the list anew at
+each level. With both mended, `blockwork plan` gives 4,256,64 or 1024,64 for such a list. That was not timed again: the catalog is now gathered in pieces.
+
+## On one idle host
+On 16 stand-in machines `auto` is within 7% of the best fixed way in each of three runs: see [results](results.md). It predicted
+0.32, 0.56 and 4.2 ms for 64 B, 64 KiB and 2 MiB, and they took 0.25, 0.50 and 6.0. The first had been 15% behind.
+
+Echoes there ran while the workers were being forked, and read 0.03 to 0.1 ms. Our first constants, 0.01 ms and 0.006 a
+message, were fitted on a busy host. They chose a fan-out of 2, and were worse than the echoes:
+
+| 64 B, ms, median of three runs | fan-out 2 | 4 | 8 | 15 |
+| --- | --- | --- | --- | --- |
+| 16 | 0.45 | 0.29 | 0.52 | 0.44 |
+| 4,4 | 0.55 | **0.26** | 0.54 | 0.42 |
+
+They are now 0.04 and 0.014, which choose 4,4 and a fan-out of 4.
 
 ## What failed
+Most of these were timed on a busy shared host, with network namespaces for the capped network.
+
 - **Taking the slowest of 16 echoes for the cost of 16 messages.** Under load that gave 0.45 ms a message,
   and so pairs: 3.3 ms where one group took 2.8. What exceeds a quarter of the latency now counts as latency.
 - **Choosing after two echoes.** They ran while the workers were being forked, and the prediction was 3.5
-  times too high. A merge now waits for all eight, unless they have taken 20 ms.
+  times too high. A merge now waits for all eight, unless they have taken 0.1 s: at 20 ms, a crowded start still misled it.
 - **Timing a fold into fresh memory.** It predicted 350 to 730 ms for 180. It is now the least of three,
   in place.
 - **Adding a split round's bytes in and out.** Right for a processor, but a wire carries both at once:
@@ -139,8 +139,10 @@ is the best unsplit: 2.2 times as fast. [Separate machines](radix-k.md#on-32-sep
   took 1,650 to 2,200 ms, against 910 to 1,210 for 8,4. Each competing stream now costs 0.5%, if the wire is
   full, which is enough to change the choice and far from the real loss.
 - **Starting each sender at a different receiver,** in case all were swamping the same one. A spread merge
-  of 2 MiB took 450 ms against 430 without, so it was dropped. Spread merges on the capped network still take
-  twice their prediction. We suspect acknowledgements queued behind data, but have not shown it.
+  of 2 MiB took 450 ms against 430 without, so it was dropped. Separate machines showed no clear gain either.
+  Spread merges on the capped network still take nearly twice their prediction.
+- **Believing the quickest of the far echoes.** One came back sooner than any empty one, which read as 131 GB/s,
+  and 2 MiB was not split. No transfer now counts as shorter than 3% of a round trip.
 
 The chunked hand-back and its fan-out were reasoned, and have one measurement: an ordinary merge of 2 MiB at
 100 Mbit/s, handed back whole with a fan-out of 2, took 1,440 to 1,630 ms against 1,310 predicted.

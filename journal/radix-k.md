@@ -33,21 +33,55 @@ handing back an empty value: otherwise a block with an empty share could run any
 ## On 32 separate machines
 4 MiB on each of 32 one-core virtual machines, whose speeds differ by up to a factor of two and vary between
 runs; [the cost model](merge-cost-model.md#on-32-separate-machines) describes them. Every answer was checked.
-Times are medians in ms. Gains are over the best unsplit way tried (pairs; 4,2,2,2; and, unless capped, 4,4,2
-and 8,4), as median / worst of the runs. The target is 2.
+Times are medians in ms of three runs, each of 4 to 6 merges. Gains are over the best unsplit way tried (pairs when capped; 4,4,2 and
+8,4 when far; all three and 4,2,2,2 otherwise), as median / worst of the runs. The target is 2.
 
-| network | runs | best unsplit | `auto`, gathered | gain | `auto`, spread | gain |
+| network | best unsplit | `auto`, gathered | gain | before | `auto`, spread | gain |
 | --- | --- | --- | --- | --- | --- | --- |
-| plain | 4 | 180 (4,4,2 or pairs) | 87 (4,8) | 2.1 / 2.0 | 69 | 2.6 / 2.6 |
-| 20 ms added each way | 2 | 302 (4,4,2) | 154 (32) | **1.96 / 1.90** | 118 | 2.6 / 2.5 |
-| 100 Mbit/s | 3 | 1,728 (pairs) | 1,086 (4,8) | **1.6 / 1.5** | 1,085 | **1.6 / 1.4** |
+| plain | 156 (4,4,2 or 4,2,2,2) | 70 (4,8) | 2.3 / **1.8** | 2.1 / 2.0 | 65 | 2.4 / 2.2 |
+| 20 ms added each way | 330 (4,4,2) | 140 (32) | 2.4 / 2.1 | 1.96 / 1.90 | 130 | 2.6 / 2.3 |
+| 100 Mbit/s | 1,755 (pairs) | 952 (8,4) | **1.84 / 1.84** | 1.6 / 1.5 | 761 | 2.3 / 2.3 |
 
-So a gathered merge just meets the target on the plain network, just misses it with latency (the best fixed
-split way gained 2.1 to 2.2), and misses it when capped. Plain sockets reached 3.4, on 64 machines and without gathering.
+So a gathered merge meets the target with latency, meets it on the plain network in two runs of three, and meets it
+in one of three when capped. Nothing was changed for the first two, where the difference from before is noise and warmer connections.
+Plain sockets reached 3.4, on 64 machines and without gathering.
 
+## On a slow link
 A capped link could give 2.5: pairs carry five values in turn, and radix-k two. Pairs do run at the link's
-speed. Split rounds do not, and are erratic: for 2 MiB, groups of 16 took 0.8 to 4.2 s. We suspect that
-competing streams overflow the link's queue, but did not count lost packets.
+speed. Split rounds lost about 20 packets a machine in each merge, and their times fell in steps of 200 ms, which is
+TCP's least timeout. Several streams with 600 kB each in flight overflow a queue that seems to hold half a megabyte, and a
+short letter that loses its last packets has nothing after them to show it.
+
+Each try below was a socket option or a constant, and the losers were not committed. Medians in ms of 3 to 5 merges at
+100 Mbit/s, in one run each; differences under 10% mean nothing.
+
+| 2 MiB | 4,4,2 split | 8,4 split | 32 split |
+| --- | --- | --- | --- |
+| as it was (BBR) | 936 | 966 | 1,230 |
+| CUBIC | 709 | 709 | 622 |
+| CUBIC, each stream paced at 4 MB/s | 576 | 676 | 4,097 |
+| CUBIC, packets of 9 kB | 427 | 761 | 646 |
+| a least timeout of 20 ms | 661 | 712 | 478, but 4,172 with Reno |
+| gathering in pairs | 927 | | |
+| gathering in pairs, and a send buffer of 64 KiB | 479 | | |
+
+| 4 MiB | 4,8 split | 8,4 split |
+| --- | --- | --- |
+| **a send buffer of 32 KiB, and a least timeout of 20 ms** | 921 | 817 |
+| and each sender beginning at a different receiver, as in the rows below | 889 | 780 |
+| with 16 KiB | 1,271 | 925 |
+| with 64 KiB | 946 | 831 |
+| with the usual timeout | 1,004 | 1,072 |
+| with CUBIC | 852 | 835 |
+| gathering in groups of 8 | 818 | 821 |
+
+We kept the two options and nothing else (1bd4c68). A lone stream with a small buffer leaves the wire idle (pairs took
+2,364 ms with 64 KiB), and a far one would crawl, so they apply only to the letters of a split merge, and only where the echoes found a
+link that is slow and near. The choice says so, and the next exchange or handing back lifts them. The shorter timeout needs Linux 6.15.
+
+Losses remain: three streams leave gaps, and seven still overflow the queue. So 4,8 is quicker for 2 MiB (436 against 541 ms), and
+8,4 usually for 4 MiB. The model's terms for that are fitted to this one link. Sending to one peer at a time, as the
+receiver asks, would avoid both, but needs a message more for each letter, and was not built.
 
 ## The scan and the redistribution
 A scan goes up the merge's own tree, each leader keeping its group's values, and then down. A prefix

@@ -39,15 +39,17 @@ a machine stops by `SIGSTOP`, so no connection closes. Memory is the sum of prop
 - The Dask version is our own, `bench/dask_census.py`, with 16 workers.
 
 ## Merges and Python (B)
-Medians in ms on 16 stand-in machines, from one run of 300, 120 and 12 merges for each way; the worst was not kept.
+Medians in ms on 16 stand-in machines, from three runs of 1,196, 476 and 44 merges for each way. They were taken later,
+at c5b9c3f, on another idle host of 32 cores.
 
-| value | `auto` | best fixed | ratio | if none may split | pairwise | one receiver | target 1.1 |
+| value | `auto` | best fixed | ratio, median / worst | if none may split | pairwise | one receiver | target 1.1 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 64 B | 0.27 (16) | 0.23 (4,4) | 1.15 | 1.13 | 0.26 | 0.26 | **missed**, by about 0.01 ms |
-| 64 KiB | 0.62 (4,4) | 0.61 (4,4) | 1.01 | 1.00 | 0.68 | 0.67 | met |
-| 2 MiB | 5.35 (16 split) | 5.20 (8,2 split) | 1.03 | 0.98 | 6.69 | 12.90 | met |
+| 64 B | 0.25 (4,4) | 0.25 (4,4) | 0.99 / 1.04 | 0.99 / 1.03 | 0.30 | 0.28 | met |
+| 64 KiB | 0.50 (4,4) | 0.51 (4,4) | 0.98 / 1.03 | 0.99 / 0.99 | 0.60 | 0.55 | met |
+| 2 MiB | 5.99 (4,4 split) | 5.79 (8,2 split) | 1.00 / 1.07 | 0.97 / 0.97 | 6.68 | 12.47 | met |
 
-On 32 separate machines `auto` mostly misses its target: see [merge-cost-model](merge-cost-model.md) and [radix-k](radix-k.md).
+On 32 separate machines `auto` meets its target in eight cases of nine, and is 1.23 in the other: see [merge-cost-model](merge-cost-model.md).
+[Radix-k](radix-k.md) gains 2.3 on the plain network (worst **1.8**), 2.4 with latency and **1.84** at 100 Mbit/s, where the target is 2.
 
 A NumPy stencil on 1 MB blocks took 4.30 (4.90) as a job and 3.68 (4.91) as a bare loop: 17% more, where the aim is 10%.
 **Missed**; see [python](python.md).
