@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 namespace bw {
 
@@ -11,9 +12,14 @@ namespace bw {
   constexpr std::size_t line_bytes = 64;
   constexpr std::size_t most_bytes = 512;  // from there on, the processor sees it coming
   bytes = std::min(bytes, most_bytes);
-  const auto* memory = static_cast<const char*>(first);
-  for (std::size_t at = 0; at < bytes; at += line_bytes) __builtin_prefetch(memory + at);
-  if (bytes > 1) __builtin_prefetch(memory + bytes - 1);
+  // As a number, since nothing may be added to a null pointer.
+  const auto address = reinterpret_cast<std::uintptr_t>(first);
+  // NOLINTBEGIN(performance-no-int-to-ptr)
+  for (std::size_t at = 0; at < bytes; at += line_bytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(address + at));
+  }
+  if (bytes > 1) __builtin_prefetch(reinterpret_cast<const void*>(address + bytes - 1));
+  // NOLINTEND(performance-no-int-to-ptr)
 }
 
 }  // namespace bw
