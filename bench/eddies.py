@@ -2,6 +2,7 @@
 import filecmp
 import functools
 import random
+import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
@@ -107,13 +108,20 @@ def death():
         expect(not meanwhile or filecmp.cmp(catalog, calm_catalog, shallow=False), "a death changed the catalog")
         return seconds
 
+    def undisturbed():
+        calm_seconds.append(run(smooth))
+        return calm_seconds[-1]
+
+    def struck(share, machine, path):
+        return run(smooth, f"--recovery {path}", stop_machine(machine, share * statistics.median(calm_seconds)))
+
+    # A host's speed drifts, so the length has a margin, and no single run decides when machines stop.
     smooth = 8
-    while (seconds := run(smooth)) < LEAST_SECONDS_FOR_A_DEATH:
-        smooth = round(smooth * min(2.5, 1.15 * LEAST_SECONDS_FOR_A_DEATH / seconds))
+    while (seconds := run(smooth)) < 1.1 * LEAST_SECONDS_FOR_A_DEATH:
+        smooth = round(smooth * min(2.5, 1.2 * LEAST_SECONDS_FOR_A_DEATH / seconds))
+    calm_seconds = [seconds]
     cases = [(0.4, 5, "replay"), (0.6, 0, "replay"), (0.8, 3, "replay"), (0.8, 3, "rollback")]
-    calm, *runs = alternate(lambda: run(smooth), *(
-        functools.partial(run, smooth, f"--recovery {path}", stop_machine(machine, share * seconds))
-        for share, machine, path in cases))
+    calm, *runs = alternate(undisturbed, *(functools.partial(struck, *case) for case in cases))
     row(f"census at desk size, `--smooth {smooth}`, 8 machines of 1 worker", calm)
     allowed = 3 + calm.median / 5
     for (share, machine, path), figures in zip(cases, runs):
