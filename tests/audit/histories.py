@@ -11,7 +11,7 @@ import re
 import struct
 
 ARRAY_LENGTH = 37
-LAP = ("work (talk hear ){2}((talk hear ){30})?whisper (overhear whisper )*scatter gather show see "
+LAP = ("work (talk hear ){%d}whisper (overhear whisper )*scatter gather show see "
        "offer take (aside )?offer-scan take-scan offer-array take-array offer-spread take-spread (addend sum )+")
 SENDER_OF = {"hear": "talk", "overhear": "whisper", "gather": "scatter"}
 
@@ -39,7 +39,9 @@ def surviving(record):
 
 
 def check_complete(record, histories):
-    plan = re.compile(f"load ({LAP}){{{record.job['arguments'][0]}}}offer-last ")
+    """With more than 30 blocks, every third lap has a hot spell of 30 more exchanges."""
+    laps = (LAP % (32 if record.blocks > 30 and lap % 3 == 0 else 2) for lap in range(int(record.job["arguments"][0])))
+    plan = re.compile(f"load {''.join(laps)}offer-last ")
     for block, history in histories.items():
         if answers(record) and not plan.fullmatch("".join(f"{entry['step']} " for entry in history)):
             yield f"the answer does not rest on block {block} having run the whole plan once"

@@ -18,7 +18,7 @@ from record import Record  # noqa: E402
 EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
 ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
-LONGEST_STALL_SECONDS = 60  # a cut may last 15, and a death on a full link take 40 to notice
+LONGEST_STALL_SECONDS = 45
 LEAST = {"faults": 100, "struck while: blocks were moving": 10, "paths: replay": 1, "paths: rollback": 1}
 
 

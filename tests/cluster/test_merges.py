@@ -107,13 +107,13 @@ def test_auto_says_what_it_chose(jobs):
 
 def test_plan_shows_a_choice_that_follows_the_network():
     def choice(network):
-        shown = blockwork("plan --blocks 31 --machines 31", network)
+        shown = blockwork("plan --blocks 31 --machines 31 --value-bytes 262144", network)
         assert shown.returncode == 0, shown.stderr
         assert all(words in shown.stdout for words in ["pairwise", "one receiver", "1 absent"])
         return next(row for row in shown.stdout.splitlines() if row.startswith("auto")).split()[-1]
 
-    assert choice("--value-bytes 65536 --round-trip-ms 40 --mbit-s 10000") == "32"
-    assert choice("--value-bytes 1048576 --round-trip-ms 1 --mbit-s 100") == "2,2,2,2,2"
+    assert choice("--round-trip-ms 40 --mbit-s 10000") == "32"
+    assert choice("--round-trip-ms 1 --mbit-s 100") == "2,2,2,2,2"
     assert blockwork("plan --blocks 0").returncode == 2
 
 

@@ -21,7 +21,9 @@ if(BLOCKWORK_SANITIZE)
   set(campaign --seeds 1000)
   set(filter -Scale.*)
 else()
-  set(campaign --seeds 20000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
+  # In 9 of 16, no link is crowded and no fault waits for a gathering. That makes 20,000 whose faults
+  # land anywhere, and which the checker of recoveries does not excuse for crowding.
+  set(campaign --seeds 36000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
   set(filter *)
   add_subdirectory(planted)
 endif()

@@ -56,6 +56,11 @@ Components<Rows2d> random_ocean(std::mt19937& random, int rows, int columns) {
   for (const float odd : {INFINITY, -INFINITY, 3e38F, -3e38F, 9e36F, 1e-42F}) {
     paint(random() % 3 == 0 ? 1 : 0, 12, odd, std::nullopt);
   }
+  if (random() % 4 == 0) {  // and all of them side by side
+    for (const float odd : {undefined, -undefined, INFINITY, -INFINITY, 3e38F, -0.0F, 1e-42F}) {
+      paint(rows * columns / 28, 1, odd, std::nullopt);
+    }
+  }
   return ocean;
 }
 

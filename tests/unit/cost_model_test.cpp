@@ -39,9 +39,9 @@ TEST(CostModel, PadsToTheNextPowerOfTwo) {
 }
 
 TEST(CostModel, FollowsTheNetwork) {
-  const MergeFacts facts{.sample = {64 << 10}};
+  const MergeFacts facts{.sample = {256 << 10}};
   const MergeChoice when_far = choice(facts, far, placed(32, 32));
-  const MergeChoice when_narrow = choice({.sample = {1 << 20}}, narrow, placed(32, 32));
+  const MergeChoice when_narrow = choice(facts, narrow, placed(32, 32));
   EXPECT_EQ(when_far.schedule, Schedule{32});
   EXPECT_EQ(when_narrow.schedule, Schedule(5, 2));
   EXPECT_GE(when_far.fan_out, 31U);

@@ -108,6 +108,27 @@ TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
   EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
 }
 
+// A first run shows when the result would be left with one copy. In a second, the cut heals just
+// before the last try, when the machine behind it has been given up on.
+TEST(Story, ACutHealsBeforeTheLastTryForASecondCopy) {
+  Scenario scenario = plain_job(3, 6);
+  int given_up = 0;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    scenario.faults = {{.kind = "full-disk", .wait = 100ms, .machine = 0},
+                       {.kind = "pair-cut", .machine = 1}};
+    sim::Run lasting(scenario, false);
+    ASSERT_FALSE(lasting.finish().violation) << "seed " << scenario.seed;
+    const LedgerService& ledger = lasting.world().ledger;
+    if (ledger.record()->ending->result.holders.size() == 2) continue;
+    ++given_up;
+    scenario.faults.back().lasts = ledger.record_sent_at() - Time() - 100ms - 2s;
+    sim::Run healed(scenario, false);
+    EXPECT_FALSE(healed.finish().violation) << "seed " << scenario.seed;
+    EXPECT_EQ(healed.world().ledger.record()->ending->result.holders.size(), 2);
+  }
+  EXPECT_GT(given_up, 0);
+}
+
 TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
   Scenario scenario = plain_job(4, 4);
   scenario.declare = unchanging_job;
@@ -163,7 +184,19 @@ TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
 
 // A result with one copy is proposed beside a full disk, and lands after that has been freed.
 TEST(Story, AnEndingLandsLate) {
-  EXPECT_FALSE(sim::Run(as_first_found(135200), false).finish().violation);
+  struct : Observer {
+    void on_record(const Record* before, const Record& after) override {
+      if (after.ending && !before->ending) late_by = world->now() - world->ledger.record_sent_at();
+    }
+    World* world = nullptr;
+    Duration late_by{};
+  } watcher;
+  sim::Run run(as_first_found(135200), false);
+  watcher.world = &run.world();
+  run.world().add_observer(watcher);
+  EXPECT_FALSE(run.finish().violation);
+  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 1);
+  EXPECT_GT(watcher.late_by, 1s);
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
