@@ -40,6 +40,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | page | decision |
 | --- | --- |
 | [census-plan](census-plan.md) | A fixed number of rounds, however many blocks an eddy crosses. |
+| [gather](gather.md) | The catalog's pieces go straight to the two machines that keep them, and not through a merge. |
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |

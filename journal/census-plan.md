@@ -33,6 +33,8 @@ to the workers is 4 bytes for a slice: 172 KB for 1,024 x 42. Within a block, ea
 deviations from the mean so far, in 16 fixed lanes. A test has a mean over 100,000 sigmas.
 
 ## The catalog travels packed, not as text
+It has since left the last merge, which now only counts it: see [gather.md](gather.md).
+
 The design said to format it in parallel on the workers. For 1.65 million eddies:
 
 | | bytes | on one core |

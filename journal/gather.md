@@ -52,11 +52,20 @@ register, and 64 numbers are rounded side by side (3d13f22). The text is the sam
 
 The last two were edits of two lines, made for this trial and not kept.
 
+## In all
+On 256 machines the tail went from about 5 s to 1.3 to 2.8: see [scale.md](scale.md). On one very busy host with 16 workers, the two
+programs differed only in this change and ran in turn, five times each:
+
+| median (range), seconds | before | now |
+| --- | --- | --- |
+| the desk size, synthetic | 0.83 (0.76 to 1.42) | 0.84 (0.68 to 1.15) |
+| noise with 5.2 million eddies, 532 MB of text | 2.51 (2.19 to 2.68) | 1.15 (0.94 to 1.24) |
+
 ## What failed
 - **We took the disk for the limit,** from design.md's 240 to 310 MB/s, and nearly built the draft for that reason. `dd` said otherwise.
 - **Quicker digits made the whole slower at first:** 1.1 s against 0.8 s for 5.2 million rows on a busy host, with batches of half
   the size. The one thread that unpacked and wrote was the limit, not the printing. With pages it took 0.35 s.
 - **The rounding was not vectorized** until its range check was done on the bits.
 - **On a slow link, pieces timed out behind each other.** With 64 machines at 100 Mbit/s, 24 MB took 1.9 s in one run and 3.4 s in
-  the other, as some were asked for twice. A transfer's patience now allows for what the others have asked for.
+  the other, as some were asked for twice. A transfer's patience now allows for what the others have asked for; that was not timed again.
 - **Tighter packing was not tried.** Of about 35 bytes for an eddy, 28 are six floating-point numbers that would lose digits.

@@ -4,9 +4,60 @@
 certificates. Their traffic goes through tunnels that use the same core. Processors differ by up to a factor of two,
 and the same run varies by a second or more. Each machine has 256 blocks and 1 GiB of synthetic input, which it makes
 itself: **nothing here measures reading**. Times run from the last machine's start to the catalog on disk.
-The scripts and every recorded run are in [bench/scale](../bench/scale); the figures below are batches g, h and r.
+The scripts and every recorded run are in [bench/scale](../bench/scale). There were two series, and **their seconds cannot be
+compared**: in the second the same work took 1.6 times the processor time, so the older program was run again beside the new.
 
 ![The census on 16, 64 and 256 machines](../docs/scaling.png)
+
+# The second series: after the catalog was [gathered](gather.md)
+At bd5cc95, in batches s to y; o and p are the older program (b8d941b). etcd had three machines of four cores. The jobs on 16 and 64
+ran six at a time, on separate machines of the same 256. "Fixed" is `--schedule 4,64,16,16`, which `auto` used to choose.
+
+| undisturbed, seconds | 16 | 64 | 256 | 256 over 16, worst to worst |
+| --- | --- | --- | --- | --- |
+| the older program | 4.5, 4.5, 5.0 | 5.9, 6.2, 6.7 | 15.4, 15.7 | 3.1 |
+| now, `auto` | 4.6, 4.9, 5.8 | 4.9, 5.3, 5.6 | 11.9, 16.0, 16.0 | 2.7 |
+| now, fixed | 4.5, 4.7, 5.2 | 5.5, 5.9, 6.0 | 11.4, 11.9, 12.6 | 2.4 |
+
+Three more runs on 256 are left out of the table, though not of the plot. Two under `auto` took 14.4 and 18.7 s while one machine's tunnels were failing, and it was then replaced.
+A fixed one took 24.9 s: it was the first after a pause, and 10.8 s passed before it started. (The 11.9 under `auto` is listed as
+`census+m0@10`. That job had only nine rounds, so nobody died, nor in the runs of that name in batches x.)
+
+| at 256 machines | target | runs | |
+| --- | --- | --- | --- |
+| census | 30 s | above | met |
+| against 16 machines | 1.5 times | 2.7, or 2.4 | **missed** |
+| fixed: the root's machine dies in the final merge | adds 5 s | 11.8, 12.9, 15.7 s | met: 3.0 s, worst to worst |
+| fixed: it dies as it saves its pieces | adds 5 s | 12.4, 14.7, 16.1 s | met: 3.5 s |
+| fixed: the coordinator's dies in round 7 | adds 5 s | 13.7, 14.9, 15.4 s | met: 2.8 s |
+| fixed: the writer dies as it writes | adds 5 s | 16.5 s | 3.9 s, in one run |
+| `auto`: the root's dies as it saves its pieces | adds 5 s | 17.1, **36.0** s | **missed** once, beside the failing machine |
+| `auto`: the coordinator's dies | adds 5 s | 16.3 s | one run |
+| merge of 64 B, handed back, as below | 100 ms | 93, 95, 122, **139** ms | **missed**; the older program was not run |
+| undisturbed runs | no false eviction | none | met |
+
+The two runs of the merge that came first after a long pause took 131 and 157 ms; its best single merges took 19 to 37. The rack was not cut again.
+
+**The tail is half as long, and is no longer why the target is missed.** From the last exchange to the ending took 2.4 and 2.5 s, and
+now 0.1 to 0.4 s, presumably since most pieces are fetched while the slowest machines are still at work. Printing took 2.4 and 2.7 s, and now 1.3 to 2.5.
+But the last piece is made after 9.7 to 10.5 s, against 4.2 to 4.9 on 16. So even a catalog that cost nothing would leave 2.2 times.
+The first round ends after 7 to 10 s, while no machine used much over 5 s of processor in a whole undisturbed run. We take the rest to be
+the tunnels and the hosts that these machines share, but did not prove it.
+
+**A death in the tail** costs its 1.5 s of silence, 1.0 to 1.3 s of replay, and 0.2 to 0.5 s to fetch what is new.
+
+**`auto` now chooses very wide groups here:** 16,4096, or 2048,32, or 65536 at once, so that up to 4,096 workers dial one. Its runs
+were slower than the fixed ones, but the machines also grew quicker as the series went on, and its last run was as quick. As it stands, `auto` shows no gain in all over the older program. The run of
+36 s had 65536: after the death, four more machines were evicted as cut off from another, and came back. This is open.
+
+**Joining** took 0.4 to 0.8 s, as it did with a quarter of the cores for etcd. So etcd's processors are not the limit, and nor is
+placing the blocks, which takes 8 ms. The cause was not found.
+
+**Answers.** Every catalog of 256 machines had one SHA-256, that of the first series: from both programs, through every death, and cut
+into 32,2,16,24 blocks. Ten snapshots (0, 1, 15, 16, 31, 32, 46, 47, 62 and 63: 441,218 eddies) pass `reference/census.py`, in pairs with their tracks.
+
+# The first series
+Batches g, h and r.
 
 ## Against the targets, at 256 machines
 | what | target | three runs | |
@@ -46,8 +97,8 @@ last run five machines, one of them outside the rack, were evicted as the cut he
 | writing it | 0.1 | 1.4 | 388 MB of text from one core |
 
 The last three grow with the catalog and run on one machine, and alone they exceed the 1.6 s that the target leaves.
-To meet it, each collector would have to write its own piece of the output, which needs a shared file system or a
-catalog in several files. We have not built that. Two smaller gains are also open. `auto` picks deep trees for the
+We thought that to meet it each collector would have to write its own piece of the output; the second series
+shows that even that would not do. Two smaller gains were in sight. `auto` picks deep trees for the
 catalog, such as 4,512,2,2,2,2,2, while `--schedule 1024,64` merged it in 0.2 to 0.7 s (batch i). And the output could be
 written under a scratch name while the second copy is made.
 
@@ -98,6 +149,7 @@ kernel's; in a run on 32 stand-ins, 30% of all of it went into making fresh page
 
 ## The full 3 TB run: an estimate, not a measurement
 It has 10.8 times the cells of the stand-in, and we assume as many times the eddies: 1 GB packed and 4 GB of text.
+On one core that is 13 s of fetching and about 15 of printing; on 16, the link and the disk set the pace.
 A real ocean may have several times more, and the row for the output grows with them.
 Analysis is scaled from the 4.3 s above and divided by the cores, which is generous for 16 and takes no credit for the
 making of the input. Reading is assumed not to overlap with it.
@@ -109,8 +161,8 @@ making of the input. Reading is assumed not to overlap with it.
 | start | 1 | 2 | 1 | 2 |
 | reading | 155 (the links' limit) | 150 | 30 | 30 |
 | analysis | 46 | 12 | 3 | 1 |
-| merge, copy and output | 44 | 44 | 9 | 9 |
-| **in all** | **about 250** | **about 210** | **about 45** | **about 40** |
+| fetching the catalog, and printing it (merged, it was 44, 44, 9 and 9) | 28 | 28 | 5 | 5 |
+| **in all** | **about 230** | **about 190** | **about 40** | **about 40** |
 
-A death would add its 2 s of silence, a replay, and at worst the merge and the copy again. Storage decides the time,
+A death would add its 2 s of silence, and a replay, or at worst the printing again. Storage decides the time,
 and beyond 256 machines more of them buy little. On 256, a machine has 11.6 GB of input, so we expect 4 GiB not to be enough.

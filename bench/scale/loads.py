@@ -9,6 +9,7 @@ def command(load, machines):
         "census": f"{census} --blocks {snapshots},1,32,32",
         "census-recut": f"{census} --blocks {max(snapshots // 2, 1)},2,16,24",
         "census-flat": f"{census} --blocks {snapshots},1,32,32 --schedule 1024,{snapshots}",
+        "census-tree": f"{census} --blocks {snapshots},1,32,32 --schedule 4,64,16,{snapshots // 4}",
         "census-commits": f"{census} --blocks {snapshots},1,32,32 --commit 2",
         "merge": f"{drill} --rounds 40 --merge-every 1 --ghost-bytes 0 --state-bytes 8",
         "drill": f"{drill} --rounds 40 --hot moving --commit 10",
