@@ -48,7 +48,9 @@ the tunnels and the hosts that these machines share, but did not prove it.
 
 **`auto` now chooses very wide groups here:** 16,4096, or 2048,32, or 65536 at once, so that up to 4,096 workers dial one. Its runs
 were slower than the fixed ones, but the machines also grew quicker as the series went on, and its last run was as quick. As it stands, `auto` shows no gain in all over the older program. The run of
-36 s had 65536: after the death, four more machines were evicted as cut off from another, and came back. This is open.
+36 s had 65536: after the death, four more machines were evicted as cut off from another, and came back. The model counted the machines
+that a leader hears, and not the connections. `auto` now puts at most 64 workers in a group, and `blockwork plan` gives
+4,64,16,16 for this shape, the fixed schedule above. **That change was not run on these machines.**
 
 **Joining** took 0.4 to 0.8 s, as it did with a quarter of the cores for etcd. So etcd's processors are not the limit, and nor is
 placing the blocks, which takes 8 ms. The cause was not found.

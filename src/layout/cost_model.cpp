@@ -42,6 +42,8 @@ constexpr std::uint64_t least_split_bytes = 16 << 10;
 // Splitting runs further behind its prediction than not splitting, so it must win by this much.
 constexpr double split_handicap = 1.1;
 constexpr std::uint32_t widest_fan_out = 64;
+// Every worker of a group dials its leader, at a cost that no echo between nodes shows.
+constexpr double most_workers_in_group = 64;
 
 // One round as its busiest worker, or machine, sees it.
 struct Traffic {
@@ -254,6 +256,9 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
     const std::size_t to = paths.size();
     Path best{{}, INFINITY};
     for (std::size_t from = 0; from < to; ++from) {
+      const double workers =
+          std::min<double>(1U << (to - from), shape(stage(to).span).workers.per_run);
+      if (workers > most_workers_in_group) continue;
       const double seconds = paths[from].seconds + round_seconds(stage(from), stage(to));
       if (seconds >= best.seconds) continue;
       best = {paths[from].schedule, seconds};

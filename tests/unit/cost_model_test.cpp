@@ -62,6 +62,12 @@ TEST(CostModel, GathersALongListFromManyMachinesInOneLevel) {
   EXPECT_GE(best.back(), 64U);
 }
 
+TEST(CostModel, NeverHasHundredsOfWorkersDialOne) {
+  const MergeFacts facts{.sample = {8}, .hands_back = false};
+  const Schedule best = choice(facts, {50e-3, 1e-6, 70e6, 70e6}, placed(4096, 256, 16)).schedule;
+  EXPECT_EQ(best, (Schedule{64, 64}));
+}
+
 TEST(CostModel, ThrottlesOnlySplitMergesOnANearAndNarrowWire) {
   const auto throttled = [](const NetworkSpeed& network, Split split) {
     return choice({MergeKind::gathered, {4 << 20}}, network, placed(32, 32), {.split = split})
