@@ -67,6 +67,7 @@ Hash Keeper::hold_own(const Manifest& manifest) {
   } else {
     put(hash, blob, [] {});
     begin(hash, Holding::Origin::own).manifest = manifest;
+    look_for_copies();  // a state that has not changed may have replaced a damaged blob
   }
   return hash;
 }
@@ -129,6 +130,7 @@ void Keeper::sync(Hash manifest) {
         // One that failed since the check may have taken these blobs with it.
         if (failed_syncs_ != failures) return check(manifest);
         holding.held = true;
+        if (holding.origin == Holding::Origin::errand) look_for_copies();  // as in hold_own
         changed_();
       });
   store_.sync([this, on_synced](bool ok) {

@@ -199,6 +199,14 @@ TEST(Story, AnEndingLandsLate) {
   EXPECT_GT(watcher.late_by, 1s);
 }
 
+// One holder dies, and the other's copy rots. A later cut writes the same states again, which makes
+// that copy whole. It takes four faults, so this is the seed that found it.
+TEST(Story, ALaterCutMendsADamagedCopy) {
+  const Outcome outcome = sim::Run(draw_scenario(167108), false).finish();
+  EXPECT_FALSE(outcome.violation);
+  EXPECT_TRUE(outcome.events.contains("copy-damaged"));
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
