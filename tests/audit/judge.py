@@ -11,9 +11,10 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
-from check import check, committed  # noqa: E402
+from check import check  # noqa: E402
 from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
+from stalls import longest_stall  # noqa: E402
 
 EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
 ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
@@ -53,18 +54,6 @@ def moves(record, skew):
                 if event["time"] - skew < restore["time"] < then - skew]
         if event["event"] == "move" and ends:
             yield event["time"], min(max(ends), then)
-
-
-def longest_stall(record):
-    """Seconds for which status showed no new round, no new commit and no end."""
-    furthest, times = (-1, -1), [record.job["time"]]
-    end = min((run["time"] for run, _ in record.outcomes()), default=record.notes[-1]["time"])
-    for status in (status for status in record.statuses() if status["time"] < end):
-        reached = max(furthest[0], status["round"]), max(furthest[1], committed(status))
-        if reached != furthest:
-            furthest = reached
-            times.append(status["time"])
-    return max(later - earlier for earlier, later in itertools.pairwise([*times, end]))
 
 
 def faults_met(record, lane, skew):

@@ -27,9 +27,10 @@ class Recorder:
         with (self.folder / f"{socket.gethostname()}-{os.getpid()}.notes").open("a") as notes:
             print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=notes)
 
-    def job(self, program, blocks, *arguments):
+    def job(self, program, blocks, *arguments, commit_every=None):
         """After the count of blocks come the audit's laps and variant, or the arguments of a script in reference/."""
-        self.note("job", program=program, blocks=int(blocks), arguments=[str(word) for word in arguments])
+        self.note("job", program=program, blocks=int(blocks), arguments=[str(word) for word in arguments],
+                  commit_every=commit_every)
 
     def status(self, *command):
         """None if there is no job there."""

@@ -43,6 +43,12 @@ def describe_job(options, number, folder):
                   "--commit", ["auto", "auto", 6][turn % 3], recovery), ["census", 256, options.ocean, "--smooth", 8])
 
 
+def commit_every(program):
+    """None unless it is a fixed number of rounds."""
+    return next((int(value) for option, value in zip(program, program[1:])
+                 if option == "--commit" and value.isdigit()), None)
+
+
 class Share:
     """This machine's part in one job."""
 
@@ -124,7 +130,7 @@ def shares(options):
         share = Share(options, number)
         if time.time() > options.until and not share.notes("job") and not share.has_begun_elsewhere():
             return shutil.rmtree(share.recorder.folder)
-        share.recorder.job(*share.about)
+        share.recorder.job(*share.about, commit_every=commit_every(share.program))
         yield share
 
 
