@@ -25,3 +25,43 @@ A reviewer who had not made a change checked that it left the test as strict. Th
 | a one-copy result whose swap lands late is judged by when it was sent (96655c6, cbf35e0) | yes, a swap cannot be called back | not at first, as a disk that filled after the sending excused it; yes since cbf35e0 |
 | the same excuse, narrowed to while a disk is full (941a75f) | it was too lax | stricter: a disk counts as full only after a full-disk fault, so every result that it excuses was excused before |
 | the `recovery` benchmark stops its machine at 50% of the undisturbed time, not 60% (65b3b76) | yes, a quick run had ended by then | it is a measurement with no limit, and still demands the answer and a recovery. There is a sixth less work to redo, and its table says "halfway" |
+
+## The judge's measure of a stall (3afaec6)
+
+In [the audit](../docs/audit.md) of 1d62e9b one job got no further for 62 s, where the judge allows 45. The measure was then changed, and a
+reviewer who had not changed it checked it. The limit, the faults and the seed are as they were.
+
+**Was the test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic. The design
+demands a rollback then, and no commit before round 40; progress is promised only once faults "end, or hold still". Between 11 s and 62 s
+no attempt showed a round beyond 28, so no commit was due, and none was lost. A correct system could not have passed.
+One rollback of the ten, at 18.1 s, followed a cut that nobody had made. That may cost time, but the judge must count it.
+
+**Was the new one as strict? No.** It excused every redone round after any rollback near a fault. Each of these made-up records fails
+the old measure, and passed the new one:
+
+| record | what closes the gap |
+| --- | --- |
+| one fault that lasts, and rollbacks without end | a fault explains one rollback, however many machines noted it |
+| one fault, and then replays without end | a round is excused once between two rollbacks, and never after the last |
+| a rollback some seconds after each fault has healed | it must come within 1.5 s of the fault's end, not 5 |
+| it passes round 40 each time, and never commits | an attempt that reached a due commit is not excused at all |
+| after each recovery its rounds take 4.5 times as long | no more is excused than those rounds took the first time |
+| one fault, a recovery of 40 s, and 8 s of redone rounds; or ten recoveries of 4 s | what is excused is work that a *later* fault threw away, so the last attempt counts |
+
+They are in `tests/audit/test_stalls.py`. The measure now equals the old one for `--commit auto`, and wherever fewer than two rollbacks
+fall in a stall. It is still more lenient in one way, which is its purpose: waits that add up to less than 45 s no longer fail a job by being added
+to the work that faults threw away.
+
+The job of the audit measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, and **32.2 s** now; 62.1 s if its faults are struck from
+the record. That record is older than the field `commit_every`, so the 40 was supplied by hand; a short rehearsal shows that `series.py` now notes it.
+
+## Tests that were made strict again (2da63b1), and one new story (3a004fc)
+
+| change | verdict |
+| --- | --- |
+| a stall's limit of 45 s; a hot spell in exactly every third lap; odd floats side by side | stricter, and nothing was taken away |
+| one size of value for both networks | stricter: only the network can explain the choice |
+| 36,000 seeds | stricter: they include the old 20,000, and 9/10 × 5/8 of them, about 20,250, are neither crowded nor aimed at a gathering |
+| `AnEndingLandsLate` | stricter: it asserts the late landing and the one copy |
+| `ACutHealsBeforeTheLastTryForASecondCopy` | it fails without the call of `ask_the_hopeless`, and no other story does |
+| `ALaterCutMendsADamagedCopy` | it fails with 3a004fc undone, and without the new line in `Keeper::hold_own` alone. No story fails without the one in `Keeper::sync` |

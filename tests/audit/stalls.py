@@ -1,36 +1,67 @@
-"""How long a job got no further, in seconds that it cannot blame on its own `--commit N`."""
+"""How long a job got no further, in seconds that it cannot blame on its own `--commit N`.
+
+Such a job may save nothing before its commit is due, so faults that come faster than that throw its work away. Only
+the time spent on that work is excused, at the pace at which it was first done. Waiting and recovering count, and so
+does the last attempt: with one fault, nothing is excused.
+"""
 
 import itertools
 
 from check import committed
 
-NOTICED_WITHIN_SECONDS = 5  # of a fault's end
+NOTICED_WITHIN_SECONDS = 1.5  # of a fault's end: the silence for which a machine is evicted
 LONGEST_ROUND_SECONDS = 1
 
 
-def redone(record):
-    """(from, until) of each step by which it did again what a fault had undone, while no commit was due yet."""
-    every = record.job.get("commit_every")
+def distinct_faults(record):
+    """One that is done on many machines is noted by each."""
+    faults = []
+    for fault in record.faults():
+        if not any(fault["time"] < seen["until"] and all(fault[key] == seen[key] for key in ["name", "machines"])
+                   for seen in faults):
+            faults.append(fault)
+    return faults
+
+
+def attempts_undone_by_faults(record):
+    """(from, until) of each: from one rollback until the next. A fault explains one rollback, however long it lasts."""
+    rollbacks = [event["time"] for event in record.events if event["event"] == "rollback"]
+    unblamed = sorted(distinct_faults(record), key=lambda fault: fault["until"])
+    for start, end in itertools.pairwise([None, *rollbacks]):
+        causes = [fault for fault in unblamed if fault["time"] < end < fault["until"] + NOTICED_WITHIN_SECONDS]
+        if causes:
+            unblamed.remove(causes[0])
+            if start is not None:
+                yield start, end
+
+
+def seconds_by_round(statuses):
+    """For how long it was seen to work on each round, the first time that these statuses pass it."""
+    running, seconds = [status for status in statuses if status["state"] == "running"], {}
+    reached = next(iter(running), None)
+    for status in running:
+        if rounds := range(reached["round"], status["round"]):
+            seconds |= dict.fromkeys(rounds, min(status["time"] - reached["time"], LONGEST_ROUND_SECONDS) / len(rounds))
+            reached = status
+    return seconds
+
+
+def wasted_work(record):
+    """(from, until, seconds excused) of each attempt that a fault undid before a commit was due."""
+    every, statuses = record.job.get("commit_every"), record.statuses()
     if not every:
         return  # it may commit whenever it likes
-    rollbacks = [event["time"] for event in record.events if event["event"] == "rollback"]
-    faults, statuses = record.faults(), record.statuses()
-    for start, end in itertools.pairwise([*rollbacks, float("inf")]):
-        if not any(fault["time"] < start < fault["until"] + NOTICED_WITHIN_SECONDS for fault in faults):
-            continue
-        since = [one for one in statuses if start < one["asked"] and one["time"] < end and one["state"] == "running"]
-        for _, shown in itertools.groupby(since, lambda one: one["recoveries"]):
-            reached = next(shown)
-            for status in shown:
-                if status["round"] <= reached["round"]:
-                    continue
-                if status["round"] <= max(committed(status), 0) + every:
-                    yield max(reached["time"], status["time"] - LONGEST_ROUND_SECONDS), status["time"]
-                reached = status
+    at_first = seconds_by_round(statuses)
+    for start, end in attempts_undone_by_faults(record):
+        shown = [status for status in statuses if start < status["asked"] and status["time"] < end]
+        if all(status["round"] // every <= max(committed(status), 0) // every for status in shown
+               if status["state"] == "running"):
+            again = seconds_by_round(shown)
+            yield start, end, min(sum(again.values()), sum(at_first.get(number, 0) for number in again))
 
 
 def longest_stall(record):
-    """For which status showed no new round, no new commit and no end, less the time spent on `redone` rounds."""
+    """For which status showed no new round, no new commit and no end, less the `wasted_work` in it."""
     furthest, times = (-1, -1), [record.job["time"]]
     end = min((run["time"] for run, _ in record.outcomes()), default=record.notes[-1]["time"])
     for status in (status for status in record.statuses() if status["time"] < end):
@@ -38,6 +69,6 @@ def longest_stall(record):
         if reached != furthest:
             furthest = reached
             times.append(status["time"])
-    steps = list(redone(record))
-    return max(later - earlier - sum(until - since for since, until in steps if earlier <= since and until <= later)
+    wasted = list(wasted_work(record))
+    return max(later - earlier - sum(seconds for since, until, seconds in wasted if earlier <= since and until <= later)
                for earlier, later in itertools.pairwise([*times, end]))
