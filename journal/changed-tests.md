@@ -33,7 +33,7 @@ reviewer who had not changed it checked it. The limit, the faults and the seed a
 
 **Was the test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic. The design
 demands a rollback then, and no commit before round 40; progress is promised only once faults "end, or hold still". Between 11 s and 62 s
-no attempt showed a round beyond 28, so no commit was due, and none was lost. A correct system could not have passed.
+no attempt showed a round beyond 28, so no commit was due. The first attempt passed round 40 just as a partition began.
 One rollback of the ten, at 18.1 s, followed a cut that nobody had made. That may cost time, but the judge must count it.
 
 **Was the new one as strict? No.** It excused every redone round after any rollback near a fault. Each of these made-up records fails
@@ -64,4 +64,4 @@ the record. That record is older than the field `commit_every`, so the 40 was su
 | 36,000 seeds | stricter: they include the old 20,000, and 9/10 × 5/8 of them, about 20,250, are neither crowded nor aimed at a gathering |
 | `AnEndingLandsLate` | stricter: it asserts the late landing and the one copy |
 | `ACutHealsBeforeTheLastTryForASecondCopy` | it fails without the call of `ask_the_hopeless`, and no other story does |
-| `ALaterCutMendsADamagedCopy` | it fails with 3a004fc undone, and without the new line in `Keeper::hold_own` alone. No story fails without the one in `Keeper::sync` |
+| `ALaterCutMendsADamagedCopy` | it fails with 3a004fc undone, and without the new line in `Keeper::hold_own` alone. No story, and none of the 36,000 seeds, fails without the one in `Keeper::sync` |
