@@ -5,7 +5,7 @@ Times are seconds from launch to exit on 8 machines of 1 worker, as the median (
 Every catalog equalled the undisturbed one of both versions to the byte.
 
 ## The worst runs were probably the host's
-In [results](results.md) each worst run was 2.5 to 2.8 s over its median. We suspected a timeout, a long callback or a
+In [the first series](results.md#the-first-series) each worst run was 2.5 to 2.8 s over its median. We suspected a timeout, a long callback or a
 move, and ran b8d941b again, with its events and each worker's processor time (desk size, `--smooth 292`):
 
 | run | undisturbed | its processor time | m0 stops at 60% | replay begins after |

@@ -10,7 +10,8 @@ tenants: compare within a table only. The trials were switched on by `BW_TRY_*` 
 commits named.
 
 ## Where it stands
-**All four targets are met**, FINE narrowly. These are the medians (and worst) of three runs in turn,
+**All four targets were met in this series, but FINE missed in the next**, at 1.73: see [results](results.md).
+These are the medians (and worst) of three runs in turn,
 at dbe8375 less a few later commits elsewhere, with every answer checked. "Before" is 70e96b4.
 
 | | before | now | MPI | ratio of medians | our worst to MPI's median | target |
@@ -20,8 +21,8 @@ at dbe8375 less a few later commits elsewhere, with every answer checked. "Befor
 | hot fixed | 7.39 (7.40) | 4.35 (4.63) | 10.22 (11.26) | 0.43 | 0.45 | 0.6 |
 | hot moving | 4.40 (4.58) | 3.68 (3.79) | 8.78 (9.26) | 0.42 | 0.43 | 0.6 |
 
-This host was slower than some: MPI has taken 3.3 for FINE and 7.4 for HEAVY elsewhere, so FINE may
-still miss on another. During the first runs (the 30.3) the machine waited long for its host's cores.
+This host was slower than some: MPI has taken 3.3 for FINE and 7.4 for HEAVY elsewhere.
+During the first runs (the 30.3) the machine waited long for its host's cores.
 [The cost of a letter](#the-cost-of-a-letter) has the steps that led here from the next table.
 
 ## After the first tuning
