@@ -66,6 +66,23 @@ TEST_F(Connection, WaitsForABusyPeerBeforeTheGreetingAndWithAFullWindow) {
   EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large}));
 }
 
+TEST_F(Connection, BacksOffForTwoSecondsAtMost) {
+  constexpr int longest_timeout_ms = 44;  // TCP_RTO_MAX_MS
+  const auto longest_of = [](int socket) {
+    int milliseconds = 0;
+    socklen_t size = sizeof milliseconds;
+    getsockopt(socket, IPPROTO_TCP, longest_timeout_ms, &milliseconds, &size);
+    return milliseconds;
+  };
+  if (longest_of(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
+  dial(secret_, "worker");
+  int bounded = 0;
+  for (const auto& open : fs::directory_iterator("/proc/self/fd")) {
+    bounded += longest_of(std::stoi(open.path().filename())) == 2000 ? 1 : 0;
+  }
+  EXPECT_EQ(bounded, 1);
+}
+
 TEST_F(Connection, ALargeFrameKeepsItsPlaceAndLetsOtherWorkRunMeanwhile) {
   listen();
   dial(secret_, "worker");

@@ -55,6 +55,9 @@ void Dialer::give_up(std::string_view why) {
 
 void Dialer::connect() {
   stage_ = Stage::connecting;
+  asio::error_code reported_below;
+  socket_.open(target_.endpoint.protocol(), reported_below);
+  retry_steadily(socket_);
   socket_.async_connect(target_.endpoint,
                         [self = shared_from_this()](const asio::error_code& error) {
                           if (self->stage_ != Stage::closed) self->on_connected(error);
@@ -73,7 +76,6 @@ void Dialer::on_connected(const asio::error_code& error) {
     if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
     asio::error_code ignored;
     socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-    retry_steadily(socket_);
     keep_alive(socket_, 1s);  // or a cut would not show while we only wait
   }
   receive(asio::buffer(challenge_), &Dialer::on_challenge);

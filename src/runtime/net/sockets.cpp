@@ -86,6 +86,8 @@ void widen_send_buffer(int socket) { set_option(socket, SOL_SOCKET, SO_SNDBUF, 2
 
 void retry_steadily(Socket& socket) {
   set_option(socket.native_handle(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  constexpr int longest_timeout_ms = 44;  // TCP_RTO_MAX_MS, since Linux 6.15
+  set_option(socket.native_handle(), IPPROTO_TCP, longest_timeout_ms, 2000);
 }
 
 void set_throttle(Socket& socket, bool on) {

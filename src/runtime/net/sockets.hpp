@@ -35,8 +35,8 @@ Socket adopt(asio::io_context& io, Fd socket);
 // Lets a Unix socket hold a good batch of letters while its reader is inside a callback.
 void widen_send_buffer(int socket);
 
-// A lone packet that is lost, such as a heartbeat, is sent again several times before TCP backs
-// off.
+// Curbs TCP's backing off, which would keep a stream idle long after a cut or a crowd has gone, and
+// a lost heartbeat from being sent again in time. Does nothing to a Unix socket.
 void retry_steadily(Socket& socket);
 
 // For one of many streams that share a slow link: keeps so little in flight that the link's queue
