@@ -49,7 +49,7 @@ at 100 Mbit/s and 19 s at 10.
 | | 100 kB | stopped (7) | stopped (6) | 26.6 (0) | 21.5 (0) |
 
 Those are the times at 6d95d7b. With the rule of the backlog (378b6c3) they were 16 to 31 s, with no eviction and one change of coordinator.
-With a short queue the time over the minimum is TCP's own backing off, which we left.
+With a short queue we put the time over the minimum down to TCP's own backing off.
 
 **On the 32 separate machines** (9dffc6e) the job that never ended took 19, 25 and 27 s for two merges, and one of 16 MiB
 values took 103 s, of which the bytes need 84. One run of the four still made two evictions, with the coordinator as the receiver:
@@ -71,6 +71,16 @@ the first knock that is answered.
 - A queue that is full at once, in front of the coordinator, can still cost one eviction, as can one that is fed only by
   workers that are inside long callbacks. So can a sender whose own deep queue fills at once, since its word of the lag
   waits there too (3 of 5 runs at 20 Mbit/s: 17 s rather than 10). None of these was seen to cost a second eviction.
+
+## Patience let TCP back off too far
+In the audit of 3a004fc, on capped links, a job got no further for 88 s, of which 29 came after a cut of 15 s had healed.
+We think that the longer patience let a stream outlive the cut, and that TCP, which doubles its timeout at each try, then
+left it idle. So a connection's timeout is now bounded at 2 s (`TCP_RTO_MAX_MS`, Linux 6.15), and the kernel itself ends
+one that goes unanswered for about half a minute.
+
+**That cause is an inference.** Two tries to rebuild the stall on one host failed: the cut was found and a machine
+evicted, with and without the bound alike. The ten cases above took 16 to 30 s with it, much as before, and evicted nobody.
+The only test is that the bound is set.
 
 ## A slow disk, likewise
 A node wrote its log on the thread that sends heartbeats, so a disk that hung a write would have got it evicted. We found

@@ -15,7 +15,7 @@ and not time, so its own long callback proves nothing. On [a crowded link](crowd
 - **A wrong guess:** that a live kernel answers every window probe. The unit test with a full window and a patience of
   0.5 s broke the connection. Our reading is that Linux limits such answers to two a second (`tcp_invalid_ratelimit`), so
   the second probe is ignored. Now one unanswered probe does not count, and the same test passes.
-- **A known limit:** probes back off, up to two minutes apart. A cut that begins after a window has been full for long is
+- **A known limit before Linux 6.15:** probes back off, up to two minutes apart. A cut that begins after a window has been full for long is
   found only after two of them. If it also parts the nodes, heartbeats find it at once.
 
 ## The greeting
