@@ -55,6 +55,16 @@ to the work that faults threw away.
 The job of the audit measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, and **32.2 s** now; 62.1 s if its faults are struck from
 the record. That record is older than the field `commit_every`, so the 40 was supplied by hand; a short rehearsal shows that `series.py` now notes it.
 
+### That tightening (157860a), checked by a third reviewer
+**It is as strict as the measure before 3afaec6, but for work that faults threw away, with one gap.** (4913031 changed only this page.)
+
+- In 1,500 random made-up records, with faults of up to 1 s, it never excused more than the rounds that a fault undid before a commit was due,
+  at the pace of their first time. Under `--commit auto` it excused nothing.
+- The two real stalls measure 62.1 and 87.8 s by the old measure, and 32.2 and 87.5 s by this one, with `--commit 40` supplied by hand.
+- **The gap, which is still open:** it blames a rollback on any fault that is in force and not yet blamed, and a machine that is gone for good is in force
+  until the end. So each such fault that the job survived without a rollback can excuse one later attempt that it did not undo. With four of them
+  at the start, nine rollbacks without a cause measure 36.3 s, and pass; the old measure gives 54.3 s. The audit of 29d42fe was therefore measured both ways: its longest stall is 35.0 s by each.
+
 ## Tests that were made strict again (2da63b1), and one new story (3a004fc)
 
 | change | verdict |
