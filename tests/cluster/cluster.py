@@ -192,6 +192,15 @@ class Cluster:
         return [machine for machine in machines if machine.node.wait() != -signal.SIGKILL
                 and self.load.check(machine.node.outcome(), machine.home)]
 
+    def answers_again(self, machines):
+        """Those of them that write the catalog anew, when each is started again by itself."""
+        givers = []
+        for machine in machines:
+            (machine.home / "catalog.csv").unlink(missing_ok=True)
+            machine.start()
+            givers += self.answers([machine])
+        return givers
+
     def events(self, *names):
         return [note for machine in self if machine.runs for note in machine.node.events()
                 if note["event"] in names]

@@ -26,11 +26,7 @@ def test_nodes_start_in_any_order_late_and_again(cluster, load):
 
 def test_the_result_can_be_fetched_from_either_copy_alone(cluster, load):
     cluster.build(load).start().finish()
-    givers = []
-    for machine in cluster:
-        (machine.home / "catalog.csv").unlink(missing_ok=True)
-        machine.start()
-        givers += cluster.answers([machine])
+    givers = cluster.answers_again(cluster)
     assert len(givers) == 2
 
 

@@ -28,11 +28,7 @@ def finish_without(cluster, dead):
     for machine in survivors:
         machine.shim.slow_syncs(0)
     cluster.finish()
-    givers = []
-    for machine in survivors:
-        (machine.home / "catalog.csv").unlink(missing_ok=True)
-        machine.start()
-        givers += cluster.answers([machine])
+    givers = cluster.answers_again(survivors)
     assert len(givers) == 2
 
 
