@@ -71,22 +71,22 @@ bw::Links ghost_links(const bw::Decomposition& decomposition) {
           }};
 }
 
-RimAreas::RimAreas(const bw::Block& block, const bw::Links& links) {
+RimRects::RimRects(const bw::Block& block, const bw::Links& links) {
   for (const bw::BlockId to : links.targets(block.id())) {
     for (const Strip& strip : strips(block.decomposition(), block.id(), to)) {
-      Area area = areas_.emplace_back(Area::of(strip.box));
-      area.first_column += strip.shift;
-      destinations_.emplace_back(to, area);
+      Rect rect = rects_.emplace_back(Rect::of(strip.box));
+      rect.first_column += strip.shift;
+      destinations_.emplace_back(to, rect);
     }
   }
   // Asking for any cell brings its level in from the disk, and that belongs to the time of loading.
   const bw::Coords corner = block.bounds().lower;
-  if (areas_.empty()) areas_.push_back({corner[y_axis], corner[x_axis], 1, 1});
+  if (rects_.empty()) rects_.push_back({corner[y_axis], corner[x_axis], 1, 1});
 }
 
-void RimAreas::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
+void RimRects::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
                     std::int64_t snapshot, Rim& rim) const {
-  std::vector<Velocities> cells = copy_areas(reader, encodings, box, areas_);
+  std::vector<Velocities> cells = copy_rects(reader, encodings, box, rects_);
   for (std::size_t i = 0; i < destinations_.size(); ++i) {
     rim[destinations_[i].first].push_back({snapshot, destinations_[i].second, std::move(cells[i])});
   }
@@ -103,11 +103,11 @@ Snapshots Snapshots::of(const bw::Block& block, std::int64_t batch, std::int64_t
 Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
              const bw::Links& links, Snapshots snapshots) {
   const bw::Box bounds = block.bounds();
-  const RimAreas areas(block, links);
+  const RimRects rects(block, links);
   Rim rim;
   for (std::int64_t t = snapshots.first; t < snapshots.end; ++t) {
     const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
-    areas.copy(*reader, source.encodings(t), bounds, t, rim);
+    rects.copy(*reader, source.encodings(t), bounds, t, rim);
   }
   return rim;
 }

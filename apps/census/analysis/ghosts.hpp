@@ -14,7 +14,7 @@ namespace census {
 // Some of a block's ghosts, through all of its levels.
 struct Patch {
   std::int64_t snapshot = 0;
-  Area area;  // across the seam, its columns lie outside the grid
+  Rect rect;  // across the seam, its columns lie outside the grid
   Velocities cells;
 };
 
@@ -25,17 +25,17 @@ using Rim = std::map<bw::BlockId, std::vector<Patch>>;
 bw::Links ghost_links(const bw::Decomposition& decomposition);
 
 // The parts of a block that lie in ghost layers.
-class RimAreas {
+class RimRects {
  public:
-  RimAreas(const bw::Block& block, const bw::Links& links);
+  RimRects(const bw::Block& block, const bw::Links& links);
 
   // Adds their cells, through all levels of the reader's box, to `rim`.
   void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
             std::int64_t snapshot, Rim& rim) const;
 
  private:
-  std::vector<Area> areas_;
-  std::vector<std::pair<bw::BlockId, Area>> destinations_;
+  std::vector<Rect> rects_;
+  std::vector<std::pair<bw::BlockId, Rect>> destinations_;
 };
 
 // Those of a block's snapshots that are in one of its batches.

@@ -19,7 +19,7 @@ namespace {
 class Feed {
  public:
   explicit Feed(const Field& field)
-      : field_(field), own_(Area::of(field.bounds)), west_(own_.first_column - field.ghost_width) {}
+      : field_(field), own_(Rect::of(field.bounds)), west_(own_.first_column - field.ghost_width) {}
 
   // Most patches have short rows, so they are unpacked whole.
   void start_level(std::int64_t level) {
@@ -27,13 +27,13 @@ class Feed {
     band_ = {};
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Patch& patch = field_.ghosts[i];
-      const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.area.cells();
+      const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.rect.cells();
       for (const int c : {0, 1}) {
         Ghosts& ghosts = ghosts_[i][c];
         ghosts.floats = patch.cells[c].data() + before * cell_bytes_[c];
         if (field_.unpacked) continue;
-        ghosts.buffer.resize(patch.area.cells());
-        field_.encodings[c].unpack(ghosts.floats, patch.area.cells(), ghosts.buffer.data());
+        ghosts.buffer.resize(patch.rect.cells());
+        field_.encodings[c].unpack(ghosts.floats, patch.rect.cells(), ghosts.buffer.data());
         ghosts.floats = reinterpret_cast<const std::byte*>(ghosts.buffer.data());
       }
     }
@@ -42,12 +42,12 @@ class Feed {
   // `out` starts at the westmost ghost. What lies outside the grid is left as it is.
   void unpack(std::int64_t row, const Components<float*>& out) {
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
-      const Area& area = field_.ghosts[i].area;
-      if (!area.has_row(row)) continue;
+      const Rect& rect = field_.ghosts[i].rect;
+      if (!rect.has_row(row)) continue;
       for (const int c : {0, 1}) {
-        const std::size_t row_bytes = area.columns * sizeof(float);
-        std::memcpy(out[c] + (area.first_column - west_),
-                    ghosts_[i][c].floats + (row - area.first_row) * row_bytes, row_bytes);
+        const std::size_t row_bytes = rect.columns * sizeof(float);
+        std::memcpy(out[c] + (rect.first_column - west_),
+                    ghosts_[i][c].floats + (row - rect.first_row) * row_bytes, row_bytes);
       }
     }
     if (!own_.has_row(row)) return;
@@ -87,13 +87,13 @@ class Feed {
   }
 
   const Field& field_;
-  Area own_;
+  Rect own_;
   std::int64_t west_;
   Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
                                        field_.encodings[1].cell_bytes()};
   std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
   std::int64_t level_ = 0;
-  Area band_;
+  Rect band_;
   Components<Plane> planes_;
 };
 
@@ -155,7 +155,7 @@ class Smoother {
   std::int64_t passes_;
   bool zero_is_land_;
   Feed feed_{field_};
-  Area own_ = Area::of(field_.bounds);
+  Rect own_ = Rect::of(field_.bounds);
   Window window_{passes_, own_.columns + 2 * field_.ghost_width};
 };
 
@@ -220,7 +220,7 @@ class Sweep {
 
 void smooth_only(const Field& field, const Geometry& geometry, const Components<float*>& out) {
   Smoother smoother(field, geometry, field.ghost_width, false);
-  const Area own = Area::of(field.bounds);
+  const Rect own = Rect::of(field.bounds);
   for (std::int64_t k = 0; k < field.bounds.shape()[depth_axis]; ++k) {
     smoother.sweep(field.bounds.lower[depth_axis] + k, 0, [&](std::int64_t row, Rows u, Rows v) {
       std::copy_n(u.north, own.columns, out[0] + (k * own.rows + row) * own.columns);

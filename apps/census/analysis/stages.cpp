@@ -22,11 +22,11 @@ const Components<Encoding> plain_floats{};
 class BatchReader : public Reader {
  public:
   BatchReader(const bw::Box& box, const Components<std::vector<float>>& values)
-      : own_(Area::of(box)), values_(values) {}
+      : own_(Rect::of(box)), values_(values) {}
 
-  Components<Plane> read(std::int64_t level, const Area& area) override {
-    const std::int64_t row = level * own_.rows + area.first_row - own_.first_row;
-    const std::int64_t first = row * own_.columns + area.first_column - own_.first_column;
+  Components<Plane> read(std::int64_t level, const Rect& rect) override {
+    const std::int64_t row = level * own_.rows + rect.first_row - own_.first_row;
+    const std::int64_t first = row * own_.columns + rect.first_column - own_.first_column;
     const auto plane = [&](const std::vector<float>& values) {
       return Plane{reinterpret_cast<const std::byte*>(&values[first]),
                    own_.columns * std::int64_t{sizeof(float)}};
@@ -35,19 +35,19 @@ class BatchReader : public Reader {
   }
 
  private:
-  Area own_;
+  Rect own_;
   const Components<std::vector<float>>& values_;
 };
 
 void unpack_level(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
-                  const Area& area, bool zero_is_land, Components<float*> out) {
-  const Components<Plane> planes = reader.read(level, area);
-  for (std::int64_t j = 0; j < area.rows; ++j) {
+                  const Rect& rect, bool zero_is_land, Components<float*> out) {
+  const Components<Plane> planes = reader.read(level, rect);
+  for (std::int64_t j = 0; j < rect.rows; ++j) {
     for (const int c : {0, 1}) {
-      encodings[c].unpack(planes[c].row(j), area.columns, out[c] + j * area.columns);
+      encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
     }
   }
-  mark_land(out[0], out[1], area.cells(), zero_is_land);
+  mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 
 }  // namespace
@@ -94,15 +94,15 @@ Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bound
   box_.upper[depth_axis] = end - first_slice_;
   for (std::vector<float>& values : values_) values.resize(box_.cells());
 
-  const Area area = Area::of(bounds);
+  const Rect rect = Rect::of(bounds);
   for (std::int64_t slice = first_slice_; slice < end;) {
     const std::int64_t t = slice / levels;
     const std::int64_t snapshot = bounds.lower[time_axis] + t;
     const std::unique_ptr<Reader> reader = source.open(bounds, snapshot, fetched[t]);
     for (; slice < std::min(end, (t + 1) * levels); ++slice) {
-      const std::int64_t before = (slice - first_slice_) * area.cells();
+      const std::int64_t before = (slice - first_slice_) * rect.cells();
       unpack_level(*reader, source.encodings(snapshot), bounds.lower[depth_axis] + slice % levels,
-                   area, zero_is_land, {&values_[0][before], &values_[1][before]});
+                   rect, zero_is_land, {&values_[0][before], &values_[1][before]});
     }
     reader->verify();
     if (slice % levels == 0) fetched[t] = {};
@@ -112,7 +112,7 @@ Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bound
 Rim Batch::rim(const bw::Block& block, const bw::Links& links) const {
   Rim rim;
   BatchReader reader(box_, values_);
-  if (box_.cells() > 0) RimAreas(block, links).copy(reader, plain_floats, box_, 0, rim);
+  if (box_.cells() > 0) RimRects(block, links).copy(reader, plain_floats, box_, 0, rim);
   return rim;
 }
 

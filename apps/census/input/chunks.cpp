@@ -137,17 +137,17 @@ void ChunkReader::copy(const bw::Box& box, std::byte* out) const {
                                          : unshuffle<std::uint64_t>;
   const std::int64_t chunk_cells = shape_.product();
   const bw::Coords shape = box.shape();
-  const Area area = Area::of(common);
+  const Rect rect = Rect::of(common);
   bw::Coords cell = common.lower;
   for (; cell[depth_axis] < common.upper[depth_axis]; ++cell[depth_axis]) {
     std::int64_t from = index_in(chunk_.lower, shape_, cell);
     std::int64_t to = index_in(box.lower, shape, cell);
-    for (std::int64_t j = 0; j < area.rows; ++j, from += shape_[x_axis], to += shape[x_axis]) {
+    for (std::int64_t j = 0; j < rect.rows; ++j, from += shape_[x_axis], to += shape[x_axis]) {
       if (shuffled_) {
-        gather(cells_.data() + from, chunk_cells, area.columns, out + to * cell_bytes_);
+        gather(cells_.data() + from, chunk_cells, rect.columns, out + to * cell_bytes_);
       } else {
         std::memcpy(out + to * cell_bytes_, cells_.data() + from * cell_bytes_,
-                    area.columns * cell_bytes_);
+                    rect.columns * cell_bytes_);
       }
     }
   }

@@ -6,7 +6,7 @@
 
 namespace census {
 
-Area Area::intersect(const Area& other) const {
+Rect Rect::intersect(const Rect& other) const {
   const std::int64_t south = std::max(first_row, other.first_row);
   const std::int64_t west = std::max(first_column, other.first_column);
   const std::int64_t north = std::min(first_row + rows, other.first_row + other.rows);
@@ -37,7 +37,7 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
   for (const auto [level, row] : lines) {
     const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
     const std::unique_ptr<Reader> reader = open(box, 0, nothing);
-    const Components<Plane> planes = reader->read(level, Area::of(box));
+    const Components<Plane> planes = reader->read(level, Rect::of(box));
     for (const int c : {0, 1}) encodings(0)[c].unpack(planes[c].first, columns, values[c].data());
     for (std::int64_t i = 0; i < columns; ++i) {
       sea.push_back(is_sea(values[0][i], values[1][i], zero_is_land) ? 1 : 0);
@@ -46,22 +46,22 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
   return sea;
 }
 
-std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
-                                   const bw::Box& box, std::span<const Area> areas) {
+std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,
+                                   const bw::Box& box, std::span<const Rect> rects) {
   const std::int64_t levels = box.shape()[depth_axis];
   const Components<std::int64_t> cell_bytes{encodings[0].cell_bytes(), encodings[1].cell_bytes()};
   std::vector<Velocities> copies;
-  for (const Area& area : areas) {
-    copies.push_back({bw::Bytes(levels * area.cells() * cell_bytes[0]),
-                      bw::Bytes(levels * area.cells() * cell_bytes[1])});
+  for (const Rect& rect : rects) {
+    copies.push_back({bw::Bytes(levels * rect.cells() * cell_bytes[0]),
+                      bw::Bytes(levels * rect.cells() * cell_bytes[1])});
   }
   for (std::int64_t k = 0; k < levels; ++k) {
-    for (std::size_t i = 0; i < areas.size(); ++i) {
-      const Components<Plane> planes = reader.read(box.lower[depth_axis] + k, areas[i]);
+    for (std::size_t i = 0; i < rects.size(); ++i) {
+      const Components<Plane> planes = reader.read(box.lower[depth_axis] + k, rects[i]);
       for (const int c : {0, 1}) {
-        const std::int64_t row_bytes = areas[i].columns * cell_bytes[c];
-        std::byte* out = copies[i][c].data() + k * areas[i].rows * row_bytes;
-        copy_rows(planes[c], areas[i].rows, row_bytes, out, row_bytes);
+        const std::int64_t row_bytes = rects[i].columns * cell_bytes[c];
+        std::byte* out = copies[i][c].data() + k * rects[i].rows * row_bytes;
+        copy_rows(planes[c], rects[i].rows, row_bytes, out, row_bytes);
       }
     }
   }

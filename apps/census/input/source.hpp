@@ -18,18 +18,18 @@ using Components = std::array<T, 2>;
 using Velocities = Components<bw::Bytes>;
 
 // A rectangle of one level.
-struct Area {
+struct Rect {
   std::int64_t first_row = 0;
   std::int64_t first_column = 0;
   std::int64_t rows = 0;
   std::int64_t columns = 0;
 
-  static Area of(const bw::Box& box) {
+  static Rect of(const bw::Box& box) {
     return {box.lower[y_axis], box.lower[x_axis], box.upper[y_axis] - box.lower[y_axis],
             box.upper[x_axis] - box.lower[x_axis]};
   }
   std::int64_t cells() const { return rows * columns; }
-  Area intersect(const Area& other) const;
+  Rect intersect(const Rect& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
 
@@ -38,7 +38,7 @@ struct Line {
   std::int64_t row = 0;
 };
 
-// The encoded cells of an area, wherever they happen to lie.
+// The encoded cells of a rectangle, wherever they happen to lie.
 struct Plane {
   const std::byte* first = nullptr;
   std::int64_t stride_bytes = 0;  // from one row to the next
@@ -55,7 +55,7 @@ class Reader {
   virtual ~Reader() = default;
 
   // Valid until the next call.
-  virtual Components<Plane> read(std::int64_t level, const Area& area) = 0;
+  virtual Components<Plane> read(std::int64_t level, const Rect& rect) = 0;
 
   // Throws bw::BadInput if the input has changed, so that what was read cannot be trusted.
   virtual void verify() const {}
@@ -87,8 +87,8 @@ class Source {
   virtual std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land);
 };
 
-// Copies of some areas of the reader's box, each through all of its levels.
-std::vector<Velocities> copy_areas(Reader& reader, const Components<Encoding>& encodings,
-                                   const bw::Box& box, std::span<const Area> areas);
+// Copies of some rectangles of the reader's box, each through all of its levels.
+std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,
+                                   const bw::Box& box, std::span<const Rect> rects);
 
 }  // namespace census

@@ -73,11 +73,11 @@ class Terrain {
     return samples_[whole((1 - share) * static_cast<double>(samples_.size()))];
   }
 
-  std::vector<float> heights(const Area& area) const {
-    std::vector<float> heights(area.cells());
+  std::vector<float> heights(const Rect& rect) const {
+    std::vector<float> heights(rect.cells());
     float amplitude = 1;
     for (std::int64_t knots = 7; knots == 7 || knots * 2 < columns_; knots *= 3) {
-      add_noise(area, knots, amplitude, heights.data());
+      add_noise(rect, knots, amplitude, heights.data());
       amplitude *= 0.42F;
     }
     return heights;
@@ -85,15 +85,15 @@ class Terrain {
 
  private:
   // Interpolates between random heights on a lattice that has `knots` around the globe.
-  void add_noise(const Area& area, std::int64_t knots, float amplitude, float* heights) const {
-    const std::int64_t width = area.columns;
+  void add_noise(const Rect& rect, std::int64_t knots, float amplitude, float* heights) const {
+    const std::int64_t width = rect.columns;
     const auto line = [&](std::int64_t knot_row) {
       std::vector<float> values(width);
       for (std::int64_t i = 0; i < width;) {
-        const std::int64_t knot = (area.first_column + i) * knots / columns_;
+        const std::int64_t knot = (rect.first_column + i) * knots / columns_;
         const double west = Dice(seed_, knots, knot_row, knot).between(0, amplitude);
         const double east = Dice(seed_, knots, knot_row, (knot + 1) % knots).between(0, amplitude);
-        for (std::int64_t past = (area.first_column + i) * knots - knot * columns_;
+        for (std::int64_t past = (rect.first_column + i) * knots - knot * columns_;
              i < width && past < columns_; ++i, past += knots) {
           const double share = static_cast<double>(past) / static_cast<double>(columns_);
           values[i] = static_cast<float>(west + (east - west) * share);
@@ -104,7 +104,7 @@ class Terrain {
     std::int64_t knot_row = -2;
     std::vector<float> south;
     std::vector<float> north;
-    for (std::int64_t j = area.first_row; j < area.first_row + area.rows; ++j, heights += width) {
+    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j, heights += width) {
       const double place = static_cast<double>(j * knots) / static_cast<double>(2 * rows_);
       if (whole(place) != knot_row) {
         south = whole(place) == knot_row + 1 ? std::move(north) : line(whole(place));
@@ -132,24 +132,24 @@ struct Vortex {
   float tilt_x = 0;  // from the top of a layer to its bottom
   float tilt_y = 0;
 
-  bool may_touch(const Area& area) const {
+  bool may_touch(const Rect& rect) const {
     const auto near = [&](double centre, std::int64_t cells) {
       return centre > -radius - most_tilt &&
              centre < static_cast<double>(cells) + radius + most_tilt;
     };
-    return near(y - static_cast<double>(area.first_row), area.rows) &&
-           near(static_cast<double>(column - area.first_column) + x, area.columns);
+    return near(y - static_cast<double>(rect.first_row), rect.rows) &&
+           near(static_cast<double>(column - rect.first_column) + x, rect.columns);
   }
 };
 
-// An area, in rows that have room for a whole vector past their end.
-struct Canvas : Area {
+// A rectangle, in rows that have room for a whole vector past their end.
+struct Canvas : Rect {
   std::int64_t stride = 0;
   std::vector<float> u;
   std::vector<float> v;
 
-  void clear(const Area& area) {
-    static_cast<Area&>(*this) = area;
+  void clear(const Rect& rect) {
+    static_cast<Rect&>(*this) = rect;
     stride = columns + lanes;
     u.assign(rows * stride, 0);
     v.assign(rows * stride, 0);
@@ -209,7 +209,7 @@ class Currents {
   }
 
   // Always in the same order, as their velocities are summed in it.
-  std::vector<Vortex> vortices_near(const Area& area, std::int64_t snapshot) const {
+  std::vector<Vortex> vortices_near(const Rect& rect, std::int64_t snapshot) const {
     const std::int64_t count = std::max<std::int64_t>(whole(columns_ / spacing / 2 + 0.5), 1) * 2;
     const double step = columns_ / static_cast<double>(count);
     const auto steps = [](std::int64_t cell, double beyond, double size) {
@@ -217,12 +217,12 @@ class Currents {
     };
     const auto time = static_cast<double>(snapshot);
     std::vector<Vortex> vortices;
-    const std::int64_t last_file = steps(area.first_row + area.rows, reach, spacing);
-    for (std::int64_t file = steps(area.first_row, -reach, spacing); file <= last_file; ++file) {
+    const std::int64_t last_file = steps(rect.first_row + rect.rows, reach, spacing);
+    for (std::int64_t file = steps(rect.first_row, -reach, spacing); file <= last_file; ++file) {
       const double y = static_cast<double>(file) * spacing;
       const double drift = (3 * jet(y) - 1) * time;
-      const std::int64_t last = steps(area.first_column + area.columns, reach - drift, step);
-      for (std::int64_t i = steps(area.first_column, -reach - drift, step); i <= last; ++i) {
+      const std::int64_t last = steps(rect.first_column + rect.columns, reach - drift, step);
+      for (std::int64_t i = steps(rect.first_column, -reach - drift, step); i <= last; ++i) {
         Dice dice(seed_, file, wrapped(i, count));
         if (dice.between(0, 1) > 0.55 + 0.9 * jet(y)) continue;
         const double x = static_cast<double>(i) * step + drift;
@@ -264,7 +264,7 @@ struct Ocean {
 
 class Painter : public Reader {
  public:
-  Painter(const Ocean& ocean, const Area& bounds, std::int64_t snapshot)
+  Painter(const Ocean& ocean, const Rect& bounds, std::int64_t snapshot)
       : ocean_(ocean),
         bounds_(bounds),
         heights_(ocean.terrain.heights(bounds)),
@@ -280,24 +280,24 @@ class Painter : public Reader {
     }
   }
 
-  Components<Plane> read(std::int64_t level, const Area& area) override {
+  Components<Plane> read(std::int64_t level, const Rect& rect) override {
     const std::int64_t levels = std::ssize(ocean_.axes.depth.values);
     const double depth = (static_cast<double>(level) + 0.5) / static_cast<double>(levels);
     const double layer = depth * static_cast<double>(divide_up(levels, layer_levels));
     const bool reversed = whole(layer) % 2 == 1;
     const double down = reversed ? 1 - (layer - std::floor(layer)) : layer - std::floor(layer);
-    canvas_.clear(area);
+    canvas_.clear(rect);
     for (const Vortex& vortex : vortices_) {
-      if (vortex.may_touch(area)) paint(vortex, static_cast<float>(down), canvas_);
+      if (vortex.may_touch(rect)) paint(vortex, static_cast<float>(down), canvas_);
     }
 
     const float sea_level = ocean_.terrain.sea_level(0.28 + 0.04 * depth);
     const auto strength = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
-    const std::int64_t count = round_up(area.columns, lanes);
-    for (std::int64_t j = 0; j < area.rows; ++j) {
-      const std::int64_t row = area.first_row - bounds_.first_row + j;
+    const std::int64_t count = round_up(rect.columns, lanes);
+    for (std::int64_t j = 0; j < rect.rows; ++j) {
+      const std::int64_t row = rect.first_row - bounds_.first_row + j;
       const float* heights =
-          &heights_[row * bounds_.columns + area.first_column - bounds_.first_column];
+          &heights_[row * bounds_.columns + rect.first_column - bounds_.first_column];
       finish_row(&canvas_.u[j * canvas_.stride], strength * narrowing_[row], flow_[row], heights,
                  sea_level, count);
       finish_row(&canvas_.v[j * canvas_.stride], strength, 0, heights, sea_level, count);
@@ -314,7 +314,7 @@ class Painter : public Reader {
   static constexpr std::int64_t layer_levels = 16;
 
   const Ocean& ocean_;
-  Area bounds_;
+  Rect bounds_;
   std::vector<float> heights_;
   std::vector<Vortex> vortices_;
   std::vector<float> narrowing_;  // of each row
@@ -354,7 +354,7 @@ class Synthetic : public Source {
   }
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
                                const Velocities& /*fetched*/) override {
-    return std::make_unique<Painter>(ocean_, Area::of(box), snapshot);
+    return std::make_unique<Painter>(ocean_, Rect::of(box), snapshot);
   }
 
  private:

@@ -174,8 +174,8 @@ void write_field(Source& source, std::int64_t first, std::int64_t end, const std
           {t, 0, j, 0},
           {t + 1, shape[depth_axis], std::min(j + rows, shape[y_axis]), shape[x_axis]}};
       bands.add([&source, box, t] {
-        return Band{box, copy_areas(*source.open(box, t, {}), source.encodings(t), box,
-                                    std::array{Area::of(box)})[0]};
+        return Band{box, copy_rects(*source.open(box, t, {}), source.encodings(t), box,
+                                    std::array{Rect::of(box)})[0]};
       });
     }
   }
