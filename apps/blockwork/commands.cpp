@@ -3,22 +3,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <blockwork/errors.hpp>
 #include <cstring>
 
 namespace command {
-
-void parse(CLI::App& app, const Words& words) {
-  try {
-    app.parse(Words(words.rbegin(), words.rend()));
-  } catch (const CLI::CallForHelp&) {
-    fmt::print("{}", app.help());
-    std::exit(0);
-  } catch (const CLI::ParseError& error) {
-    throw bw::BadInput(fmt::format("{} (see {} --help)", error.what(), app.get_name()));
-  }
-}
 
 Words parse_up_to_program(CLI::App& app, const Words& words) {
   const auto dashes = std::ranges::find(words, "--");

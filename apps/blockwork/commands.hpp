@@ -6,12 +6,12 @@
 #include <string>
 #include <vector>
 
-namespace CLI {
-class App;
-}
+#include "arguments/arguments.hpp"
 
 namespace command {
 
+using arguments::parse;
+using arguments::whole_number;
 using Words = std::vector<std::string>;
 
 int status(const Words& words);
@@ -23,10 +23,7 @@ int node(const Words& words);
 int slurm(const Words& words);
 int secret(const Words& words);
 
-// Prints help and exits if that is what the words ask for.
-void parse(CLI::App& app, const Words& words);
-
-// The same for `OPTIONS -- PROGRAM ARGS`. Returns the program and its arguments.
+// For `OPTIONS -- PROGRAM ARGS`: parses the options, and returns the program and its arguments.
 Words parse_up_to_program(CLI::App& app, const Words& words);
 
 // Replaces this process.

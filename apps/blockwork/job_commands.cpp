@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
-
 #include "commands.hpp"
 #include "runtime/launcher/status.hpp"
 

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <blockwork/blockwork.hpp>
 #include <map>
 
@@ -26,22 +25,16 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
   secret    make the secret that a job's nodes share
 )";
 
-bool asks_for_help(const std::string& word) { return word == "--help" || word == "-h"; }
-
-int run_job(int argc, char** argv, const auto& main, const auto& help) {
-  if (std::any_of(argv + 2, argv + argc, asks_for_help)) {
-    fmt::print("{}\n{}", help(), bw::RunOptions::help());
-    return 0;
-  }
+int run_job(int argc, char** argv, int (*job)(bw::RunOptions)) {
   bw::RunOptions options = bw::RunOptions::parse(argc, argv);
   options.arguments.erase(options.arguments.begin());  // the command's name
-  return main(std::move(options));
+  return job(std::move(options));
 }
 
 int dispatch(int argc, char** argv) {
   const std::map<std::string, std::function<int(const command::Words&)>> commands = {
-      {"census", [&](auto&) { return run_job(argc, argv, census::main, census::help); }},
-      {"drill", [&](auto&) { return run_job(argc, argv, drill::main, drill::help); }},
+      {"census", [&](auto&) { return run_job(argc, argv, census::main); }},
+      {"drill", [&](auto&) { return run_job(argc, argv, drill::main); }},
       {"synth", census::synth_main},
       {"status", command::status},
       {"report", command::report},
@@ -57,7 +50,7 @@ int dispatch(int argc, char** argv) {
     return 2;
   }
   const std::string name = argv[1];
-  if (asks_for_help(name) || name == "help") {
+  if (name == "--help" || name == "-h" || name == "help") {
     fmt::print("{}", usage);
     return 0;
   }

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
-
 #include "commands.hpp"
 #include "runtime/launcher/job_dir.hpp"
 #include "runtime/net/sockets.hpp"
@@ -32,9 +30,9 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
   app.add_option("--machines", node.machines, "how many to wait for at the start")
       ->required()
-      ->check(CLI::Range(1, 4096));
+      ->transform(whole_number(1, 4096));
   app.add_option("--processes", node.processes, "workers on this machine (one for each core)")
-      ->check(CLI::Range(1, 4096));
+      ->transform(whole_number(1, 4096));
 }
 
 std::uint16_t port_from(std::string_view text) {

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <bit>
 #include <set>
 
@@ -25,10 +24,16 @@ struct Question {
 };
 
 void describe(CLI::App& app, Question& question) {
-  const auto add = [&](const char* name, auto& value, const char* meaning, double least) {
-    return app.add_option(name, value, meaning)
+  const auto add = [&]<class Number>(const char* name, Number& value, const char* meaning,
+                                     double least) {
+    const double most = std::min(1e15, static_cast<double>(std::numeric_limits<Number>::max()));
+    const auto in_range = [=](double number) { return number >= least && number <= most; };
+    app.add_option(name, value, meaning)
         ->capture_default_str()
-        ->check(CLI::Range(least, 1e15).description(""));
+        ->transform(std::is_integral_v<Number>
+                        ? whole_number(std::llround(least), std::llround(most))
+                        : arguments::real_number(
+                              fmt::format("a number from {} to {:g}", least, most), in_range));
   };
   const std::map<std::string, bw::MergeKind> kinds{{"plain", bw::MergeKind::plain},
                                                    {"array", bw::MergeKind::gathered},
@@ -43,7 +48,7 @@ void describe(CLI::App& app, Question& question) {
       ->required()
       ->delimiter(',')
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
-      ->check(CLI::Range(1, 1 << 26));
+      ->transform(whole_number(1, 1 << 26));
   add("--stripe", question.placement.stripe, "the job's hint, if it gives one", 0);
   add("--value-bytes", sample.value_bytes, "of one block", 0);
   app.add_option_function<std::string>("--kind", set_kind, "arrays and spread ones can be split")
@@ -51,7 +56,8 @@ void describe(CLI::App& app, Question& question) {
       ->check(CLI::IsMember(kinds));
   add("--growth", sample.growth, "two values combined, over one: 1 for a sum, 2 for a list", 1);
   add("--combine-us", question.combine_us, "for two values; 0 guesses it from their size", 0);
-  app.add_option("--result-bytes", question.facts.result_bytes, "handed back (the merged value)");
+  app.add_option("--result-bytes", question.facts.result_bytes, "handed back (the merged value)")
+      ->transform(whole_number(0, INT64_MAX));
   add("--machines", question.machines, "how many", 1);
   add("--processes", question.processes, "workers on each", 1);
   add("--round-trip-ms", question.round_trip_ms, "between two machines", 0);

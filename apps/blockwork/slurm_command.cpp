@@ -6,7 +6,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <thread>
 
 #include "commands.hpp"
@@ -270,7 +269,7 @@ int slurm(const Words& words) {
                  "(blockwork-JOBID)");
   app.add_option("--store", request.store, "keep copies on each node's own disk (in --dir)");
   app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
-      ->check(CLI::Range(1, 4096));
+      ->transform(whole_number(1, 4096));
   app.add_flag("--json", request.json, "the outcome as one JSON object");
   request.program = parse_up_to_program(app, words);
   request.json |= std::erase(request.program, "--json") > 0;

@@ -1,6 +1,5 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libpng)
-find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 
@@ -8,7 +7,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_census STATIC ${sources})
 target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(blockwork_census PUBLIC Blockwork::blockwork PkgConfig::census_formats
-                      PRIVATE CLI11::CLI11 fmt::fmt Threads::Threads)
+                      PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
 # The census is defined to the bit, so no fused multiply-add. The other two change no value, and
 # let loops that choose between numbers be vectorized.
 target_compile_options(blockwork_census PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)

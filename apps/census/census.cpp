@@ -4,12 +4,11 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <blockwork/errors.hpp>
 #include <charconv>
-#include <cmath>
 #include <filesystem>
 
+#include "arguments/arguments.hpp"
 #include "census/cut.hpp"
 #include "census/input/netcdf_source.hpp"
 #include "census/input/synthetic.hpp"
@@ -19,6 +18,9 @@
 
 namespace census {
 namespace {
+
+using arguments::real_number;
+using arguments::whole_number;
 
 constexpr int most_smoothing = 10'000;
 
@@ -49,18 +51,10 @@ bw::Coords parse_shape(const std::string& text, const char* option) {
   return bw::Coords(numbers);
 }
 
-// False if only the help was asked for, and printed.
-bool parse(CLI::App& app, std::vector<std::string> arguments, const std::string& help) {
-  std::ranges::reverse(arguments);
-  try {
-    app.parse(arguments);
-  } catch (const CLI::CallForHelp&) {
-    fmt::print("{}", help);
-    return false;
-  } catch (const CLI::ParseError& error) {
-    throw bw::BadInput(fmt::format("{}; see {} --help", error.what(), app.get_name()));
-  }
-  return true;
+void add_seed(CLI::App& app, std::uint64_t& seed) {
+  app.add_option("--seed", seed, "of the made-up ocean")
+      ->capture_default_str()
+      ->transform(whole_number(0, UINT64_MAX));
 }
 
 struct Request {
@@ -72,36 +66,34 @@ struct Request {
   std::string catalog;
   std::optional<std::string> map;
   Criteria criteria;
-  CLI::App app{"Lists every eddy core in every snapshot, and links them into tracks.",
-               "blockwork census"};
 
-  Request() {
+  void describe(CLI::App& app) {
+    app.footer(bw::RunOptions::help());
     app.add_option("FILE", files, "NetCDF files, joined along time in this order");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
     app.add_option("--map", map, "a PNG of the last eddies and all tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
-    app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma");
+    app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma")
+        ->transform(
+            real_number("a negative number, such as -2e-11", [](double w) { return w < 0; }));
     app.add_flag("--zero-is-land", criteria.zero_is_land, "a cell where u and v are zero is land");
     app.option_defaults()->always_capture_default();
     app.add_option("--u", names[0], "the variable with the velocity along x");
     app.add_option("--v", names[1], "the variable with the velocity along y");
-    app.add_option("--smooth", criteria.smooth, "passes of smoothing");
-    app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations");
-    app.add_option("--min-cells", criteria.min_cells, "smaller eddies are dropped");
-    app.add_option("--seed", seed, "of the made-up ocean");
+    app.add_option("--smooth", criteria.smooth, "passes of smoothing")
+        ->transform(whole_number(0, most_smoothing));
+    app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations")
+        ->transform(
+            real_number("a number from 0 up, such as 0.2", [](double c) { return c >= 0; }));
+    app.add_option("--min-cells", criteria.min_cells, "smaller eddies are dropped")
+        ->transform(whole_number(0, INT64_MAX));
+    add_seed(app, seed);
   }
 
   void check() const {
     require(files.empty() == synthetic.has_value(),
             "give either input files or --synthetic T,Z,Y,X");
-    require(criteria.smooth >= 0 && criteria.smooth <= most_smoothing,
-            fmt::format("--smooth takes a number of passes from 0 to {}", most_smoothing));
-    require(criteria.sigma >= 0 && std::isfinite(criteria.sigma),
-            "--sigma takes a number that is not negative, such as 0.2");
-    require(criteria.threshold.value_or(-1) < 0,
-            "--threshold takes a negative number, such as -2e-11");
-    require(criteria.min_cells >= 0, "--min-cells takes a number that is not negative");
     require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
             fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
     check_writable(catalog);
@@ -119,11 +111,12 @@ struct Request {
 
 }  // namespace
 
-std::string help() { return Request().app.help(); }
-
 int main(bw::RunOptions options) {
   Request request;
-  if (!parse(request.app, options.arguments, help() + bw::RunOptions::help())) return 0;
+  CLI::App app("Lists every eddy core in every snapshot, and links them into tracks.",
+               "blockwork census");
+  request.describe(app);
+  arguments::parse(app, options.arguments);
   request.check();
   std::optional<bw::Coords> blocks;
   if (request.blocks) blocks = parse_shape(*request.blocks, "--blocks");
@@ -150,7 +143,7 @@ int main(bw::RunOptions options) {
   return 0;
 }
 
-int synth_main(std::vector<std::string> arguments) {
+int synth_main(const std::vector<std::string>& words) {
   std::string size;
   std::string output;
   std::uint64_t seed = 1;
@@ -158,9 +151,9 @@ int synth_main(std::vector<std::string> arguments) {
   CLI::App app("Writes the ocean of `blockwork census --synthetic` as NetCDF.", "blockwork synth");
   app.add_option("SIZE", size, "T,Z,Y,X: cells along each axis")->required();
   app.add_option("-o,--output", output, "the file to write")->required();
-  app.add_option("--seed", seed)->capture_default_str();
+  add_seed(app, seed);
   app.add_option("--snapshots", snapshots, "A:B: only those from A up to, but not including, B");
-  if (!parse(app, std::move(arguments), app.help())) return 0;
+  arguments::parse(app, words);
 
   const bw::Coords shape = parse_shape(size, "synth");
   const std::int64_t count = shape[time_axis];

@@ -10,9 +10,8 @@ namespace census {
 
 // `blockwork census`. Its own options are in `options.arguments`. Throws bw::BadInput.
 int main(bw::RunOptions options);
-std::string help();
 
 // `blockwork synth`, given the words after it. Throws bw::BadInput.
-int synth_main(std::vector<std::string> arguments);
+int synth_main(const std::vector<std::string>& words);
 
 }  // namespace census

@@ -1,34 +1,17 @@
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
-#include <charconv>
-#include <map>
-
+#include "arguments/arguments.hpp"
 #include "drill/drill.hpp"
 
 namespace drill {
 namespace {
 
+using arguments::whole_number;
+
 constexpr std::uint64_t most_bytes = std::uint64_t{1} << 40;
 
-// Decimal only: left to itself, the parser would wrap -1 around and read 010 as 8.
-CLI::Validator number(std::uint64_t least, std::uint64_t most, std::uint64_t step = 1) {
-  const auto check = [=](std::string& text) {
-    std::uint64_t value = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-    const bool whole = error == std::errc() && end == text.data() + text.size();
-    if (whole && value >= least && value <= most && value % step == 0) {
-      text = std::to_string(value);
-      return std::string();
-    }
-    const std::string kind = step == 1 ? "whole number" : fmt::format("multiple of {}", step);
-    return fmt::format("'{}' is not a {} from {} to {}", text, kind, least, most);
-  };
-  return {check, ""};
-}
-
 void describe(CLI::App& app, Options& options) {
-  app.set_help_flag();
+  app.footer(bw::RunOptions::help());
   app.option_defaults()->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
   const auto add = [&](const char* name, auto& value, const char* meaning, CLI::Validator valid) {
     app.add_option(name, value, meaning)->capture_default_str()->transform(std::move(valid));
@@ -46,43 +29,29 @@ void describe(CLI::App& app, Options& options) {
       ->default_str("4,8,8")
       ->delimiter(',')
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
-      ->transform(number(1, INT32_MAX));
-  add("--rounds", options.rounds, "exchange rounds", number(1, INT64_MAX));
+      ->transform(whole_number(1, INT32_MAX));
+  add("--rounds", options.rounds, "exchange rounds", whole_number(1, INT64_MAX));
   add("--ghost-bytes", options.ghost_bytes, "of each message; 0 for none",
-      number(0, most_bytes, 8));
+      whole_number(0, most_bytes, 8));
   app.add_option_function<std::string>("--hot", set_hot, "blocks that send 50 times as much")
       ->default_str("none")
       ->check(CLI::IsMember({"none", "fixed", "moving"}));
-  add("--state-bytes", options.state_bytes, "of each block", number(0, most_bytes, 8));
-  add("--passes", options.passes, "over the state in each round", number(0, INT64_MAX));
-  add("--merge-every", options.merge_every, "rounds between merges", number(1, INT64_MAX));
-  add("--merge-bytes", options.merge_bytes, "of each merged value", number(16, most_bytes, 16));
-  add("--seed", options.seed, "changes the answer", number(0, UINT64_MAX));
+  add("--state-bytes", options.state_bytes, "of each block", whole_number(0, most_bytes, 8));
+  add("--passes", options.passes, "over the state in each round", whole_number(0, INT64_MAX));
+  add("--merge-every", options.merge_every, "rounds between merges", whole_number(1, INT64_MAX));
+  add("--merge-bytes", options.merge_bytes, "of each merged value",
+      whole_number(16, most_bytes, 16));
+  add("--seed", options.seed, "changes the answer", whole_number(0, UINT64_MAX));
 }
 
 }  // namespace
 
-Options Options::parse(const std::vector<std::string>& arguments) {
-  Options options;
-  CLI::App app;
-  describe(app, options);
-  try {
-    app.parse(std::vector(arguments.rbegin(), arguments.rend()));
-  } catch (const CLI::ParseError& error) {
-    throw bw::BadInput(fmt::format("{} (see blockwork drill --help)", error.what()));
-  }
-  return options;
-}
-
-std::string help() {
-  Options defaults;
-  CLI::App app("A self-checking load, to prove and measure a cluster.", "blockwork drill");
-  describe(app, defaults);
-  return app.help();
-}
-
 int main(bw::RunOptions options) {
-  const Options own = Options::parse(options.arguments);
+  Options own;
+  CLI::App app("A self-checking load, to prove and measure a cluster.", "blockwork drill");
+  describe(app, own);
+  arguments::parse(app, options.arguments);
+
   bw::Job<State> job(std::move(options), bw::Grid{.blocks = own.blocks});
   const bw::Merged<std::uint64_t> merged = declare(job, own);
   job.try_run([&](bw::Result& result) {

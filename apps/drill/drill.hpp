@@ -5,7 +5,6 @@
 
 #include <blockwork/blockwork.hpp>
 #include <cstdint>
-#include <string>
 #include <vector>
 
 namespace drill {
@@ -22,8 +21,6 @@ struct Options {
   std::int64_t merge_every = 10;
   std::uint64_t merge_bytes = 64;
   std::uint64_t seed = 1;
-
-  static Options parse(const std::vector<std::string>& arguments);  // throws bw::BadInput
 };
 
 struct State {
@@ -37,6 +34,5 @@ bw::Merged<std::uint64_t> declare(bw::Job<State>& job, const Options& options);
 
 // `blockwork drill`. Throws bw::BadInput or bw::JobFailed.
 int main(bw::RunOptions options);
-std::string help();
 
 }  // namespace drill

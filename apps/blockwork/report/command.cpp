@@ -1,5 +1,3 @@
-#include <CLI/CLI.hpp>
-
 #include "blockwork/commands.hpp"
 #include "history.hpp"
 
