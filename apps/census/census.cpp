@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
+#include <blockwork/output.hpp>
 #include <charconv>
 #include <filesystem>
 
@@ -12,7 +13,6 @@
 #include "census/cut.hpp"
 #include "census/input/netcdf_source.hpp"
 #include "census/input/synthetic.hpp"
-#include "census/output/output_file.hpp"
 #include "census/output/writers.hpp"
 #include "census/plan.hpp"
 
@@ -96,10 +96,10 @@ struct Request {
             "give either input files or --synthetic T,Z,Y,X");
     require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
             fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
-    check_writable(catalog);
+    bw::check_writable(catalog);
     if (map) {
       require(map->ends_with(".png"), "the name of the --map must end in .png");
-      check_writable(*map);
+      bw::check_writable(*map);
     }
     for (const std::string& file : files) {
       std::error_code absent;
@@ -129,10 +129,10 @@ int main(bw::RunOptions options) {
 
   run_survey(survey, std::move(options), [&](const Catalog& catalog, bw::Result& result) {
     const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
-    write_by_rename(request.catalog,
-                    [&](const std::string& path) { write(catalog, source->axes(), path); });
+    bw::write_by_rename(request.catalog,
+                        [&](const std::string& path) { write(catalog, source->axes(), path); });
     if (request.map) {
-      write_by_rename(*request.map, [&](const std::string& path) {
+      bw::write_by_rename(*request.map, [&](const std::string& path) {
         write_map(catalog, *source, request.criteria.zero_is_land, path);
       });
     }
@@ -161,8 +161,8 @@ int synth_main(const std::vector<std::string>& words) {
       snapshots ? parse_numbers(*snapshots, ':') : std::vector<std::int64_t>{0, count};
   require(range.size() == 2 && 0 <= range[0] && range[0] < range[1] && range[1] <= count,
           fmt::format("--snapshots takes A:B with 0 <= A < B <= {}", count));
-  check_writable(output);
-  write_by_rename(output, [&](const std::string& path) {
+  bw::check_writable(output);
+  bw::write_by_rename(output, [&](const std::string& path) {
     write_field(*make_synthetic(shape, seed), range[0], range[1], path);
   });
   return 0;

@@ -1,0 +1,51 @@
+#include <gmock/gmock.h>
+
+#include <blockwork/errors.hpp>
+#include <blockwork/output.hpp>
+#include <fstream>
+
+#include "runtime/system.hpp"
+#include "storage_rig.hpp"
+
+namespace bw {
+namespace {
+
+struct Output : testing::Test {
+  std::vector<std::string> names() const { return *storage::names_in(file.parent_path()); }
+
+  const storage_rig::Scratch dir;
+  const fs::path file = dir / "answer";
+};
+
+TEST_F(Output, ReplacesTheOldFileOnlyOnceTheNewOneIsWhole) {
+  std::ofstream(file) << "old";
+  write_by_rename(file, [&](const std::string& draft) {
+    std::ofstream(draft) << "new";
+    EXPECT_EQ(read_file(file), "old");
+  });
+  EXPECT_EQ(read_file(file), "new");
+  EXPECT_THAT(names(), testing::ElementsAre("answer"));
+}
+
+TEST_F(Output, AWriterThatThrowsLeavesOnlyTheOldFile) {
+  std::ofstream(file) << "old";
+  const auto fail = [](const std::string& draft) {
+    std::ofstream(draft) << "ne";
+    throw std::range_error("half way");
+  };
+  EXPECT_THROW(write_by_rename(file, fail), std::range_error);
+  EXPECT_EQ(read_file(file), "old");
+  EXPECT_THAT(names(), testing::ElementsAre("answer"));
+}
+
+TEST_F(Output, RefusesWhatCannotBecomeAFile) {
+  check_writable(file);
+  EXPECT_THAT(names(), testing::IsEmpty());
+  EXPECT_THROW(check_writable(""), BadInput);
+  EXPECT_THROW(check_writable(file.parent_path()), BadInput);
+  EXPECT_THROW(check_writable(dir / "absent/answer"), BadInput);
+  EXPECT_THROW(write_by_rename(dir / "absent/answer", [](const std::string&) {}), JobFailed);
+}
+
+}  // namespace
+}  // namespace bw
