@@ -24,7 +24,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--logs", texts.logs, "a directory for the logs of all machines (in --store)");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
-  app.add_option("--job", texts.job, "its name in etcd (one that follows from the secret)");
+  app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
@@ -79,7 +79,7 @@ bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
   return place;
 }
 
-// It names a directory and a log beside the job's own files.
+// A machine's name is also that of a directory and a log, beside the job's own files.
 void check_name(const std::string& name) {
   const auto allowed = [](unsigned char c) {
     return std::isalnum(c) != 0 || std::strchr("-_.", c);
@@ -90,7 +90,7 @@ void check_name(const std::string& name) {
   }
 }
 
-// Logs are not worth staying away for, so errors are ignored.
+// Errors are ignored: a machine that cannot share its logs should still join the job.
 void link_logs(const bw::fs::path& store, const std::string& logs) {
   std::error_code ignored;
   bw::fs::create_directories(store, ignored);
@@ -118,7 +118,7 @@ int node(const Words& words) {
     std::ranges::rotate(members, members.begin() + first);
   }
   if (!texts.logs.empty()) link_logs(node.dir, texts.logs);
-  // A resume of `blockwork slurm` is one of each machine that still has its store.
+  // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
   bw::Handover handover = bw::Handover::from_environment();
   const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();
   handover.resume_dir = resumes ? node.dir : "";

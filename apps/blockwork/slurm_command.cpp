@@ -14,6 +14,7 @@
 #include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/status.hpp"
 #include "runtime/words.hpp"
+#include "slurm_nodes.hpp"
 
 namespace command {
 namespace {
@@ -31,51 +32,18 @@ struct Request {
 
 // One node of the allocation, and the srun that runs a machine on it.
 struct Step {
-  std::string node;
-  std::string address;
-  int cores = 1;
+  SlurmNode node;
   std::string machine;
   pid_t srun = 0;
   std::optional<int> exit_status;
 };
 
-std::string variable(const char* name) {
-  if (const char* value = std::getenv(name)) return value;
-  throw bw::BadInput(fmt::format("{} is not set: run this inside sbatch or salloc", name));
-}
-
-std::string output_of(const std::string& command) {
-  FILE* pipe = popen(command.c_str(), "r");
-  if (pipe == nullptr) bw::throw_errno("run " + command);
-  std::string text;
-  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) text += static_cast<char>(letter);
-  if (pclose(pipe) != 0) throw bw::JobFailed("this failed: " + command);
-  return text;
-}
-
-// Slurm writes "64(x3),32" for three nodes of 64 cores and one of 32.
-std::vector<int> cores_by_node() {
-  std::vector<int> cores;
-  for (const std::string& run : bw::split(variable("SLURM_JOB_CPUS_PER_NODE"), ',')) {
-    const std::size_t times = run.find("(x");
-    cores.insert(cores.end(), times == run.npos ? 1 : std::stoi(run.substr(times + 2)),
-                 std::stoi(run));
-  }
-  return cores;
-}
-
-// A machine's name follows its store. Stores in the job's directory can go to any nodes.
+// A machine's name must stay with its store. One on a node's own disk is named for the node. Those
+// in the job's directory are numbered, so that the job can continue on other nodes.
 std::vector<Step> steps_for(const Request& request) {
-  const std::vector<int> cores = cores_by_node();
-  std::map<std::string, std::string> addresses;
-  std::istringstream table(output_of(R"(sinfo -ahN -n "$SLURM_JOB_NODELIST" -o '%N %o')"));
-  for (std::string node; table >> node;) table >> addresses[node];
-
   std::vector<Step> steps;
-  std::istringstream nodes(output_of(R"(scontrol show hostnames "$SLURM_JOB_NODELIST")"));
-  for (std::string node; nodes >> node;) {
-    steps.push_back({node, addresses.at(node), cores.at(steps.size()),
-                     request.store.empty() ? fmt::format("m{}", steps.size()) : node});
+  for (const SlurmNode& node : slurm_nodes()) {
+    steps.push_back({node, request.store.empty() ? fmt::format("m{}", steps.size()) : node.name});
   }
   return steps;
 }
@@ -149,17 +117,17 @@ class Allocation {
   Words command_for(const Step& step) const {
     const fs::path stores =
         request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
-    const int processes = request_.processes > 0 ? request_.processes : step.cores;
+    const int processes = request_.processes > 0 ? request_.processes : step.node.cores;
     Words words = bw::split(
         fmt::format("srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 "
                     "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
-                    step.node),
+                    step.node.name),
         ' ');
     words.insert(words.end(),
-                 {self_, "node", "--name", step.machine, "--listen", step.address, "--machines",
-                  std::to_string(steps_.size()), "--processes", std::to_string(processes),
-                  "--store", stores / step.machine, "--logs", dir_.logs(), "--secret",
-                  dir_.secret(), "--ledger", dir_.ledger(), "--"});
+                 {self_, "node", "--name", step.machine, "--listen", step.node.address,
+                  "--machines", std::to_string(steps_.size()), "--processes",
+                  std::to_string(processes), "--store", stores / step.machine, "--logs",
+                  dir_.logs(), "--secret", dir_.secret(), "--ledger", dir_.ledger(), "--"});
     words.insert(words.end(), request_.program.begin(), request_.program.end());
     if (request_.json) words.emplace_back("--json");
     return words;
@@ -192,7 +160,8 @@ class Allocation {
     return running;
   }
 
-  // The step whose output is the job's, once it has exited. That of a dead node may never do so.
+  // The step whose output is the job's, or null while that is still awaited. Only steps that have
+  // something to say are awaited, since that of a dead node may never exit.
   const Step* step_that_ends_it(const bw::Snapshot& ledger) const {
     Words awaited;
     if (ledger.ended()) {
@@ -216,7 +185,7 @@ class Allocation {
     std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
     std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
     if (*step.exit_status == 0 && status.state == bw::JobState::done) return 0;
-    bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node,
+    bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
   }
@@ -276,7 +245,7 @@ int slurm(const Words& words) {
 
   const std::string resumed = bw::Handover::from_environment().resume_dir;
   if (!resumed.empty()) request.dir = resumed;
-  if (request.dir.empty()) request.dir = "blockwork-" + variable("SLURM_JOB_ID");
+  if (request.dir.empty()) request.dir = "blockwork-" + slurm_job_id();
   return Allocation(request, words).run();
 }
 

@@ -17,7 +17,7 @@ std::string page_of(const report::Json& history) {
   constexpr std::string_view place = "{{history}}";
   std::string html(page.substr(0, page.find(place)));
   for (const char letter : text_of(history)) {
-    // Or an error's text could end the script that holds it.
+    // Escaped, so that "</script>" in an error's text cannot end the element.
     letter == '<' ? html += "\\u003c" : html += letter;
   }
   return html.append(page.substr(page.find(place) + place.size()));

@@ -60,7 +60,8 @@ Logs read_logs(const std::vector<std::string>& dirs, const bw::Status& status) {
   return logs;
 }
 
-double in_microseconds(double seconds) { return std::round(seconds * 1e6) / 1e6; }
+// To the microsecond, which keeps the page small.
+double rounded(double seconds) { return std::round(seconds * 1e6) / 1e6; }
 
 void add_events(Json& history, const Logs& logs, double origin) {
   std::map<std::string, std::size_t> counts, seen;
@@ -70,7 +71,7 @@ void add_events(Json& history, const Logs& logs, double origin) {
   for (Json note : logs.events) {
     const std::size_t stride = (counts[note["event"]] - 1) / most_events + 1;
     if (seen[note["event"]]++ % stride != 0) continue;
-    note["time"] = in_microseconds(note["time"].get<double>() - origin);
+    note["time"] = rounded(note["time"].get<double>() - origin);
     history["events"].push_back(std::move(note));
   }
 }
@@ -82,7 +83,7 @@ void add_machines(Json& history, const bw::Status& status, const Logs& logs, dou
     for (const auto& [name, marks] : profile.machines) {
       Json points = Json::array();
       for (const auto [seconds, round] : marks) {
-        points.push_back({in_microseconds(profile.launched_at - origin + seconds), round});
+        points.push_back({rounded(profile.launched_at - origin + seconds), round});
       }
       launches[name].push_back(std::move(points));
     }
