@@ -28,7 +28,7 @@ Page pack(std::int64_t snapshot, std::span<const Eddy> eddies) {
   return {snapshot, std::ssize(eddies), lineage.bytes(), measures.bytes()};
 }
 
-// Turns an eddy into the next of its page, as far as the lineage goes.
+// Moves `first_cell` and `previous` on to those of the page's next eddy.
 void unpack_lineage(Unpacker& lineage, Eddy& eddy) {
   eddy.first_cell += static_cast<std::int64_t>(lineage.whole());
   eddy.previous = lineage.whole() - 1;
@@ -59,15 +59,15 @@ void add_pages(std::int64_t snapshot, std::span<const Eddy> eddies, std::vector<
 void TrackedPage::append_rows(std::vector<Row>& rows) const {
   Unpacker lineage(page->lineage);
   Unpacker measures(page->measures);
-  Eddy lineal;
+  Eddy linked;
   for (const std::int64_t track : tracks) {
-    unpack_lineage(lineage, lineal);
+    unpack_lineage(lineage, linked);
     Row& row = rows.emplace_back();
-    row.id = first_id + lineal.first_cell;
+    row.id = first_id + linked.first_cell;
     row.track = track;
     row.snapshot = page->snapshot;
-    row.eddy.first_cell = lineal.first_cell;
-    row.eddy.previous = lineal.previous;
+    row.eddy.first_cell = linked.first_cell;
+    row.eddy.previous = linked.previous;
     unpack_measures(measures, row.eddy);
   }
 }
@@ -84,7 +84,7 @@ Catalog::Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t e
 }
 
 void Catalog::follow_tracks(const Axes& axes, const std::function<void(TrackedPage)>& visit) const {
-  const std::int64_t snapshot_cells = axes.shape().product() / axes.snapshots;
+  const std::int64_t snapshot_cells = per_snapshot(axes.shape());
   std::int64_t snapshot = 0;
   std::vector<std::int64_t> tracks;  // of that snapshot, so far
   std::vector<std::int64_t> before;

@@ -4,9 +4,6 @@
 #include <numbers>
 
 namespace census {
-
-const double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
-
 namespace {
 
 double radians(double degrees) { return degrees * (std::numbers::pi / 180); }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <blockwork/grid.hpp>
+#include <numbers>
 #include <string>
 #include <vector>
 
@@ -8,6 +10,15 @@ namespace census {
 
 // The census always has all four axes. One that the input lacks has a single cell.
 enum Axis : int { time_axis, depth_axis, y_axis, x_axis };
+
+// Of cells or of blocks: how many there are for each one along time.
+inline std::int64_t per_snapshot(const bw::Coords& counts) {
+  return counts.product() / counts[time_axis];
+}
+
+// Something for each of u and v.
+template <class T>
+using Components = std::array<T, 2>;
 
 struct Coordinate {
   std::vector<double> values;
@@ -29,7 +40,7 @@ struct Axes {
   bool periodic() const;  // in x
 };
 
-extern const double metres_per_degree;
+inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
 
 // What the coordinates imply for each column, row and level, in the words of census.md.
 struct Geometry {

@@ -24,7 +24,7 @@ inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
 
 // Whether a cell with these unpacked velocities is sea.
 [[gnu::always_inline]] inline bool is_sea(float u, float v, bool zero_is_land) {
-  const float land_speed = zero_is_land ? 0 : undefined;  // which equals nothing
+  const float land_speed = zero_is_land ? 0 : undefined;  // no speed equals `undefined`
   const float east = std::abs(u);
   const float north = std::abs(v);
   return (east < INFINITY) & (north < INFINITY) & (east + north != land_speed);

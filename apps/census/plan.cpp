@@ -9,8 +9,8 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/analysis/stages.hpp"
-#include "census/cut.hpp"
 #include "census/input/fetcher.hpp"
+#include "census/routes.hpp"
 #include "census/weights.hpp"
 
 namespace census {
@@ -243,7 +243,7 @@ class Plan {
     job_.exchange<Roll>(links_to_next_collectors(job_.decomposition()), send, receive);
   }
 
-  // Proof that the catalog is whole, by another road than its pages take.
+  // Counted apart from the pages, so that the Catalog can tell if one is missing.
   bw::Merged<std::int64_t> count_eddies() {
     const auto count = [](Tile& tile) {
       std::int64_t eddies = 0;
@@ -276,7 +276,8 @@ class Plan {
 
 void run_survey(const Survey& survey, bw::RunOptions options,
                 const std::function<void(const Catalog&, bw::Result&)>& finish) {
-  // Its state is too dear to commit often, so a rollback would mostly go back to the start.
+  // The state is too large to commit often, so a rollback would mostly go back to the start. With
+  // no limit on the log, a death can always be replayed instead.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
   Plan(survey, std::move(options)).run(finish);
 }

@@ -8,6 +8,8 @@
 #include <blockwork/varint.hpp>
 #include <concepts>
 #include <cstdint>
+#include <cstring>
+#include <utility>
 
 namespace census {
 

@@ -13,7 +13,7 @@ constexpr float cost_of_land = 0.3F;  // where sea costs 1
 constexpr std::int64_t most_levels = 4;
 constexpr std::int64_t least_rows = 4;
 constexpr std::int64_t most_rows = 32;
-// The rows are read before any worker starts.
+// The sample is read before any worker starts, so it has to be small.
 constexpr std::int64_t least_cells_for_each_sampled = 1024;
 
 // Some cells of an axis, evenly spread.
@@ -23,7 +23,8 @@ struct Samples {
 
   std::int64_t at(std::int64_t index) const { return (2 * index + 1) * cells / (2 * count); }
 
-  // Calls `visit(index, common)` for each that stands for `common` of the cells from `lower` on.
+  // Each sample stands for an equal stretch of the axis. Calls `visit(index, common)` for each
+  // whose stretch has `common` cells between `lower` and `upper`.
   void for_each_in(std::int64_t lower, std::int64_t upper, const auto& visit) const {
     for (std::int64_t i = lower * count / cells; i * cells < upper * count; ++i) {
       const std::int64_t common =
@@ -39,7 +40,7 @@ std::vector<float> weigh_blocks(Source& source, const bw::Decomposition& decompo
                                 bool zero_is_land) {
   const bw::Coords& cells = decomposition.grid().cells;
   const bw::Coords& blocks = decomposition.grid().blocks;
-  const std::int64_t in_snapshot = blocks.product() / blocks[time_axis];
+  const std::int64_t in_snapshot = per_snapshot(blocks);
   const Samples levels{cells[depth_axis], std::min(blocks[depth_axis], most_levels)};
   const std::int64_t columns = cells[x_axis];
   const std::int64_t affordable =

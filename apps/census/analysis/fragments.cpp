@@ -95,8 +95,8 @@ class Labeller {
     double vorticity;  // weighted by width
   };
 
-  // Along a run, each key is 2 more than the one before: twice the column, plus 1 if it is
-  // positive.
+  // The key is twice the column, plus 1 if the vorticity is positive. So along a run, each key is 2
+  // more than the one before.
   struct Core {
     std::uint32_t key;
     Candidate cell;

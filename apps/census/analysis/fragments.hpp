@@ -1,7 +1,8 @@
 #pragma once
 
-#include "census/analysis/okubo_weiss.hpp"
 #include "census/analysis/runs.hpp"
+#include "census/analysis/slice.hpp"
+#include "census/geometry.hpp"
 
 namespace census {
 

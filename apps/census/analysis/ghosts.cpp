@@ -79,7 +79,8 @@ RimRects::RimRects(const bw::Block& block, const bw::Links& links) {
       destinations_.emplace_back(to, rect);
     }
   }
-  // Asking for any cell brings its level in from the disk, and that belongs to the time of loading.
+  // Reading any cell brings the block's level in from the disk. A block with no neighbors reads one
+  // too, so that `read_seconds` counts that time.
   const bw::Coords corner = block.bounds().lower;
   if (rects_.empty()) rects_.push_back({corner[y_axis], corner[x_axis], 1, 1});
 }

@@ -39,17 +39,6 @@ class BatchReader : public Reader {
   const Components<std::vector<float>>& values_;
 };
 
-void unpack_level(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
-                  const Rect& rect, bool zero_is_land, Components<float*> out) {
-  const Components<Plane> planes = reader.read(level, rect);
-  for (std::int64_t j = 0; j < rect.rows; ++j) {
-    for (const int c : {0, 1}) {
-      encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
-    }
-  }
-  mark_land(out[0], out[1], rect.cells(), zero_is_land);
-}
-
 }  // namespace
 
 Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::int64_t smooth) {
@@ -79,7 +68,10 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   std::int64_t width = widest_layer;
   while (width > narrowest_layer && share(width) > most_share) --width;
   width = divide_up(reach, divide_up(reach, width));  // no wider than that many swaps need
-  return {width, smooth / width, batches, smooth < width && batches == 1};
+  return {.ghost_width = width,
+          .early_swaps = smooth / width,
+          .batches = batches,
+          .single = smooth < width && batches == 1};
 }
 
 Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bounds,
@@ -101,8 +93,8 @@ Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bound
     const std::unique_ptr<Reader> reader = source.open(bounds, snapshot, fetched[t]);
     for (; slice < std::min(end, (t + 1) * levels); ++slice) {
       const std::int64_t before = (slice - first_slice_) * rect.cells();
-      unpack_level(*reader, source.encodings(snapshot), bounds.lower[depth_axis] + slice % levels,
-                   rect, zero_is_land, {&values_[0][before], &values_[1][before]});
+      unpack_rect(*reader, source.encodings(snapshot), bounds.lower[depth_axis] + slice % levels,
+                  rect, zero_is_land, {&values_[0][before], &values_[1][before]});
     }
     reader->verify();
     if (slice % levels == 0) fetched[t] = {};

@@ -10,12 +10,13 @@ namespace census {
 
 struct Stages {
   std::int64_t ghost_width = 0;
-  std::int64_t early_swaps = 0;  // each allows `ghost_width` passes, and one more swap the rest
+  // Each of these swaps allows `ghost_width` passes. One more swap serves the rest of them, and W.
+  std::int64_t early_swaps = 0;
   std::int64_t batches = 1;
 
-  // Whether each batch takes just one swap, of cells as the file has them. No Batch is needed then,
-  // and there are several only for blocks of many snapshots, which would keep their neighbors
-  // waiting.
+  // The usual case: one swap serves all passes, with cells as the file has them, and the class
+  // Batch is not used. A block of many snapshots still swaps them a batch at a time, so that its
+  // neighbors do not wait for all of them.
   bool single = false;
 
   static Stages choose(const bw::Coords& cells, const bw::Coords& blocks, std::int64_t smooth);

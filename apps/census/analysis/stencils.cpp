@@ -1,5 +1,7 @@
 #include "census/analysis/stencils.hpp"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 

@@ -2,7 +2,7 @@
 
 // Steps 2 and 3 of census.md on one row at a time. Every `count` is a multiple of `lanes`.
 
-#include "census/analysis/okubo_weiss.hpp"
+#include "census/analysis/slice.hpp"
 
 namespace census {
 

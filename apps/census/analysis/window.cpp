@@ -11,10 +11,10 @@ namespace {
 
 constexpr int step_rows = Window::step_rows;
 
-// A pass adds up eight cells' worth, and its result is no greater than they are, but for rounding.
+// A pass sums eight values and then divides by eight, so values below this never overflow.
 constexpr float safe_from_overflow = 1e37F;
 
-// What is found in some cells.
+// Bits for what some cells hold.
 constexpr int sea = 1;
 constexpr int land = 2;
 constexpr int land_in_the_west = 4;  // in the first column of a group
@@ -33,7 +33,8 @@ template <bool Marked>
   return wet ? sea | if_huge : if_land;
 }
 
-// Marks the land in a step's rows, and adds it to `chart`. True if any value is huge.
+// Makes land undefined in a step's rows, unless it is `Marked` already, and fills in their `chart`.
+// True if any value is huge.
 template <bool Marked>
 CENSUS_KERNEL bool chart_step(float* const* slots, std::int64_t v_offset, std::int64_t groups,
                               bool zero_is_land, Waters* chart) {

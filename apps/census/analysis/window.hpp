@@ -8,6 +8,7 @@
 // land, and tests only in those along a coast.
 
 #include "census/analysis/stencils.hpp"
+#include "census/geometry.hpp"
 
 namespace census {
 
@@ -18,10 +19,10 @@ enum class Land : std::uint8_t {
   marked,      // only what is undefined already, in each component by itself
 };
 
-// A bit for each of 64 groups of columns.
+// What a step's rows hold, with a bit for each of 64 groups of columns.
 struct Waters {
-  std::uint64_t sea = 0;   // it has some
-  std::uint64_t land = 0;  // it has some, or the column on either side has
+  std::uint64_t sea = 0;   // the group has some sea
+  std::uint64_t land = 0;  // the group has some land, or the column on either side of it has
 };
 
 class Window {
@@ -43,7 +44,8 @@ class Window {
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;
 
-  // From a column on, the last three rows that all passes have finished, once `row` has gone in.
+  // The last three rows that all passes had finished when the step's `row` went in, from `column`
+  // on.
   Rows smoothed(int row, int component, std::int64_t column) const;
 
  private:
@@ -57,7 +59,8 @@ class Window {
   std::vector<float*> slots_;   // each points at its second column, which is aligned
   std::vector<Waters> charts_;  // of the last few steps, the latest first
   std::vector<Waters> joined_;
-  bool may_overflow_ = false;  // and so make new land, which no chart has
+  // Overflow makes NaN, which then counts as land but is on no chart. So every cell is tested.
+  bool may_overflow_ = false;
 };
 
 }  // namespace census

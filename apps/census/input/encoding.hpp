@@ -30,7 +30,4 @@ struct Encoding {
   void unpack(const std::byte* stored, std::int64_t count, float* values) const;
 };
 
-// Makes both components undefined wherever the cell is land.
-void mark_land(float* u, float* v, std::int64_t count, bool zero_is_land);
-
 }  // namespace census

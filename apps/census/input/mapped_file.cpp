@@ -60,7 +60,7 @@ std::shared_ptr<const std::byte> Mappings::map(const std::string& path, std::int
   mapped_.emplace(stretch, cells);
   oldest_first_.push_back(stretch);
   mapped_bytes_ += bytes + overhead_bytes;
-  // Every cell is asked for twice, so this is half of the worker's input.
+  // Each cell is mapped twice, for the rim and for the sweep: a quarter of that is half the input.
   while (mapped_bytes_ > std::min(least_budget_bytes + used_bytes_ / 4, most_budget_bytes)) {
     mapped_bytes_ -= oldest_first_.front().bytes + overhead_bytes;
     mapped_.erase(oldest_first_.front());

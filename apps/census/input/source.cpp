@@ -5,6 +5,18 @@
 #include "census/kernel.hpp"
 
 namespace census {
+namespace {
+
+CENSUS_KERNEL void mark_land(float* __restrict u, float* __restrict v, std::int64_t count,
+                             bool zero_is_land) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    const bool sea = is_sea(u[i], v[i], zero_is_land);
+    u[i] = sea ? u[i] : undefined;
+    v[i] = sea ? v[i] : undefined;
+  }
+}
+
+}  // namespace
 
 Rect Rect::intersect(const Rect& other) const {
   const std::int64_t south = std::max(first_row, other.first_row);
@@ -32,18 +44,27 @@ std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxe
 std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_land) {
   const std::int64_t columns = axes().shape()[x_axis];
   const Velocities nothing;
-  Components<std::vector<float>> values{std::vector<float>(columns), std::vector<float>(columns)};
+  std::vector<float> u(columns);
+  std::vector<float> v(columns);
   std::vector<float> sea;
   for (const auto [level, row] : lines) {
     const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
-    const std::unique_ptr<Reader> reader = open(box, 0, nothing);
-    const Components<Plane> planes = reader->read(level, Rect::of(box));
-    for (const int c : {0, 1}) encodings(0)[c].unpack(planes[c].first, columns, values[c].data());
-    for (std::int64_t i = 0; i < columns; ++i) {
-      sea.push_back(is_sea(values[0][i], values[1][i], zero_is_land) ? 1 : 0);
-    }
+    unpack_rect(*open(box, 0, nothing), encodings(0), level, Rect::of(box), zero_is_land,
+                {u.data(), v.data()});
+    for (const float east : u) sea.push_back(std::isnan(east) ? 0 : 1);
   }
   return sea;
+}
+
+void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
+                 const Rect& rect, bool zero_is_land, const Components<float*>& out) {
+  const Components<Plane> planes = reader.read(level, rect);
+  for (std::int64_t j = 0; j < rect.rows; ++j) {
+    for (const int c : {0, 1}) {
+      encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
+    }
+  }
+  mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 
 std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,

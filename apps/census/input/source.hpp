@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
 #include <memory>
@@ -9,10 +8,6 @@
 #include "census/input/encoding.hpp"
 
 namespace census {
-
-// Something for each of u and v.
-template <class T>
-using Components = std::array<T, 2>;
 
 // The cells of a box in one snapshot, in C order and still encoded.
 using Velocities = Components<bw::Bytes>;
@@ -33,6 +28,7 @@ struct Rect {
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
 
+// A whole row of one level.
 struct Line {
   std::int64_t level = 0;
   std::int64_t row = 0;
@@ -64,7 +60,7 @@ class Reader {
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
 //
 // Fresh memory costs more than the census's arithmetic, so a block keeps a copy of its cells only
-// if they are dear to get. Otherwise they are used where they lie, or made as they are needed.
+// if they are costly to get. Otherwise they are used where they lie, or made as they are needed.
 class Source {
  public:
   virtual ~Source() = default;
@@ -86,6 +82,10 @@ class Source {
   // the first snapshot. Empty if there is no cheap way.
   virtual std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land);
 };
+
+// Reads a rectangle into floats, in C order, with both components undefined on land.
+void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
+                 const Rect& rect, bool zero_is_land, const Components<float*>& out);
 
 // Copies of some rectangles of the reader's box, each through all of its levels.
 std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,

@@ -32,7 +32,7 @@ class Word {
   std::size_t size_;
 };
 
-// Of a few rows.
+// The real columns of up to Decimals::count rows.
 struct Reals {
   Decimals x, y, depth, area, radius, min_w, mean_vorticity;
 
@@ -101,9 +101,9 @@ class Printer {
   std::array<Word, 2> rotations_{Word("-1"), Word("1")};
 };
 
-// What one thread prints at a time. Its memory goes round and round, since fresh pages cost as much
+// What one thread prints at a time. Each is used again and again, since fresh pages cost as much
 // as the printing.
-class Batch {
+class Printout {
  public:
   bool has_room_for(const TrackedPage& page) const {
     return rows_to_come_ + page.tracks.size() <= Page::most_eddies;
@@ -143,18 +143,18 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
   };
   write(header);
   const Printer printer(axes);
-  std::vector<Batch> spare;
-  InOrder<Batch> printed([&](Batch batch) {
-    write(batch.text());
+  std::vector<Printout> spare;
+  InOrder<Printout> printed([&](Printout printout) {
+    write(printout.text());
     // The disk works while more is printed, which leaves little for the final sync.
     sync_file_range(fileno(file.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
-    spare.push_back(std::move(batch));
+    spare.push_back(std::move(printout));
   });
-  Batch filling;
+  Printout filling;
   const auto flush = [&] {
-    printed.add([&printer, batch = std::move(filling)]() mutable {
-      batch.print(printer);
-      return std::move(batch);
+    printed.add([&printer, printout = std::move(filling)]() mutable {
+      printout.print(printer);
+      return std::move(printout);
     });
     if (spare.empty()) spare.emplace_back();
     filling = std::move(spare.back());

@@ -54,7 +54,7 @@ CENSUS_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __r
                              std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
                              std::uint32_t* __restrict last) {
   for (std::size_t i = 0; i < Decimals::count; ++i) {
-    // On the bits, so that there is no branch. What this changes is not printed from here.
+    // The exponent is clamped without a branch. print() leaves numbers beyond it to std::to_chars.
     const auto bits = std::bit_cast<std::int64_t>(std::abs(numbers[i]));
     const int binary_exponent = std::min(std::max(static_cast<int>(bits >> 52) - 1023, -170), 170);
     const auto size =

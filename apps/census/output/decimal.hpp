@@ -7,7 +7,7 @@
 
 namespace census {
 
-// Room that a number may use, though it leaves fewer. Whatever prints returns the end of the text.
+// Printing may write this far past `out`, though the text is shorter. It returns the text's end.
 inline constexpr std::size_t most_decimal_chars = 32;
 
 char* print_whole(std::uint64_t number, char* out);

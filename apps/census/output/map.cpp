@@ -103,6 +103,7 @@ class Map {
 
   // With the area that the eddy covers on the picture.
   void draw_eddy(const Row& row) {
+    if (std::isnan(row.eddy.y)) return;  // see place()
     const double cos = axes_.spherical ? std::cos(row.eddy.y * std::numbers::pi / 180) : 1;
     const double pixel_area = x_.length_metres() / width_ * cos * y_.length_metres() / height_;
     const double radius = row.radius() / std::sqrt(pixel_area);
@@ -135,10 +136,8 @@ class Map {
     std::vector<float> v(count);
     std::vector<float> speeds;
     for (const std::int64_t row : y_.cells(height_)) {
-      const Components<Plane> planes = reader->read(0, {row, 0, 1, count});
-      source.encodings(last)[0].unpack(planes[0].first, count, u.data());
-      source.encodings(last)[1].unpack(planes[1].first, count, v.data());
-      mark_land(u.data(), v.data(), count, zero_is_land);
+      unpack_rect(*reader, source.encodings(last), 0, {row, 0, 1, count}, zero_is_land,
+                  {u.data(), v.data()});
       for (const std::int64_t i : columns) speeds.push_back(std::hypot(u[i], v[i]));
     }
     return speeds;

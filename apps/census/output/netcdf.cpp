@@ -1,37 +1,8 @@
-#include <algorithm>
-
-#include "census/input/netcdf_file.hpp"
-#include "census/kernel.hpp"
-#include "census/output/in_order.hpp"
+#include "census/output/cf_attributes.hpp"
 #include "census/output/writers.hpp"
 
 namespace census {
 namespace {
-
-using Attributes = NetcdfFile::Attributes;
-
-struct Band {
-  bw::Box box;
-  Velocities cells;
-};
-
-Attributes time_attributes(const Axes& axes) {
-  return {{"standard_name", "time"}, {"units", axes.time.units}, {"calendar", axes.calendar}};
-}
-
-Attributes horizontal_attributes(const Axes& axes, Axis axis) {
-  const bool x = axis == x_axis;
-  if (axes.spherical) {
-    return {{"standard_name", x ? "longitude" : "latitude"},
-            {"units", x ? "degrees_east" : "degrees_north"}};
-  }
-  return {{"standard_name", x ? "projection_x_coordinate" : "projection_y_coordinate"},
-          {"units", (x ? axes.x : axes.y).units}};
-}
-
-Attributes depth_attributes(const Axes& axes) {
-  return {{"standard_name", "depth"}, {"units", axes.depth.units}};
-}
 
 // The variables of a catalog, each with the function that gives its value for a row.
 class Table {
@@ -76,7 +47,7 @@ auto field(auto Eddy::*member) {
   return [member](const Row& row) { return row.eddy.*member; };
 }
 
-// Returns their names.
+// Adds the variables that place an eddy, and returns their names.
 std::string add_coordinates(Table& table, const Axes& axes) {
   table.add("x", NC_DOUBLE, horizontal_attributes(axes, x_axis), field(&Eddy::x));
   table.add("y", NC_DOUBLE, horizontal_attributes(axes, y_axis), field(&Eddy::y));
@@ -127,59 +98,6 @@ void write_netcdf(const Catalog& catalog, const Axes& axes, const std::string& p
   add("mean_vorticity", NC_DOUBLE, "weighted mean of the relative vorticity", "s-1",
       field(&Eddy::mean_vorticity));
   catalog.read(axes, [&](std::span<const Row> rows) { table.write(rows); });
-  file.close();
-}
-
-void write_field(Source& source, std::int64_t first, std::int64_t end, const std::string& path) {
-  const Axes& axes = source.axes();
-  NetcdfFile file(path, NetcdfFile::Mode::create);
-  file.describe(NC_GLOBAL, {{"Conventions", "CF-1.9"}, {"source", "blockwork synth"}});
-  std::vector<int> dimensions;
-  const auto add_axis = [&](const char* name, std::span<const double> values,
-                            const Attributes& about) {
-    dimensions.push_back(file.add_dimension(name, values.size()));
-    const int variable = file.add_variable(name, NC_DOUBLE, {dimensions.back()}, about);
-    file.check(nc_put_var_double(file.id(), variable, values.data()));
-  };
-  add_axis("time", std::span(axes.time.values).subspan(first, end - first), time_attributes(axes));
-  add_axis("depth", axes.depth.values, depth_attributes(axes));
-  add_axis("y", axes.y.values, horizontal_attributes(axes, y_axis));
-  add_axis("x", axes.x.values, horizontal_attributes(axes, x_axis));
-  const auto add_component = [&](const char* name, const char* meaning) {
-    const int variable = file.add_variable(name, NC_FLOAT, dimensions,
-                                           {{"standard_name", meaning}, {"units", "m s-1"}});
-    file.check(nc_put_att_float(file.id(), variable, "_FillValue", NC_FLOAT, 1, &undefined));
-    return variable;
-  };
-  const Components<int> variables{add_component("u", "eastward_sea_water_velocity"),
-                                  add_component("v", "northward_sea_water_velocity")};
-
-  InOrder<Band> bands([&](const Band& band) {
-    std::array<std::size_t, bw::max_axes> start{};
-    std::array<std::size_t, bw::max_axes> count{};
-    std::ranges::copy(band.box.lower, start.begin());
-    std::ranges::copy(band.box.shape(), count.begin());
-    start[time_axis] -= first;
-    for (const int c : {0, 1}) {
-      file.check(
-          nc_put_vara(file.id(), variables[c], start.data(), count.data(), band.cells[c].data()));
-    }
-  });
-  const bw::Coords shape = axes.shape();
-  constexpr std::int64_t band_cells = 1 << 21;
-  const std::int64_t rows = divide_up(band_cells, shape[depth_axis] * shape[x_axis]);
-  for (std::int64_t t = first; t < end; ++t) {
-    for (std::int64_t j = 0; j < shape[y_axis]; j += rows) {
-      const bw::Box box{
-          {t, 0, j, 0},
-          {t + 1, shape[depth_axis], std::min(j + rows, shape[y_axis]), shape[x_axis]}};
-      bands.add([&source, box, t] {
-        return Band{box, copy_rects(*source.open(box, t, {}), source.encodings(t), box,
-                                    std::array{Rect::of(box)})[0]};
-      });
-    }
-  }
-  bands.finish();
   file.close();
 }
 
