@@ -1,4 +1,5 @@
 # Every target installs the Debian packages that it needs (packages.txt). CMake does the building.
+# CONTRIBUTING.md says what each target is for.
 
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
@@ -8,14 +9,15 @@ VENV = build/venv
 
 export BLOCKWORK := $(CURDIR)/build/bin/blockwork
 
+# $(call need,GROUPS)
 need = @tools/install_packages.sh $(1)
 # $(call configure,DIR,OPTIONS)
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
 	$$(command -v ccache >/dev/null && echo -DCMAKE_CXX_COMPILER_LAUNCHER=ccache) $(2)
-sources = $(shell find include src apps examples python tests bench -name '*.[ch]pp' 2>/dev/null)
+sources = $(shell find include src apps examples python tests bench -name '*.[ch]pp')
 
 # A cluster test runs about a dozen processes that mostly wait.
-PYTEST = $(PYTHON) -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
+PYTEST = -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
@@ -27,10 +29,11 @@ blockwork:
 	@test -f build/build.ninja || $(call configure,build)
 	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared
 
+# With the programs that only `make bench` and `make soak` run, so that they never stop compiling.
 everything:
 	$(call need,build python etcd bundle test)
 	$(call configure,build)
-	ninja -C build -j $(JOBS)
+	ninja -C build -j $(JOBS) all merge_bench storage_bench huge_merge
 
 demo: blockwork
 	$(call need,python)
@@ -40,7 +43,7 @@ test: lint test-fuzz test-thread test-address test-release test-python
 
 test-release: everything
 	$(CTEST) --test-dir build
-	$(PYTEST) tests
+	$(PYTHON) $(PYTEST) tests
 
 # The Python package as an analyst installs it, with what its tests and examples need from PyPI.
 venv:
@@ -49,7 +52,7 @@ venv:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
 
 test-python: everything venv
-	$(subst $(PYTHON),$(VENV)/bin/python,$(PYTEST)) tests/python
+	$(VENV)/bin/python $(PYTEST) tests/python
 
 # With Clang 19, because older sanitizers can deadlock a child forked from a process with threads.
 test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
@@ -59,9 +62,9 @@ test-address:
 	ninja -C build-address -j $(JOBS)
 	$(CTEST) --test-dir build-address -E Simulation.Seeds
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
-	$(PYTEST) tests -m sanitized
+	$(PYTHON) $(PYTEST) tests -m sanitized
 
-# Storage is the only layer with threads.
+# Most of the threads are in the storage layer; the protocol and the callbacks have none.
 test-thread:
 	$(call need,build etcd test)
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)

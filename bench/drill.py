@@ -8,6 +8,7 @@ import sys
 from harness import ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed
 
 LAYOUT = "--machines 4 --processes 4"
+# README.md says what each of these loads is like.
 HEAVY = "--blocks 16,16,16 --rounds 200 --state-bytes 262144 --passes 4 --merge-every 20"
 FINE = "--blocks 64,32,32 --rounds 600 --ghost-bytes 256 --state-bytes 1024"
 HOT = "--blocks 16,16,16 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot"

@@ -36,12 +36,13 @@ class Figures:
 
 
 def alternate(*contenders):
-    """Each contender returns its seconds. They take turns, so that all see the same weather."""
+    """Each contender returns its seconds. They take turns, so that a busy minute slows all alike."""
     rounds = [[contender() for contender in contenders] for _ in range(REPEATS)]
     return [Figures(list(values)) for values in zip(*rounds)]
 
 
 def row(what, measured, target="", met=None):
+    """Prints one row of the table of results, as Markdown."""
     print(f"| {what} | {measured} | {target} | {'' if met is None else 'met' if met else 'MISSED'} |", flush=True)
 
 
@@ -60,7 +61,7 @@ def timed(command, meanwhile=None):
 
 
 def run_job(words, meanwhile=None, program=BLOCKWORK):
-    """Runs a blockwork command: its seconds and its outcome."""
+    """Runs a blockwork command: its seconds and its outcome. `meanwhile(process, start)` acts on it as it runs."""
     folder = Path(tempfile.mkdtemp(dir=SCRATCH))
     try:
         seconds, out = timed([program, *words, "--json", "--dir", folder], meanwhile)

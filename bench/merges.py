@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""`auto` against the fixed schedules, on stand-in machines. merge_bench checks every answer.
+"""`auto` against the fixed schedules, on stand-in machines, after `make everything`.
+
+merge_bench (merges/merge_bench.cpp) does the timing and checks every answer. A "way" is a schedule for it to time.
 
     merges.py                   runs it here
     merges.py --ways BLOCKS     prints the ways to give merge_bench under `blockwork node`
     merges.py FILE...           judges what merge_bench printed there
 """
 import json
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -54,7 +55,6 @@ def judge(where, lines):
 
 def run(value_bytes, laps):
     program = Path(BLOCKWORK).with_name("merge_bench")
-    subprocess.run(["ninja", "-C", program.parents[1], program.name], check=True, stdout=sys.stderr)
     with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
         _, out = timed([program, "--blocks", MACHINES, "--bytes", value_bytes, "--laps", laps,
                         *ways(MACHINES), "--machines", MACHINES, "--processes", 1, "--dir", folder])

@@ -1,8 +1,8 @@
-# The tests of real processes, in cluster/ and packaging/, are run by pytest.
+# ctest runs unit/ and simulation/. In cluster/ and audit/ this builds the jobs that pytest runs.
 include(GoogleTest)
 
-foreach(folder unit simulation fuzz cluster audit)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
-endforeach()
+add_subdirectory(unit)
+add_subdirectory(simulation)
+add_subdirectory(fuzz)
+add_subdirectory(cluster)
+add_subdirectory(audit)

@@ -1,5 +1,6 @@
 #!/bin/bash
-# Installs what is missing of the named groups of packages.txt; after --list-missing, only lists it.
+# Usage: install_packages.sh [--list-missing] GROUP...
+# Installs the packages of those groups of packages.txt that are missing, or only lists them.
 set -euo pipefail
 
 only_list=false
@@ -9,6 +10,9 @@ if [ "${1-}" = --list-missing ]; then
 fi
 
 list="$(dirname "$0")/../packages.txt"
+for group in "$@"; do
+  grep -q "^$group " "$list" || { echo "packages.txt has no group '$group'" >&2; exit 2; }
+done
 wanted=$(for group in "$@"; do sed -n "s/^$group  *//p" "$list"; done | xargs -n 1 | sort -u)
 
 if ! command -v dpkg-query >/dev/null; then

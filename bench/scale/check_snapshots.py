@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Checks some consecutive snapshots of a large catalog against the reference's catalog of those alone.
 
     blockwork synth 64,16,4096,8192 --snapshots 40:42 -o part.nc

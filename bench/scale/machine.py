@@ -22,7 +22,7 @@ import barrier
 import loads
 
 FETCHING_BYTES_PER_MACHINE = 200_000  # about half of the packed catalog
-STAND_IN_AFTER_SECONDS = 1.9  # a machine that begins to write so long after the end is the second to try
+SECOND_WRITER_AFTER_SECONDS = 1.9  # a machine that begins to write so long after the end is the second to try
 STOPPED_SECONDS = 8  # long after the others have given it up
 
 
@@ -65,7 +65,7 @@ def bytes_in(folder, pattern):
 def is_first_writer(folder):
     if bytes_in(folder, ".blockwork-*.part") == 0:
         return False
-    return time.time() - (folder / "store/logs/launcher.jsonl").stat().st_mtime < STAND_IN_AFTER_SECONDS
+    return time.time() - (folder / "store/logs/launcher.jsonl").stat().st_mtime < SECOND_WRITER_AFTER_SECONDS
 
 
 def moments_to_stop(options, folder):

@@ -7,6 +7,7 @@ import statistics
 import sys
 from pathlib import Path
 
+# Counted in the column "events". A run in which nothing goes wrong has none of them.
 WARNINGS = ["takeover", "takeover-with-support", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
             "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget"]
 

@@ -12,6 +12,7 @@ build/bin/blockwork drill "${drill[@]}" --machines 256 --processes 16 --schedule
 grep -ho '"event":"[a-z-]*"' "$folder"/job/logs/*.jsonl | sort | uniq -c
 
 grep -q "\"answer\":\"$(/usr/bin/python3 reference/drill.py "${drill[@]}")\"" "$folder/outcome"
+# The logs must show one change of members and no other: the replay for m7.
 changes=$(grep -hE '"event":"(replay|rollback|epoch|takeover|rejoin|worker-lost|pause)' "$folder"/job/logs/*.jsonl)
 echo "$changes"
 [[ $changes =~ ^[^$'\n']*'"event":"replay","detail":"m7 is silent"}'$ ]]
