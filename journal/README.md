@@ -1,17 +1,30 @@
 # The journal
 
-Why Blockwork is as it is. Each page gives the problem, the options with what was measured, and what
-failed. Figures belong to the commit and the machine that the page names.
+Why Blockwork is as it is. Each page gives the problem, the options with what was measured, the choice, and what
+failed. A page tells what was so when it was written; [docs/](../docs/architecture.md) says what is so now.
 
-Start with [results](results.md): each target, met or missed, and the gain since the baseline.
+Start with [results](results.md): each target, met or missed, and the gain since the first working version.
+
+## How to read the figures
+- They belong to the commit and the machine that the page names. `git show HASH` shows a commit,
+  also one whose code lost and was removed. Machines differed by a factor of two or more, so compare
+  within a table only.
+- A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is
+  Linux's load average.
+- A *target* or an *allowance* is a goal that was set before the work began; [results](results.md)
+  and [scale](scale.md) list them. *The design* or *the first plan* is the sketch that we started
+  from. A *reviewer* is someone who had not written that code.
+- In a table of options, the one in bold was chosen. In a table of results, bold marks a miss or the worst run.
+- The [glossary](../docs/glossary.md) has our words, and [bench/](../bench/README.md#the-drills) the
+  loads that are named HEAVY, FINE, PLAIN, hot fixed and hot moving.
 
 ## The protocol
 | page | decision |
 | --- | --- |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
-| [placement](placement.md) | One stretch for each machine, and as many runs for each worker as the links allow. |
-| [moving-blocks](moving-blocks.md) | Blocks move only for a lasting cause, and by a whole commit. |
+| [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
+| [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |
 | [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
@@ -39,7 +52,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 ## The census
 | page | decision |
 | --- | --- |
-| [census-plan](census-plan.md) | A fixed number of rounds, however many blocks an eddy crosses. |
+| [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
 | [gather](gather.md) | The catalog's pieces go straight to the two machines that keep them, and not through a merge. |
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
@@ -50,7 +63,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 ## Testing
 | page | decision |
 | --- | --- |
-| [simulator](simulator.md) | Judge by a serial model and by the disks, never by the protocol's own books. |
+| [simulator](simulator.md) | Judge by a serial model and by the disks, never by the protocol's own account of itself. |
 | [fault-campaigns](fault-campaigns.md) | Faults on real processes in namespaces, and the defects that only they found. |
 | [flaky-tests](flaky-tests.md) | Crowd the tests onto two cores, and bring about a suspected cause before curing it. |
 | [changed-tests](changed-tests.md) | Each change to a fault test is checked by someone else, and several had to be made strict again. |

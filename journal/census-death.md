@@ -1,5 +1,12 @@
 # What a death costs the census
 
+**Problem.** The number that matters most is the time of a census in which a machine dies. The *allowance* for a death is 3 s plus
+a fifth of the undisturbed time. One early run missed it, and we had timed only one way of cutting the grid into blocks.
+
+**Choices.** Lost blocks are loaded before a survivor's own; the census's replay log may grow while memory is spare; and blocks are
+placed by how much sea they have. Each has a section below.
+
+A *cut* such as 16,1,8,8 is the count of blocks along time, depth, y and x. *Desk size* is 16 snapshots, 4.3 GB in all.
 Times are seconds from launch to exit on 8 machines of 1 worker, as the median (worst) of three, on a virtual machine of
 32 AMD EPYC cores that ran nothing else. A machine stops by `SIGSTOP`. "Before" is b8d941b, run in turn with the new code.
 Every catalog equalled the undisturbed one of both versions to the byte.
@@ -21,7 +28,7 @@ an inference. Memory that the host has never given out is slow too: a first run 
 
 It happened again with the new code, and worse. Desk size now needs `--smooth 460` to last 15 s:
 
-| | one after another | its processor time | beside an undisturbed run: adds | processor time over that run's |
+| | runs made one after another | their processor time | made beside an undisturbed run: the death adds | processor time over that run's |
 | --- | --- | --- | --- | --- |
 | undisturbed | 17.2 (20.2) | 130 (143) | | |
 | m5 stops at 40% | 20.6 (22.2) | 145 (146) | | |
@@ -34,11 +41,12 @@ cores waiting. So we ran each death again at the same moment as an undisturbed j
 of about 21). All six then met the allowance, and the extra processor time was little more than the lost work.
 
 ## The floor
-Seven workers must do an eighth of the job, so a death adds a seventh of the undisturbed time. It adds up to 1.5 s more if
-the survivors have nothing to do while it is noticed, which is so only near the end or where ghosts cross machines.
-The benchmark's cut was already near that floor. Of nine other shapes, three kinds were not.
+The seven survivors must also do the dead machine's eighth of the job, so a death adds at least a seventh of the
+undisturbed time. It adds up to 1.5 s more if the survivors have nothing to do while it is noticed, which is so only near
+the end or where ghosts cross machines. The benchmark's cut was already near that floor. Of nine other shapes, three
+kinds were not.
 
-| `--synthetic`, `--smooth`, `--blocks` | stops | before | with the death | now | with the death |
+| `--synthetic`; `--smooth`; `--blocks` | stops | before: undisturbed | before: with the death | now: undisturbed | now: with the death |
 | --- | --- | --- | --- | --- | --- |
 | 320,16,1024,2048; 8; 320,1,8,8 | m0 at 60% | 17.4 (20.4) | 20.2 (21.1) | 14.8 (16.2) | 17.1 (19.6) |
 | 4,16,1024,2048; 600; 4,1,8,8 | m2 at 40% | 8.7 (9.4) | 13.9 (14.9) | 7.2 (7.6) | 8.8 (9.6) |
@@ -48,19 +56,21 @@ The benchmark's cut was already near that floor. Of nine other shapes, three kin
 shared host** of Intel cores.
 
 ## Lost blocks waited their turn (the second row)
-A worker loaded a block only when none could run. So where the dead machine shared a snapshot with one survivor, the other
-six finished their own work before the replay began, and that survivor then did the rest of its own alone. Lost blocks
-are now loaded at once (d6c5c21): 7.5 s against 8.7. On the benchmark's cut this made no difference that we could see.
+A worker loaded a block only when none of those that it had could run. So where the dead machine shared a snapshot with
+one survivor, the other six finished their own work before the replay began, and that survivor then did the rest of its
+own alone. Lost blocks are now loaded at once (d6c5c21): 7.5 s against 8.7. On the benchmark's cut this made no
+difference that we could see.
 
 ## The log filled (the third row)
-A cut that leaves time whole sends 470 MB of ghosts from each worker. The log held 256 MB, so recovery was by rollback.
+A cut that leaves time whole sends 470 MB of ghosts from each worker. Its replay log, which keeps them for a recovery,
+held 256 MB. So recovery was by rollback.
 
 | option | |
 | --- | --- |
-| commit when the log fills | not built: it copies the volume to save on the surface |
+| commit when the log fills | not built: it would copy whole blocks, only to avoid keeping their edges |
 | spill it to the disk | not built: deep smoothing logs 300 MB/s on each worker, more than a disk takes |
 | lift the limit for every job | the hot drill fills it too, and would pay for fresh pages that it now uses again |
-| **lift it for the census** (f8fa468) | its state is too dear to commit, so it has the most to lose |
+| **lift it for the census** (f8fa468) | its state costs too much to commit, so it has the most to lose by a rollback |
 
 `--replay-log MB` sets the limit for any job. Logs may always fill an eighth of the host's memory, and now grow beyond that
 while less than half of it is in use. The price can be high: desk size with `--smooth 292` and cut 1,1,8,8 kept 21 GB of
@@ -85,4 +95,5 @@ inflates nothing. That land costs 0.3 of sea is a guess, which we did not tune.
 - Eight lost blocks on seven workers cost a quarter of the run, not a seventh. Cut finer; the default does.
 - A survivor that stalled on the dead machine gets as many lost blocks as one that ran on.
 - Where a cut splits deflated chunks, every survivor inflates all the chunks that its share touches.
-- Survivors could begin a replay before the verdict. We did not build that: it gains at most 1.5 s, in some runs.
+- Survivors could begin a replay before the silent machine has been declared dead. We did not build that: it gains at
+  most 1.5 s, in some runs.

@@ -1,6 +1,9 @@
 # What a second reader found in the census's input
 
-## Differential tests
+**Problem.** The census reads uncompressed and deflated NetCDF with code of its own, for speed, and had met few kinds of
+file. It must give the catalog of `reference/census.py` for any file, or refuse it.
+
+## Random files against the reference
 A reviewer read the definition against the code, and ran about 470 random cases against the reference:
 one to three files of five formats, with u and v each of its own type, byte order, chunks, filters
 (deflate, shuffle, szip, checksums), fill, `missing_value` and packing; user blocks; partly written
@@ -10,7 +13,7 @@ of its plug-in. Seven cases differed, all with a partly written variable and unl
 | found | now |
 | --- | --- |
 | NetCDF 4.9.0 misreads a variable that stops short of its axes, if an inner one is unlimited | refused; one that is only short of records is left to the library |
-| With fill turned off, a chunk that was never written kept the cells of the chunk read before it | it is land (the reference reads stale memory) |
+| With fill turned off, a chunk that was never written kept the cells of the chunk read before it | it is land (the reference reads stale memory there) |
 | An area outside float32's range became 0 or infinite | it travels as a double: 4 more bytes a row |
 | A regional grid stored as (longitude, latitude) was taken at its word | refused, if both units say so |
 
@@ -31,15 +34,17 @@ complaint is always about the first bad file. Buffers for chunks are also no lon
 | the whole job, 8 workers | 2.56, 2.79, 2.67 | 2.32, 2.39, 2.14 |
 
 ## The catalog's schedule
-Only collectors hold rows, so the sample for `auto` saw values of one byte. Fixing a schedule in the
-census would have thrown away what is measured of the network. So `MergeHints::list_bytes` replaces
-the sample, with a guess of a byte for 32 cells, and the cost model chooses. Between stand-ins it picks
-one level or two, by the probe's figures; we did not time it over a real network.
+At that time the catalog was joined by a merge; it is now [gathered](gather.md). `auto` chooses a merge's schedule from
+a sample of its values. But only one block of each snapshot, its collector, holds rows, so the sample saw values of one
+byte. Fixing a schedule in the census would have thrown away what is measured of the network. So
+`MergeHints::list_bytes` replaces the sample, with a guess of a byte for 32 cells, and the cost model chooses. Between
+stand-ins it picks one level or two, by its timing of the network; we did not time it over a real network.
 
 ## Files like a model's output
-We made seven, all shuffled and deflated, with fill on land, noise, and sea that shrinks with depth. Each ran with the default
-cut and with one that splits its chunks, undisturbed and through a stop and a kill. All catalogs of a file were the same to
-the byte, and the reference agreed with them. Single runs of b8d941b on 4 machines of 4 workers, on a busy shared host:
+We made seven, all shuffled and deflated, with fill on land, noise, and sea that shrinks with depth. Each ran with the
+default cut into blocks and with one that splits the file's chunks, undisturbed and through a stop and a kill. All
+catalogs of a file were the same to the byte, and the reference agreed with them. Single runs of b8d941b on 4 machines
+of 4 workers, on a busy shared host:
 
 | cells | type | chunks | default cut, s | processor, s | other cut | s | processor, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -54,8 +59,10 @@ the byte, and the reference agreed with them. Single runs of b8d941b on 4 machin
 What we could mend was the uneven load: see [census-death](census-death.md). The rest:
 
 - **Inflating is 40%** of the processor time. ISA-L 2.30 was 15 to 23% slower than libdeflate on six files, the real one included.
-- **Unshuffling is 6 to 12%.** We blamed the remainders of short rows, but whole vectors gained nothing: it waits for its stores.
+- **Undoing HDF5's shuffle filter is 6 to 12%.** We blamed the cells left over at the ends of short rows, but using
+  whole vectors for them gained nothing: the loop waits for its writes to memory.
 - **A cut through large chunks** has several workers inflate the same one. Sending the cells instead would be slower on a real
   network. In the last row that also took 3.7 GB for 0.55 GB of input.
 - **A cold cache** costs what the disk takes: 2.6 s for desk size against 0.6, at about 2 GB/s.
-- **One snapshot of 2.8 million eddies** (the noisy file, unsmoothed) took 3.3 s, of which 1.5 were its one collector's.
+- **One snapshot of 2.8 million eddies** (the noisy file, unsmoothed) took 3.3 s, of which 1.5 went to the one block
+  that joins a snapshot's eddies.

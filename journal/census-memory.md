@@ -2,8 +2,9 @@
 
 ## The problem
 The first version (822bab4, "Add the eddy census, its synthetic ocean and its catalog writers") read
-each block into memory. With a 537 MB file cut 4,1,8,8, in one process, reading and packing ghosts
-took 0.55 s, as long as all of the arithmetic. Where did that go? For 512 MiB, on a virtual machine:
+each block into memory. With a 537 MB file cut into 4,1,8,8 blocks (along time, depth, y and x), in one
+process, reading and packing ghosts took 0.55 s, as long as all of the arithmetic. Where did that go?
+For 512 MiB, on a virtual machine:
 
 | | seconds |
 | --- | --- |
@@ -16,21 +17,24 @@ took 0.55 s, as long as all of the arithmetic. Where did that go? For 512 MiB, o
 | the same, each of 8 blocks mapping the rows anew | 0.22 |
 
 ## Huge pages were a wrong guess
-Sixteen processes touching 256 MiB each took 0.17 to 0.19 s with small pages. With huge pages they
-took 0.08 s if another run had just ended, and 0.66 s after eight idle seconds. This machine reports
-free huge pages to its host, which takes them back; we take that to be the cause. A job mostly starts
-on an idle machine, so the census does not ask for them. The cure that works anywhere is to touch less.
-(Workers asked for them for a while, and this held: [worker-speed](worker-speed.md).)
+Sixteen processes touching 256 MiB each took 0.17 to 0.19 s with small pages. With huge pages they took
+0.08 s if another run had just ended, and 0.66 s after eight idle seconds. This machine reports free
+huge pages to its host, which takes them back; we take that to be the cause. A job mostly starts on an
+idle machine, so the census does not ask for them. The cure that works anywhere is to touch less.
+(Workers later asked for them for a while, and [that trial](worker-speed.md#huge-pages-went-out-again)
+confirmed this.)
 
-## What we did
+## The choice: touch less memory
 - **Cells are used where they lie** (ec75dd9, "Read the census's cells where they lie, inflate shared
-  chunks once, and draw a map"). Loading maps a block's rows, which brings them from the disk, and copies
-  only the rim that its neighbors need. After the swap, the sweep unpacks straight from the page cache.
-  Mappings are shared by blocks side by side, and bounded. A synthetic block makes its rim when it loads,
-  and the rest as the sweep goes: so its `read_seconds` counts the rim alone.
+  chunks once, and draw a map"). Loading maps a block's rows, which brings them from the disk, and
+  copies only its rim, the cells that its neighbors need. After the ghost swap, the sweep that smooths
+  and finds W unpacks straight from the page cache. Mappings are shared by blocks side by side, and
+  bounded. A synthetic block makes its rim when it loads, and the rest as the sweep goes: so its
+  `read_seconds` counts the rim alone.
 - Since the file is then read after the load, each snapshot of a block ends by checking its size and time.
-- **Only cells that may be cores are kept**: W and vorticity where W is below a bound on the threshold,
-  which the block's own share of the variance gives. Then only runs, and then only eddies.
+- **Only cells that may be cores are kept**: W and vorticity where W is below a bound on the threshold.
+  The threshold itself needs all blocks, but a block's own share of the variance bounds it. Later only
+  runs of consecutive cores are kept, and then only eddies.
 - **Compressed chunks are inflated once on a worker.** Blocks that share chunks are placed together, and
   the first to load fetches for those that follow it. They stay in the file's encoding. libdeflate and a
   vector unshuffle replace the NetCDF library's filters. With fewer such groups than workers, each worker
@@ -44,6 +48,7 @@ to exercise the swap.
 
 ## Peak memory
 The sum of every process's own peak resident size, mapped file included; `--smooth 8`; at ade3681.
+The allowance is one and a half times the input, and 30 MB for each process.
 
 | input | cut | machines x workers | MB | allowed |
 | --- | --- | --- | --- | --- |
@@ -54,5 +59,5 @@ The sum of every process's own peak resident size, mapped file included; `--smoo
 | the same as 268 MB of int16 | 4,1,8,8 | 2 x 1 | 273 | 552 |
 | the same deflated, 537 MB when inflated | 4,1,8,8 | 4 x 4 | 994 | 1,435 |
 
-For a cut much finer than the smoothing is wide, see census-deep-smoothing.md.
+For a cut much finer than the smoothing is wide, see [census-deep-smoothing](census-deep-smoothing.md).
 Times are from a busy shared host.

@@ -1,12 +1,17 @@
 # Making the census fast
 
+**Problem.** Most of the census's processor time goes to one *sweep* over each slice of the ocean,
+which unpacks u and v, smooths them, and computes the Okubo-Weiss parameter W. Its arithmetic is fixed
+to the bit by the definition, so only the order of the work is free. *Desk size* is 4.3 GB, and a *cut*
+such as 4,1,8,8 counts blocks along time, depth, y and x.
+
 All figures are from a shared host whose 32 cores had a load of 25 to 60, so differences under a tenth
 mean little. Versions were run in turn, with `--smooth 8`.
 
 ## Whole jobs
 Launch to exit, as least, median and worst of five. "First" is the census of 822bab4, "Add the eddy
 census, its synthetic ocean and its catalog writers", on the same engine as c593ed4 beside it. It
-already had the single ghost swap, the fused sweep and run-length labels.
+already had the single ghost swap, all passes in one sweep, and labels for runs of cells rather than for each cell.
 
 | input | machines x workers | first, s | c593ed4, s |
 | --- | --- | --- | --- |
@@ -27,15 +32,16 @@ its memory, while others still load.
 | step | default cut, s | 4,1,8,8, s |
 | --- | --- | --- |
 | first version | 1.42 | 1.80 |
-| no copy of the input (ec75dd9; see census-memory.md) | 0.94 | 1.25 |
-| prefetching, and `vfixupimm` (06cdc02) | 0.86 | 1.03 |
+| no copy of the input (ec75dd9; see [census-memory](census-memory.md)) | 0.94 | 1.25 |
+| prefetching, and `vfixupimm`, an AVX-512 instruction that replaces NaN (06cdc02) | 0.86 | 1.03 |
 | rows of land skipped, cores picked without branches (ade3681) | 0.85 | 0.92 |
 
 ## The sweep
 All passes advance together, a row at a time, each writing over the row that it no longer needs. So
 there are no tiles, no work is done twice, and 19 rows of each component are live. Land is NaN and is
-tested on every pass. A mask made once would be wrong: smoothing 3e38 overflows to NaN, and the
-definition then treats that cell as land. Eight passes of u and v alone, in ns for each cell:
+tested on every pass. We thought that a mask of land made once would be wrong (but see
+[below](#charting-the-coasts)): smoothing 3e38 overflows to NaN, and the definition then treats that
+cell as land. Eight passes of u and v alone, in ns for each cell:
 
 | | rows of 272 | rows of 2,064 |
 | --- | --- | --- |
@@ -58,7 +64,8 @@ unpacking 10%; the rest is mostly page faults, mapping, and comparing snapshots.
 A deflated file spends nearly two thirds of its time loading, which is mostly inflating.
 
 ## Charting the coasts
-Without AVX-512 the test for land was half of a pass, and most cells are far from any. Eight passes of u and v over the
+Without AVX-512 the test for land was half of a pass, and most cells are far from any. So we tried a *chart*, which
+marks each group of columns as all sea, all land or coast. Eight passes of u and v over the
 synthetic ocean's coasts, in ns for each cell, in a loop of their own on a busy shared host (median of 21):
 
 | | AVX2, rows of 288 | AVX-512, 288 | AVX-512, 1,024 | AVX-512, 288, 17 passes |

@@ -1,11 +1,18 @@
 # Fault tests that were changed
 
-A reviewer who had not made a change checked that it left the test as strict. These are the changes up to b8d941b;
+**Problem.** When a fault test fails, the easy cure is to loosen it. So our rule is to fix the system; and if the test itself
+was wrong, a reviewer who did not change it checks that the new one is as strict. This page keeps those verdicts.
+
+Most rows are about [the simulator](simulator.md). Its checkers *excuse* some outcomes that no system could avoid, such as a result
+with one copy when only one disk works, and an excuse that is too wide hides bugs. Its *model* is a serial run of the same job, and
+its *operator* repairs machines when a job stays paused.
+
+These are the changes up to b8d941b;
 [the audit](../docs/audit.md#tests-that-others-had-changed) has the later ones.
 
 | change | was the test wrong? | is the new one as strict? |
 | --- | --- | --- |
-| kill during compaction: kept blobs among dead ones | yes, they never moved | stricter |
+| the store's test of a kill during compaction: the blobs that it keeps now lie among dead ones | yes, compaction never had to move them | stricter |
 | the store's lock: the grandchild leaves by `_exit` | yes, it joined a thread that it did not have | yes |
 | Python: the job says that it is in round 30 | yes, status lags while a callback blocks | yes, and the kill comes later |
 | cluster: older certificates, two rules for cuts, resets let through, the paced worker's wait | yes | yes |
@@ -20,7 +27,7 @@ A reviewer who had not made a change checked that it left the test as strict. Th
 | a result's second copy is not asked for behind a cut, once a disk has been full (357eaf2) | yes, only a disk within reach is promised | no, a disk that was full long ago excused it; now only while one is full |
 | bad copies: the old disk is older than a whole merge (1fbdc2e) | yes. In 48 runs of the old steps, the 24 with both commits in one merge went on from that disk, each to the right catalog | yes, it asserts the same |
 | the model's `conclude` phase (9b2bfc0) | no, it lacked scans and spread arrays | stricter: their last callbacks must find the model's state, in the model's round |
-| the checker of leads skips redistributions (9b2bfc0) | it would have thrown, as they have no links | yes, none was simulated before. Their messages are checked, but not how far a block runs ahead in one |
+| the checker of how far blocks run ahead skips redistributions (9b2bfc0) | it would have thrown, as they have no links | yes, none was simulated before. Their messages are checked, but not how far a block runs ahead in one |
 | changed input: the census's own message will do (7f26aa3) | yes, the census may notice first | yes: still status 2 and no catalog, and a new test demands the library's message of a job that does not look |
 | a one-copy result whose swap lands late is judged by when it was sent (96655c6, cbf35e0) | yes, a swap cannot be called back | not at first, as a disk that filled after the sending excused it; yes since cbf35e0 |
 | the same excuse, narrowed to while a disk is full (941a75f) | it was too lax | stricter: a disk counts as full only after a full-disk fault, so every result that it excuses was excused before |
@@ -28,8 +35,9 @@ A reviewer who had not made a change checked that it left the test as strict. Th
 
 ## The judge's measure of a stall (3afaec6)
 
-In [the audit](../docs/audit.md) of 1d62e9b one job got no further for 62 s, where the judge allows 45. The measure was then changed, and a
-reviewer who had not changed it checked it. The limit, the faults and the seed are as they were.
+The *judge* is the program that passes or fails a run of [the audit](../docs/audit.md), and a *stall* is a time in which a job
+gets no further than it has been. In the audit of 1d62e9b one job stalled for 62 s, where the judge allows 45. The measure was
+then changed, and a reviewer who had not changed it checked it. The limit, the faults and the seed are as they were.
 
 **Was the test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic. The design
 demands a rollback then, and no commit before round 40; progress is promised only once faults "end, or hold still". Between 11 s and 62 s

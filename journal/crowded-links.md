@@ -13,7 +13,7 @@ merges. It is two failures, and the depth of the queue decides which.
   every retry for 3 s, and their workers report a cut.
 
 ## Options
-Only the last was built; the others failed on paper.
+*Lag* is how long the packets that do arrive are taking. Only the last was built; the others failed on paper.
 
 | option | why not |
 | --- | --- |
@@ -37,7 +37,8 @@ changes. Beyond that, the 1.5 s of silence grows by twice the excess, and the ot
 whole job's, because after an eviction the crowd moves to another machine.
 
 ## Results
-Seconds, and in brackets the evictions, on a busy shared host; one run each, stopped at 50 s. The bytes alone need 15 s
+Seconds, and in brackets the evictions, on a busy shared host; one run each, stopped at 50 s. BBR and CUBIC are
+TCP's two usual kinds of congestion control. The bytes alone need 15 s
 at 100 Mbit/s and 19 s at 10.
 
 | link and packet | queue | before, BBR | before, CUBIC | after, BBR | after, CUBIC |
@@ -48,8 +49,9 @@ at 100 Mbit/s and 19 s at 10.
 | 10 Mbit/s, 1.5 kB | 16 MiB | stopped (13) | stopped (2) | 21.0 (0) | 20.5 (0) |
 | | 100 kB | stopped (7) | stopped (6) | 26.6 (0) | 21.5 (0) |
 
-Those are the times at 6d95d7b. With the rule of the backlog (378b6c3) they were 16 to 31 s, with no eviction and one change of coordinator.
-With a short queue we put the time over the minimum down to TCP's own backing off.
+Those are the times at 6d95d7b. Once starving counted only while bulk traffic is backed up (378b6c3), they were 16 to
+31 s, with no eviction and one change of coordinator. With a short queue we put the time over the minimum down to TCP's
+own backing off.
 
 **On the 32 separate machines** (9dffc6e) the job that never ended took 19, 25 and 27 s for two merges, and one of 16 MiB
 values took 103 s, of which the bytes need 84. One run of the four still made two evictions, with the coordinator as the receiver:

@@ -4,15 +4,16 @@
 had written none of it set out to break those. Six of the seven defects below lay in that part. None gave a wrong answer: they
 hung the job, lost its output, kept a machine away or misled the operator. All figures are from a busy shared host.
 
-## The harness
+## The choice: machines made of namespaces
 
 - **Namespaces without names.** Each machine has its own network, mounts and steady clock, held by a process that reads a pipe from the
   test. With `ip netns add`, a killed test would leave them behind. Every machine's disk is a small tmpfs at the same path, so none can
   read another's store, and filling it is easy. The price is that syncs are free; stand-in machines use the real disk.
-- **Landing a fault in mid-job.** The census of a test takes a tenth of a second. A larger one would cost minutes and still be a race. So a
-  preloaded library rations the sends between workers, and a test grants more only while it waits for progress. The programs are the
-  real ones. The same library delays or holds syncs, which puts a death inside a commit for certain, and moves the wall clock.
-  We did not try a throttle on the block device: it slows everyone who shares it, and cannot hold one sync.
+- **Landing a fault in mid-job.** The census of a test takes a tenth of a second. A larger one would cost minutes and still be a
+  race. So a preloaded library (`tests/cluster/shim.cpp`) *rations* the sends between workers, and a test grants more only while
+  it waits for progress. The programs are the real ones. The same library delays or holds syncs, which puts a death inside a
+  commit for certain, and moves the wall clock. We did not try a throttle on the block device: it slows everyone who shares it,
+  and cannot hold one sync.
 - **Recovery hides crashes.** A worker that breaks an invariant is replaced, and the answer is right. So the tests also fail on any
   death that they did not cause.
 
@@ -32,22 +33,24 @@ Findings 1 to 5 and 7 were guessed from the code, and each was seen to fail befo
 
 - The first campaign hung twice on "the ledger does not answer". A clock had jumped back to before etcd's certificates were made. That
   is TLS doing its work, so it is now a stated assumption and the test's certificates are older; but the job now says why (16cbb57).
-- Under the address sanitizer, 5 of the first 50 or so jobs on stand-in machines hung, one before any fault. The one hang that we caught
-  alive was a worker waiting for a lock in the sanitizer's allocator, held by another thread of its node at the fork. With a16e8be, the same
-  seeds pass. Nodes still fork while they have threads, which relies on the allocator being ready for it, as glibc's is.
+- Under the address sanitizer, 5 of the first 50 or so jobs on stand-in machines hung, one before any fault. The one hang that we
+  caught alive was a worker waiting for a lock in the sanitizer's allocator, held by another thread of its node at the fork. With
+  a16e8be, the same seeds pass; [a newer sanitizer](processes.md#what-failed) has since replaced that cure. Nodes still fork while
+  they have threads, which relies on the allocator being ready for it, as glibc's is.
 
 ## Where the tests were wrong
 
 - A cut meant for workers alone cut everything: nft 1.0.6 seems to merge `sport != 7000 dport != 7000` into one comparison. The answers were
   right. Only the check of the *reason* for the eviction showed it.
 - The rule for resets also swallowed the resets, and so was one more silent cut.
-- A refused send kept a worker inside its event loop, so it never reported, and a pause was never named.
+- A refused send kept a worker inside its event loop, so it never reported, and a pause was never named. (The rationing refuses sends.)
 
 ## The campaigns
 
-`tests/soak/faults.sh` runs jobs of 3 to 5 machines, with up to three faults at once, lasting 0.1 to 8 s. It checks every answer, that
-`committed_round` never falls, that the job ends once the faults do, and that a pause stands only if every holder's disk was ruined.
-`faults_stand_ins.sh` strikes unrationed jobs at random moments. A seed fixes the dice but not the timing, so it does not replay exactly.
+A campaign strikes many jobs with random faults. `tests/soak/faults.sh` runs jobs of 3 to 5 machines, with up to three faults at
+once, lasting 0.1 to 8 s. It checks every answer, that `committed_round` never falls, that the job ends once the faults do, and
+that a pause stands only if every holder's disk was ruined. `faults_stand_ins.sh` strikes unrationed jobs at random moments. A
+seed fixes the dice but not the timing, so it does not replay exactly.
 
 | run | faults | jobs | failed |
 | --- | --- | --- | --- |
@@ -62,7 +65,7 @@ Findings 1 to 5 and 7 were guessed from the code, and each was seen to fail befo
 
 The 676 were:
 
-| | |
+| kind | count |
 | --- | --- |
 | deaths | 34 silent, 23 kills, 16 of two machines, 26 of everything, 27 of a worker |
 | pauses | 34 of a machine, 30 of a node alone, 30 of a worker |

@@ -1,9 +1,10 @@
 # What tripped a first user
 
-A reviewer who had read only the README and `docs/` installed Blockwork and wrote two new jobs: drifters that move between blocks
-(C++, with its own CMake project), and the distance from the coast in a real altimetry file, written to Zarr (Python). Both ran as
-first written. Both matched a serial calculation, after `kill -9` of the coordinator's machine and after Ctrl-C and `resume`.
-The reviewer then made about 40 mistakes on purpose.
+**Problem.** Those who wrote Blockwork could not see what would trip an analyst. So a reviewer who had read only the README and
+`docs/` installed Blockwork and wrote two new jobs: drifters that move between blocks (C++, with its own CMake project), and the
+distance from the coast in a real altimetry file, written to Zarr (Python). Both ran as first written. Both matched a serial
+calculation, after `kill -9` of the coordinator's machine and after Ctrl-C and `resume`. The reviewer then made about 40 mistakes
+on purpose.
 
 ## Bugs
 | seen | cause |
@@ -34,8 +35,9 @@ nothing and `load(dataset)` say what is wrong. The documents lacked `CMAKE_PREFI
 cores, and what the progress lines mean.
 
 ## The persistence example
-`--check` called it not associative. Its list is now sorted, and its bound on a tree's size is checked in `prune` rather than carried
-in the value. Joins of equal height are ordered by the grid edge that they came from, since the order of ties decides which nodes stay.
+`--check` called the merge of `examples/persistence.cpp` not associative. Its list is now sorted, and its bound on a tree's size
+is checked in `prune` rather than carried in the value. Joins of equal height are ordered by the grid edge that they came from,
+since the order of ties decides which nodes stay.
 
 ## Left as it is
 - A `combine` of `int` for values of `double` truncates them, as C++ does anywhere. A copy is not noticed in every callback that has
@@ -44,3 +46,5 @@ in the value. Joins of equal height are ordered by the grid edge that they came 
 - A script that never calls `run` ends in silence. Each run without `--dir` leaves a directory.
 - `status` of a finished job shows its machines as alive. The last progress line once said round 194 of a job that ended in 203.
 - `write_zarr` cannot set attributes such as units. There is no `blockwork --version`.
+
+Since then `--version` has been added, and `status` shows the machines of a finished job as "ended".

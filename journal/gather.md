@@ -1,7 +1,8 @@
 # The catalog is gathered, not merged
 
 ## The problem
-On [256 machines](scale.md) a census spent 4.1 of its 8.9 s after the analysis, in three steps that ran one after another
+The *catalog* is the census's output, with a row for each eddy. On [256 machines](scale.md) a census spent 4.1 of its 8.9 s in its
+*tail*, after the analysis, in three steps that ran one after another
 on one machine: the merge of 90 MB (1.5 s), its second copy (1.2 s), and printing 388 MB (1.4 s). If that machine died in
 the first two, both were done again, and such a death added up to 7 s.
 
@@ -9,9 +10,10 @@ A merge is the wrong tool for a list that only the launcher reads. Each level se
 larger value and logs it for replay, and nothing can be saved until the root has the last byte.
 
 ## The options
-Only the first two were built. The figures for the others are arithmetic.
+A *piece* is one block's rows, and the *holders* are the two machines that keep the result. Only the first two options were
+built. The figures for the others are arithmetic.
 
-| | after the analysis | a death in the tail | |
+| option | the tail is | a death in the tail | verdict |
 | --- | --- | --- | --- |
 | merge, with one level across machines (`--schedule 1024,64`) | copy and printing as before | does it all again | measured before: no gain that showed |
 | **both holders fetch the pieces from their makers** | one fetch, then printing | keeps what was fetched | chosen (6002dd7, "Gather a long list in pieces…") |
@@ -24,15 +26,15 @@ all the others gone. With spread pieces, hundreds of machines would have to stay
 or a cut would then meet a job with no coordinator. That is a second recovery protocol. What it buys is overlap, and on
 one core there is none to be had: receiving and printing both wait for the processor. The disks take 388 MB in 0.13 to 0.6 s.
 
-**Why no mode in which all write.** The single file has to work without a shared file system, so that would be a second
-way beside this one, and we had no parallel file system to time it on. The column `to_pieces` of the timings is the most that
-it could give: the moment at which the last piece exists.
+**Why no mode in which all write.** The single file has to work without a shared file system, so that would be a second way
+beside this one, and we had no parallel file system to time it on. The column `to_pieces` of [the
+timings](../bench/scale/README.md) is the most that it could give: the moment at which the last piece exists.
 
 ## How it works
-`job.gather` gives each block a **piece**. A machine whose blocks have all finished syncs its pieces under one manifest,
-as it would a part of a commit. The coordinator has the root's machine and one other fetch all those manifests, 24 MB at a
-time, beginning with the machines that finish first. The job ends, as before, when two machines hold everything.
-There is no new message between nodes, and no new state in the ledger but the list of manifests.
+`job.gather` gives each block a **piece**. A machine whose blocks have all finished syncs its pieces under one manifest, as
+it would a part of a commit. The coordinator has the machine of the root (the block at which merges end) and one other fetch
+all those manifests, 24 MB at a time, beginning with the machines that finish first. The job ends, as before, when two
+machines hold everything. There is no new message between nodes, and no new state in the ledger but the list of manifests.
 
 - **Fetched pieces outlast a replay.** They are named by their hashes, so what is made again is not sent again.
 - **A spare.** From five machines on, three fetch and the first two count. The quickest writes: processors here differ by a factor of two.
@@ -62,7 +64,8 @@ programs differed only in this change and ran in turn, five times each:
 | noise with 5.2 million eddies, 532 MB of text | 2.51 (2.19 to 2.68) | 1.15 (0.94 to 1.24) |
 
 ## What failed
-- **We took the disk for the limit,** from design.md's 240 to 310 MB/s, and nearly built the draft for that reason. `dd` said otherwise.
+- **We took the disk for the limit,** from an early measurement of 240 to 310 MB/s, and nearly built the draft for that
+  reason. `dd` said otherwise.
 - **Quicker digits made the whole slower at first:** 1.1 s against 0.8 s for 5.2 million rows on a busy host, with batches of half
   the size. The one thread that unpacked and wrote was the limit, not the printing. With pages it took 0.35 s.
 - **The rounding was not vectorized** until its range check was done on the bits.

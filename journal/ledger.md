@@ -1,7 +1,13 @@
 # The two ledgers
 
-**Problem.** All safety rests on one compare-and-swap. It must take no lock, answer or give up within 2 s,
-and never go back in time unnoticed. A trivial job makes about four swaps and should end in 0.3 s.
+**Problem.** The ledger holds a job's *record*: its members, its placement and its last commit. All safety
+rests on the *swap*, a write that fails if another has come first (compare-and-swap). It must take no lock,
+answer or give up within 2 s, and never go back in time unnoticed. A trivial job makes about four swaps and
+should end in 0.3 s.
+
+**Choice.** Two kinds behind one interface. In a directory, a swap makes the next numbered file with `link`,
+which fails if the name exists. In etcd it is a transaction. Each also keeps the *pulse*, the coordinator's
+sign of life, which is written without comparing.
 
 Times are from `bench/storage`, on a busy shared host (load 3 to 9 on 32 cores unless said), in ms.
 
@@ -27,7 +33,8 @@ swap, and a fourth thread completes whatever hangs. It cannot cancel a system ca
   documented behaviour. **They have not been run on NFS.**
 
 ## etcd
-**Short tries.** Time to the next successful swap when the members are killed in turn, 18 kills, load 26:
+**Short tries.** A request that is sent as a member dies may hang. Time to the next successful swap when the
+members are killed in turn, 18 kills, load 26:
 
 | one try may take | median | most |
 | --- | --- | --- |
@@ -50,14 +57,16 @@ certificate without a common name would stop it; it does not. Our members log er
 **Quota.** With 25 records of 100 kB and 25 pulses a second, and compaction every 10 s, the database was 61 MB
 after 20 s and 75 MB after 60 s, by when 150 MB had been written. Longer runs were not measured.
 
-## When may a member come back?
-Replacing every member that dies is simplest, and trusts no disk. But it needs a quorum, so two deaths would end
-the job, and it takes about 6 s (etcd refuses `member add` until the others have been connected for 5 s). So a
-member restarts on its disk if we can vouch for it, and is replaced otherwise:
+## When may an etcd member come back?
+A member that returns with an old or empty disk can make etcd forget writes. This is about the three members
+that `--ledger etcd` starts. Replacing every member that dies is simplest, and trusts no disk. But it needs a
+quorum, so two deaths would end the job, and it takes about 6 s (etcd refuses `member add` until the others
+have been connected for 5 s). So a member restarts on its disk if we can vouch for it, and is replaced
+otherwise:
 
 - Its log directory has the same inode and birth time. This is saved, so it holds across a resume.
-- Its log reaches as far as it did at the last `tend`. This is not saved: after a loss of power it could name
-  writes that were never synced, and condemn all three disks.
+- Its log reaches as far as it did at the launcher's last regular look (`EtcdCluster::tend`). This is not
+  saved: after a loss of power it could name writes that were never synced, and condemn all three disks.
 - It has not exited twice in a row by itself, as etcd does when it finds a bad checksum.
 
 A new member gets a new peer port, so etcd's own list says which step of a replacement is next, whatever was

@@ -1,11 +1,15 @@
 # How `auto` chooses a schedule
 
 ## The problem
+A merge combines values in groups, level by level, and its *schedule* is the group size at each: 4,8 is groups
+of 4 and then one of 8. A level of a merge of arrays may also be [*split*](radix-k.md), each member combining
+one slice. `--schedule auto` has to choose.
+
 The best group size moves with the value and the network. Among 32 machines at 100 Mbit/s, one receiver
 takes six times as long as pairs for 2 MiB, and is as quick as anything for 64 B. The first rule (groups
 of 8, or 4 above 1 MiB) could not know that.
 
-## The model (`src/layout/cost_model.cpp`)
+## The choice: a model (`src/layout/cost_model.cpp`)
 A merge costs the sum of its rounds, and a round what its busiest worker pays:
 
     latency + a first packet + further peers x cost of a message + bytes / min(peers x one stream, intake)
@@ -13,30 +17,33 @@ A merge costs the sum of its rounds, and a round what its busiest worker pays:
 
 Which letters cross workers or machines follows from how many of each a run of blocks touches, in the
 declared order and the present placement. A shortest path over the doublings gives the best power-of-two
-schedule, once for each level at which splitting might begin. The same terms choose the fan-out for
-handing back, where a large result flows in chunks of 128 KiB.
+schedule, once for each level at which splitting might begin. The same terms choose the *fan-out* for
+handing the result back: how many machines each passes it on to. There a large result flows in chunks of 128 KiB.
 
-Two bandwidths are needed. In the plain-socket figures of the design, pairs moved 65 MiB/s and one
+Two bandwidths are needed. In our first measurements, on plain sockets, pairs moved 65 MiB/s and one
 receiver 233, and no single number makes groups of 4 beat both.
 
-**What is measured.** The first worker to reach a merge reports the values' size, and times a pair that
-the merge will combine anyway. (With one block on each worker there is none: growth is taken as 1 and the
-time guessed.) The coordinator times empty echoes from one node and from 16 as the job starts, beside the
-loading. Only for a result of 16 KiB or more does it ask for large ones, from four nodes and then from one.
-`src/layout/soundings.cpp` reads them. Speeds inside a machine are constants, and so are latency and the
-cost of a message between stand-ins, where a small merge waits for no echo.
+**What is measured.** The first worker to reach a merge reports the values' size, and times a pair that the
+merge will combine anyway. (With one block on each worker there is none: growth is taken as 1 and the time
+guessed.) The coordinator times *echoes*, which are replies of a size that it asks for: empty ones from one node
+and from 16 as the job starts, beside the loading. Only for a result of 16 KiB or more does it ask for large
+ones, from four nodes and then from one. `src/layout/soundings.cpp` reads them. Speeds inside a machine are
+constants, and so are latency and the cost of a message between stand-ins, where a small merge waits for no
+echo.
 
 In a split round messages cost five times as much, and overlap with the wire. Splitting must promise a
 gain of 10% to be chosen. On a slow link it is [throttled](radix-k.md#on-a-slow-link).
 
 ## On 32 separate machines
-Virtual machines of one core (AMD EPYC, TCP with BBR, packets of 60 kB), one block on each, arrays gathered,
-and etcd on another. Traffic goes through tunnels that use the same core. **Speeds vary between machines by
-up to a factor of two, and between runs.** "Far" adds 20 ms each way; "capped" is 100 Mbit/s each way.
-`merge_bench` checked every answer, and no job made a recovery. These are three runs of the model at 660fd93.
-A run takes the median of 9 to 96 merges for each way (2 or 3 for unsplit rivals at 2 MiB and capped 64 KiB);
-times are the medians of the runs, in ms. Ratios are `auto` over that run's best fixed way: median / worst,
-target 1.1. Rivals that earlier runs had shown to be far behind were left out; [`timings.csv`](../bench/merges/timings.csv) has all that ran.
+Virtual machines of one core (AMD EPYC, TCP with BBR, packets of 60 kB), one block on each, arrays gathered, and
+etcd on another. Traffic goes through tunnels that use the same core. **Speeds vary between machines by up to a
+factor of two, and between runs.** "Far" adds 20 ms each way; "capped" is 100 Mbit/s each way. `merge_bench`
+checked every answer, and no job made a recovery. These are three runs of the model at 660fd93. A *way* is a
+schedule, split or not. A run takes the median of 9 to 96 merges for each way (2 or 3 for unsplit rivals at
+2 MiB and capped 64 KiB); times are the medians of the runs, in ms. Ratios are `auto` over that run's best fixed
+way: median / worst, target 1.1. "Before" is that ratio for an earlier version of the model, and "if none may
+split" is it with splitting forbidden to all. Rivals that earlier runs had shown to be far behind were left out;
+[`timings.csv`](../bench/merges/timings.csv) has all that ran.
 
 | | value | auto | best fixed | ratio | before | if none may split | pairwise | one receiver |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -65,7 +72,8 @@ two needless recoveries, and took 11 to 12 s a merge where the wire needs 5.2. W
 ## Its errors
 ![predicted against measured](merge-cost-model.png)
 
-Predicted over measured, for every way and run above but the spread ones: the median, and the 10th to the 90th percentile.
+Predicted over measured, for every way and run above, except those that leave the result spread over the blocks:
+the median, and the 10th to the 90th percentile.
 
 | | not split | split |
 | --- | --- | --- |
@@ -77,7 +85,7 @@ The four points far above the line are one job of the twelve far ones that neede
 instead of 200, as slow start would make it. Such a reading would make 64 KiB take a level too many.
 
 ## What the echoes really said
-We logged the arrival of each one. Times are in ms.
+A *volley* is several echoes asked for at once. We logged the arrival of each one. Times are in ms.
 
 | network | echoes | arrived at | the old reading | now |
 | --- | --- | --- | --- | --- |
@@ -106,9 +114,11 @@ schedule, TCP's congestion control or the commits; we suspect the host's limit o
 A long trial would help only a loop of hundreds of merges, and would put more state into replay.
 
 ## Values that grow
-For the census's catalog on 256 machines `auto` chose 4,512,2,2,2,2,2, and 1024,64 was 0.6 s faster. The model charged a wide
-level for holding its values at once, which a list must do anyway, and charged nothing for writing the list anew at
-each level. With both mended, `blockwork plan` gives 4,256,64 or 1024,64 for such a list. That was not timed again: the catalog is now gathered in pieces.
+A joined list grows at each level, where a sum does not. For the census's catalog on 256 machines `auto` chose
+4,512,2,2,2,2,2, and 1024,64 was 0.6 s faster. The model charged a wide level for holding its values at once,
+which a list must do anyway, and charged nothing for writing the list anew at each level. With both mended,
+`blockwork plan` gives 4,256,64 or 1024,64 for such a list. That was not timed again: the catalog is now
+gathered in pieces.
 
 ## On one idle host
 On 16 stand-in machines `auto` is within 7% of the best fixed way in each of three runs: see [results](results.md). It predicted

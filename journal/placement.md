@@ -1,9 +1,12 @@
 # Where blocks go first, and where lost ones go
 
 ## The problem
-A placement has to keep links inside workers, spread a hot region that nobody announced, and be
+A placement says which worker holds each block, as a list of *runs*: ranges of consecutive block
+ids. It has to keep links inside workers, spread a hot (costly) region that nobody announced, and be
 small, since it is in every ledger record. These pull against each other through one number: the
-runs that each worker gets. Machines always get one stretch each, by weight.
+runs that each worker gets. Machines always get one range each, by weight, whose runs are dealt to
+their workers in turn; one turn through all of them is a *lap*. HEAVY, FINE and the hot loads are
+[drills](../bench/README.md#the-drills).
 
 ## Runs for each worker
 Counted from the placement, not timed. The first two columns are the drill's 16x16x16 blocks on 4
@@ -37,12 +40,12 @@ cb5cb32, d38e0e9 and 4876249, in seconds, on several hosts.
 
 ![Seconds against runs for each worker](placement.png)
 
-No one number suits all, so `place` now counts the links of the plan's exchanges that would leave a
-worker with 1, 2, 4 and 8 runs. It takes the most runs that cut at most a quarter of the links and
-512 for each worker, or else at most 1.25 times the fewest. That gave 8 for 16x16x16 blocks and 1
-for FINE. The limits were fitted to these drills, and we have no other timed load to confirm them
-by, except that the synthetic census also likes few runs: 0.63 s and 950 MB with 1, 0.64 s and
-1,055 MB with 4, 0.69 s and 1,190 MB with 8. A plan with no exchange keeps 4.
+**The choice.** No one number suits all, so `place` now counts the links of the plan's exchanges
+that would leave a worker with 1, 2, 4 and 8 runs. It takes the most runs that cut at most a quarter
+of the links and 512 for each worker, or else at most 1.25 times the fewest. That gave 8 for
+16x16x16 blocks and 1 for FINE. The limits were fitted to these drills, and we have no other timed
+load to confirm them by, except that the synthetic census also likes few runs: 0.63 s and 950 MB
+with 1, 0.64 s and 1,055 MB with 4, 0.69 s and 1,190 MB with 8. A plan with no exchange keeps 4.
 
 As plain structs a run takes 16 bytes, and etcd takes 1.5 MiB at most. Packed it takes 2: a size and
 a slot, with the machine and epoch only where they change. Gaps and overlaps cannot be expressed.
@@ -69,6 +72,6 @@ This was reasoned, not measured. When one of M machines restarts empty, giving i
 back evens the loads but makes the replay, which everyone waits for, M times as long as an even
 spread does. An even spread leaves the others only 1/M more to do. So every worker takes one block
 before any takes two, the least loaded first, and an idle one takes at most 1.5 times as many as the
-busiest.
+busiest. (Later, lost blocks were confined to 32 machines: see [scale](scale.md#what-was-in-the-way).)
 
 At 65,536 blocks on 4,096 workers, on a busy shared host, `place` took 0.8 ms and `spread` 2.1 ms.

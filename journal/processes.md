@@ -1,22 +1,25 @@
 # Launchers, nodes and workers as processes
 
+**Problem.** A job has a *launcher*, which the user starts; a *node* on each machine; and *workers* under each node. They must
+start in a fraction of a second, behave alike on stand-in and real machines, notice a worker that has stopped, and leave nothing
+running when the launcher ends. These choices were reasoned; the result is measured below.
+
+## Choices
 **One launcher for both ways to run.** With `--machines M` it forks M nodes; under `blockwork node` it forks one. Checks,
-progress, signals and delivery are then the same code, and a node's heartbeats never wait for a terminal or for `finish`.
+progress, signals and writing the output are then the same code, and a node's heartbeats never wait for a terminal or for the
+job's `finish` function.
 
 **One process group.** A group for each machine would make it easy to kill, but Ctrl-Z, and a scheduler that stops a
 group, would then miss the workers. Instead everything dies with its parent (`PR_SET_PDEATHSIG`), nodes write their
 workers' pids into shared memory, and the launcher adopts the orphans and waits for them, after it has written the output.
 
-**A stopped worker.** A thread in each worker bumps a shared counter four times a second. The node measures stillness in
-its own ticks, so a pause of the whole machine adds nothing. After 1.5 s it asks `/proc`: a stopped thread is a lost
-worker, a runnable one is only starved. Where workers outnumber cores they also lower their own priority.
+**A stopped worker.** A thread in each worker bumps a shared counter four times a second. The node measures how long it has stood
+still in the node's own ticks, so a pause of the whole machine adds nothing. After 1.5 s it asks `/proc`: a stopped thread is a lost
+worker, and a runnable one is only waiting for a core. Where workers outnumber cores they also lower their own priority.
 
 **Hitting one round in a test.** Polling status cannot hit a round that lasts a millisecond. `--kill m1@5` is carried out
 by whichever worker first reaches round 5, before it runs the round, so `tests/cluster/test_drill.py` destroys a machine
 in each round in turn.
-
-**What failed.** SIGTERM with `--commit 100000` saved nothing: the cut after round 100,000 had been announced at the start,
-and a generation has only one. The coordinator now drops such a cut with a new generation, and asks for an urgent one.
 
 ## Measured, on a busy shared host of 32 cores
 - Launch to exit of `drill --rounds 1`, 11 runs at a load average of 40: 1 machine of 32 workers, median 0.12 s (worst
@@ -25,7 +28,12 @@ and a generation has only one. The coordinator now drops such a cut with a new g
   --kill m7@25`: the reference's answer in 70 s, one run. Nobody was evicted for being slow, but the coordinator's role
   changed hands once without cause, the directory ledger often missed its deadline, and 1,621 transfers timed out. Replay
   logs outgrew their 4 MB each, so recovery fell back to rollback. The kernel took 11 of the 18 minutes of processor time.
+  [Later runs](scale.md#256-stand-ins-on-one-host) did better.
 - Two messages of 4.4 GB between two machines gave the reference's answer.
+
+## What failed
+**SIGTERM with `--commit 100000` saved nothing.** The coordinator had announced at the start that the next commit would follow round
+100,000, and only one can be open at a time. It now withdraws such an announcement, and asks for a commit at the next round.
 
 **Forking under a sanitizer.** A node has threads for its store and ledger, and forks workers. The C library locks its
 allocator around a fork, but the address sanitizer of GCC 12 does not: about 2% of sanitized jobs hung, with a worker

@@ -1,5 +1,9 @@
 # The Python layer
 
+**Problem.** Analysts write Python. Their jobs should run on the same engine at little extra cost,
+from a script or a notebook, and be as right through a death as a C++ job is. Each section below is
+one choice.
+
 Unless said, figures are from a 32-core host that was shared and busy (load 30 to 90). Python 3.11, NumPy 2.4.
 
 ## What it costs
@@ -35,7 +39,8 @@ keeps freed memory, so that page faults on temporaries cannot hide our cost.
 **On an idle host the aim is missed** (12d327c; the machine is B of [results](results.md)). In three pairs
 the job took 4.30 s (worst 4.90) and the bare loop 3.68 s (worst 4.91): +16.9%. The time outside the
 stencil was 13.7% of the time inside it, and 14.4% at worst. The stencil is about twice as fast there,
-so the same overhead weighs more; we have not profiled it.
+so the same overhead weighs more; we have not profiled it. On an idle Intel host (3b19ade) it was later
+met, at +5.6%.
 
 65,536 tiny blocks, ten swaps and a killed machine took 2.6 s on eight workers.
 
@@ -65,15 +70,16 @@ OpenBLAS's new threads spinning, so it is now lifted when the run ends (not time
 The first plan was protocol 5 with out-of-band buffers and nothing else. It has two faults.
 
 - **Equal values give different bytes.** Pickle refers back to objects it has seen, and a restored
-  state has its own copies of strings and dtypes. `[state, {"cells": array}]` pickled differently before
-  and after a restore, which would turn every such replay into a rollback. `Pickler.fast` would mend
-  that, but it breaks cycles and silently separates shared objects.
+  state has its own copies of strings and dtypes. `[state, {"cells": array}]` pickled differently
+  before and after a restore, and replay compares messages by their bytes. So every such replay would
+  turn into a rollback. `Pickler.fast` would mend that, but it breaks cycles and silently separates
+  shared objects.
 - **An array and its view come back as two arrays.** `tile.inner = tile.heat[1:-1, 1:-1]` is natural
   NumPy, and would give a wrong answer only in the run in which a machine died.
 
-So `_pickling.py` takes arrays, strings and sets out through `persistent_id`, and saves overlapping
-arrays of a state as one span. Arrays are still copied once in each direction. The price falls on
-values made of many small objects:
+So `python/blockwork/_pickling.py` takes arrays, strings and sets out through `persistent_id`, and
+saves overlapping arrays of a state as one span. Arrays are still copied once in each direction. The
+price falls on values made of many small objects:
 
 | to pickle, µs | plain | ours |
 | --- | --- | --- |

@@ -1,10 +1,12 @@
 # Radix-k, scans and redistribution
 
 ## The problem
-A tree that sends whole values keeps most machines idle: at the last level one of them takes in
-everything. Plain sockets had shown that splitting a 4 MiB value is 3.4 times as fast. It had to work
-for any block count and order, give the bits of the one fixed binary tree, and add nothing to the
-protocol, so that commits and replay cover it as they are.
+A merge whose tree sends whole values keeps most machines idle: at the last level one of them takes in
+everything. In *radix-k* (Peterka et al. 2009) the value is *split*: each member of a group combines one
+piece of it. At the end the pieces are *gathered* on one block, or left *spread* over all. A trial on
+plain sockets had shown that splitting a 4 MiB value is 3.4 times as fast. It had to work for any block
+count and order, give the same floating-point bits as an unsplit merge (which always combines along one
+fixed binary tree), and add nothing to the protocol, so that commits and replay cover it as they are.
 
 ## What can be split
 Two interfaces were weighed, on paper: any type with `split` and `join` callbacks, or arrays of plain
@@ -27,14 +29,16 @@ The price, by counting: after the first split level a holder seldom keeps part o
 sends 1.5 values in all with groups of 2 where the textbook sends 1, and 1.02 with groups of 8.
 
 A spread result is dealt out in a last round, so block p of N always gets the p-th N-th of it. Without
-that round the shares would depend on the schedule, and so on the weather. Even a spread merge ends by
-handing back an empty value: otherwise a block with an empty share could run any number of merges ahead.
+that round the shares would depend on the schedule, and so on the network's speed in that run. Even a
+spread merge ends by handing back an empty value: otherwise a block with an empty share could run any
+number of merges ahead.
 
 ## On 32 separate machines
-4 MiB on each of 32 one-core virtual machines, whose speeds differ by up to a factor of two and vary between
-runs; [the cost model](merge-cost-model.md#on-32-separate-machines) describes them. Every answer was checked.
-Times are medians in ms of three runs, each of 4 to 6 merges. Gains are over the best unsplit way tried (pairs when capped; 4,4,2 and
-8,4 when far; all three and 4,2,2,2 otherwise), as median / worst of the runs. The target is 2.
+4 MiB on each of 32 one-core virtual machines, whose speeds differ by up to a factor of two and vary
+between runs; [the cost model](merge-cost-model.md#on-32-separate-machines) describes them. Every answer
+was checked. Times are medians in ms of three runs, each of 4 to 6 merges. In brackets is the schedule.
+"Before" is the gain in an earlier series. Gains are over the best unsplit way tried (pairs when capped;
+4,4,2 and 8,4 when far; all three and 4,2,2,2 otherwise), as median / worst of the runs. The target is 2.
 
 | network | best unsplit | `auto`, gathered | gain | before | `auto`, spread | gain |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -47,10 +51,11 @@ in one of three when capped. Nothing was changed for the first two, where the di
 Plain sockets reached 3.4, on 64 machines and without gathering.
 
 ## On a slow link
-A capped link could give 2.5: pairs carry five values in turn, and radix-k two. Pairs do run at the link's
-speed. Split rounds lost about 20 packets a machine in each merge, and their times fell in steps of 200 ms, which is
-TCP's least timeout. Several streams with 600 kB each in flight overflow a queue that seems to hold half a megabyte, and a
-short letter that loses its last packets has nothing after them to show it.
+A link capped at 100 Mbit/s could give a gain of 2.5: pairs carry five values in turn, and radix-k two.
+Pairs do run at the link's speed. Split rounds lost about 20 packets a machine in each merge, and their
+times fell in steps of 200 ms, which is TCP's least timeout. Several streams with 600 kB each in flight
+overflow a queue that seems to hold half a megabyte, and a short letter that loses its last packets has
+nothing after them to show it.
 
 Each try below was a socket option or a constant, and the losers were not committed. Medians in ms of 3 to 5 merges at
 100 Mbit/s, in one run each; differences under 10% mean nothing.
@@ -75,23 +80,26 @@ Each try below was a socket option or a constant, and the losers were not commit
 | with CUBIC | 852 | 835 |
 | gathering in groups of 8 | 818 | 821 |
 
-We kept the two options and nothing else (1bd4c68). A lone stream with a small buffer leaves the wire idle (pairs took
-2,364 ms with 64 KiB), and a far one would crawl, so they apply only to the letters of a split merge, and only where the echoes found a
-link that is slow and near. The choice says so, and the next exchange or handing back lifts them. The shorter timeout needs Linux 6.15.
+We kept the two options and nothing else (1bd4c68). A lone stream with a small buffer leaves the wire idle
+(pairs took 2,364 ms with 64 KiB), and a far one would crawl, so they apply only to the letters of a split
+merge, and only where the coordinator's timing of the network found a link that is slow and near. That is
+kept with the merge's schedule, and the next exchange or handing back lifts the options. The shorter
+timeout needs Linux 6.15.
 
 Losses remain: three streams leave gaps, and seven still overflow the queue. So 4,8 is quicker for 2 MiB (436 against 541 ms), and
 8,4 usually for 4 MiB. The model's terms for that are fitted to this one link. Sending to one peer at a time, as the
 receiver asks, would avoid both, but needs a message more for each letter, and was not built.
 
 ## The scan and the redistribution
-A scan goes up the merge's own tree, each leader keeping its group's values, and then down. A prefix
-takes in one left branch of the fixed tree after another, so it too has the same bits for every
-power-of-two schedule.
+A scan tells each block what all blocks before it add up to. It goes up the merge's own tree, each leader
+keeping its group's values, and then down. A prefix takes in one left branch of the fixed tree after
+another, so it too has the same bits for every power-of-two schedule.
 
-A redistribution cuts the block ids into k even runs, takes each message to the run that its receiver is
-in, and repeats inside each run. Routing by the digits of the distance would also suit any count, but
-takes a message for the previous block all the way round. A round's memory is bounded by what is in
-transit; a permutation that happens to funnel through few blocks is not smoothed out.
+A redistribution lets any block send to any other. It cuts the block ids into k even runs, takes each
+message to the run that its receiver is in, and repeats inside each run. Routing by the digits of the
+distance would also suit any count, but takes a message for the previous block all the way round. A
+round's memory is bounded by what is in transit; a permutation that happens to funnel through few blocks
+is not smoothed out.
 
 ## Large values on one worker
 At first a worker made all of its blocks' values before it folded any. The drill with 1,024 blocks, four
@@ -116,6 +124,6 @@ Ordinary merges get the same ordering, but still encode each value and decode it
 would need letters that are not bytes, and was not built.
 
 `tests/soak/huge_merge.sh` merges two values of 2.25 GiB, in 72 s on the busy host. Its first run was right
-but took 120 s and two needless recoveries. A commit had been priced without the merged values, so it
+but took 120 s and two needless recoveries. A commit had been priced without counting the merged values, so it
 looked free, and the nodes lost touch while they copied it. The price is mended. A node still takes a
 blob in one piece, so one of gigabytes may cost a recovery.

@@ -1,9 +1,9 @@
 # Getting block costs and round times out of the workers
 
-Workers already time every step, for balancing. The report needs those totals, but a launcher kills its workers the moment the
-ledger holds an ending, and a trivial job lasts about 25 ms.
+**Problem.** Workers already time every step, to balance the load. [The report](../docs/report.md) needs those totals, but a
+launcher kills its workers the moment the ledger says that the job has ended, and a trivial job lasts about 25 ms.
 
-| option | |
+| option | for and against |
 | --- | --- |
 | in reports to the coordinator | the only way to one whole page without shared logs, but every block would pass through one process, on the way to the result. Not built |
 | each worker writes a log | a file opened and written by every worker before it may say that it has finished. Not built |
@@ -31,5 +31,5 @@ is 0.5 MB and is written in 44 ms. Chromium starts, draws it and exits in 2.3 s.
 - Costs are times on the clock, so on a crowded host a block that lost its core looks slow: in a drill of equal small blocks the
   slowest showed 1,340 times the median. A thread's processor time would cost a system call for each step, and miss waits for input. The
   map has a log scale between two quantiles instead, on which a hot region stands out from such specks.
-- A machine with no profile was first reported as having its logs elsewhere. The Slurm test killed one 0.3 s after it had started,
-  before its first profile, and showed that to be false.
+- A machine with no profile (the file of these figures) was first reported as having its logs elsewhere. The Slurm test killed
+  one 0.3 s after it had started, before its first profile, and showed that to be false.

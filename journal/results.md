@@ -1,5 +1,9 @@
 # Results on one idle host
 
+Each target that we set for speed and memory, and whether it is met. *Desk size* is a census of 4.3 GB. HEAVY, FINE and
+the hot loads are [drills](../bench/README.md#the-drills), beside the same job on MPI over TCP. The *reference* is the
+census in serial NumPy.
+
 Times are seconds from launch to exit, by `bench/run.py`, as the **median (worst) of three**, in turn with the peer, on 4
 stand-in machines of 4 workers unless said. Input is in the page cache. Every answer was checked against the references,
 except that the long census's catalogs had only to equal the undisturbed one. For separate machines, see [scale](scale.md).
@@ -8,14 +12,14 @@ Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing el
 One spare core made the reference's catalog during the first minutes on C and D. **Compare within a row only**: the same
 census took 1.75 s on C, 1.27 s there a few minutes later, and 0.61 s on D.
 
-| machine | commit | its cores waited for the host's, summed |
+| machine | commit | time that its cores waited for the host's (steal time), summed |
 | --- | --- | --- |
 | C | 3113178, "Time the benchmark's stops from all its undisturbed runs, and leave its length a margin" | 2.4 s in 481 s |
 | D | 1d62e9b, "Put at most 64 workers in a group that auto chooses" | 0.3 s in the 420 s of the censuses; 0.4 s in 146 s of drills |
 | E | 1d62e9b | 0.4 s in 125 s |
 
 ## Against the targets
-| what | on | Blockwork | peer | result | target | |
+| what | machine | Blockwork | peer | result | target | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | long census, m5 stops at 40% | D | 19.53 (20.71) | undisturbed 16.97 (18.06) | adds 2.6 (3.7) | 6.39 | met |
 | m0, the coordinator, stops at 60% | D | 19.32 (20.02) | the same | adds 2.4 (3.1) | 6.39 | met |
@@ -29,8 +33,9 @@ census took 1.75 s on C, 1.27 s there a few minutes later, and 0.61 s on D.
 | trivial job | C | 0.12 (0.12) | | | 0.3 | met |
 | peak memory at desk size, 21 processes | C | 2.80 GB at worst | | | 7.07 GB | met |
 
-The drills' options are in `bench/drill.py`. The long census is desk size with `--smooth 488`, on 8 machines of 1 worker;
-a machine stops by `SIGSTOP`, so no connection closes. Memory is the sum of proportional set sizes.
+A drill's result is our time over MPI's, and its target the most that this may be. A death may add 3 s and a fifth of the
+undisturbed time. The long census is desk size with `--smooth 488`, on 8 machines of 1 worker; a machine stops by
+`SIGSTOP`, so no connection closes. Memory is the sum of proportional set sizes.
 
 - **A death** costs little more than its floor, a seventh of the undisturbed time or 2.4 s. On a host whose speed
   drifted, two earlier series **missed** the allowance: see below and [census-death](census-death.md).
@@ -39,7 +44,7 @@ a machine stops by `SIGSTOP`, so no connection closes. Memory is the sum of prop
 - **Memory** is for the benchmark's cut. One that leaves time whole, with deep smoothing, [keeps far more](census-death.md) in its logs.
 
 ## Recovery and commits (D)
-The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds.
+Replay runs only the lost blocks again, and rollback all of them. The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds.
 
 | | `--recovery` | undisturbed | with the death | adds |
 | --- | --- | --- | --- | --- |
@@ -66,12 +71,13 @@ Commit b8d941b is before the work in [census-death](census-death.md). `BENCH_BAS
 | the same, m2 stops halfway | 2.11 (2.22) | 2.18 (2.20) | **0.97** | 2.31 (2.32) | 2.29 (2.33) | 1.01 |
 
 On C the census of 537 MB was 1.06 times as fast as at 153a436 and 0.98 of b8d941b, and the trivial job was unchanged.
-Every ratio below 1 is within the spread of its runs. So short a census has gained little: the baseline already had the
-fused sweep and replay, and with a death most of the time is the wait to notice it. Each step's own gain is in
+Every ratio below 1 is within the spread of its runs. So short a census has gained little: the baseline already had its
+single sweep and replay, and with a death most of the time is the wait to notice it. Each step's own gain is in
 [census-speed](census-speed.md) and [worker-speed](worker-speed.md).
 
 ## Merges and Python, not measured again
-Medians in ms on 16 stand-in machines of an idle host, at c5b9c3f, from three runs of 1,196, 476 and 44 merges for each way.
+Medians in ms on 16 stand-in machines of an idle host, at c5b9c3f, from three runs of 1,196, 476 and 44 merges for each
+schedule. The schedule is in brackets, and the ratio is `auto` over the best fixed one.
 
 | value | `auto` | best fixed | ratio, median / worst | if none may split | pairwise | one receiver | target 1.1 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

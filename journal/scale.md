@@ -1,13 +1,17 @@
 # 65,536 blocks on 256 machines
 
-The last series, at 3a004fc, with default options. Every timed run is shown; on 64 machines the census took 4.4, 4.5 and 4.9 s.
+**Problem.** The consortium's run has 65,536 blocks on 4,096 processes, and one host cannot show what goes wrong at that size.
+So we ran it on separate machines, in three series, each time removing [what was in the way](#what-was-in-the-way).
+The *root* is the block at which merges end, and a machine's *pieces* are its rows of the catalog.
 
-| at 256 machines | target | runs | |
+This is the last series, at 3a004fc, with default options. Every timed run is shown; on 64 machines the census took 4.4, 4.5 and 4.9 s.
+
+| at 256 machines | target | runs | verdict |
 | --- | --- | --- | --- |
 | census of 275 GB | 30 s | 7.9, 8.1, **9.8** s | met |
 | against 16 machines (2.8, 3.1, 3.6 s) | 1.5 times | **2.7** times, by the worst or by the medians | **missed** |
 | the coordinator's machine dies in round 7 | adds 5 s | 10.0, 10.9, **11.5** s | met: 3.7 s |
-| the root's dies in the final merge, in round 8 | adds 5 s | 8.4, 8.4, **9.7** s | met: 1.8 s |
+| the root's machine dies in the final merge, in round 8 | adds 5 s | 8.4, 8.4, **9.7** s | met: 1.8 s |
 | the same, in round 10 | adds 5 s | 8.7, 8.9, **10.3** s | met: 2.4 s |
 | it dies as it saves its pieces | adds 5 s | 8.5, 9.2, **10.2** s | met: 2.3 s |
 | merge of 65,536 values of 64 B, handed back | 100 ms | 49, 52, **88** ms | met; **missed** in the series before |
@@ -26,7 +30,7 @@ A later change to TCP's timeouts (29d42fe) was not run on 256 machines.
 
 **The figures** run from the last machine's start to the catalog on disk. A death is `SIGSTOP` of a node and its workers, so no
 connection closes, and each run logged its replay. What it adds is the worst such run less the *quickest* undisturbed one.
-The merge's figure is a run of 40 merges over 40, with its first connections and an empty exchange for each.
+The merge's figure is the time of a run of 40 merges, divided by 40, with its first connections and an empty exchange for each.
 `auto` chose 1024,64 for the census (1024,8,8 in two runs) and 4,64,16,16 for the drill.
 
 **Answers.** All 16 catalogs of 256 machines (2,813,256 eddies, 388 MB) had the SHA-256 of the earlier series, which another cut into
@@ -51,7 +55,7 @@ hosts that these machines share, but did not prove it.
 ## The earlier series
 **Seconds cannot be compared between series.** A census took the median machine about 1.9 s of processor in the first and the last, and 3 in the second.
 
-| at 256 machines | batches | census, s | over 16 | through a death, s | merge, ms |
+| at 256 machines | batches | census, s | times as long as on 16 | through a death, s | merge, ms |
 | --- | --- | --- | --- | --- | --- |
 | first: the catalog is merged | g, h, r | 8.4 to 8.9 | 2.8 | 9.9 to 15.9; 4 of 12 added over 5 | 48 to 65 |
 | second: that program again | o, p | 15.4, 15.7 | 3.1 | | |
@@ -64,7 +68,7 @@ a partition, one machine's loss of power, that of all with etcd, and a machine d
 ## What was in the way
 | | how it showed | what removed it | after |
 | --- | --- | --- | --- |
-| Every node tried to found the job. A swap that loses is still a write to etcd | 3 to 6 s to start, 250 swaps of unknown outcome | read first | 1.5 to 1.9 s |
+| Every node tried to write the job's first record. A swap that loses is still a write to etcd | 3 to 6 s to start, 250 swaps of unknown outcome | read first | 1.5 to 1.9 s |
 | Two TLS handshakes for each machine, given up after 0.3 s and begun again | nodes started up to 1.4 s late | a new machine's launcher does not ask; a first read may take 1 s | 0.4 to 0.8 s |
 | A worker in the catalog's merge outgrew its 32 MB replay log | a rollback in place of a replay | a host's workers share one pool | none since |
 | The second holder of the result waited 10 s for a dead first | by reading the code | the first keeps the pulse going; 2 s without it are enough | adds 2 s |
@@ -91,7 +95,7 @@ takeover did not come again, and **nothing was done that would prevent it**. Two
 kernel's; in a run on 32 stand-ins, 30% of all of it went into making fresh pages.
 
 ## The full 3 TB run: an estimate, not a measurement
-It has 10.8 times the cells of the stand-in, and we assume as many times the eddies: 1 GB packed and 4 GB of text.
+It has 10.8 times the cells of the census of 275 GB above, and we assume as many times the eddies: 1 GB packed and 4 GB of text.
 A real ocean may have several times more, and the last two steps grow with them. Analysis is scaled from 6.3 s, the median time from
 the start to the last piece, and divided by the cores, which is generous for 16 and takes no credit for the making of the input.
 Printing on one core is scaled from 1.6 s; on 16 the disk sets the pace. No step is assumed to overlap another, though most of the fetching did.

@@ -1,7 +1,7 @@
 # Our own serializer
 
 **Problem.** State, messages, merged values and the protocol's own messages all become bytes. The
-first plan named cereal.
+first plan was to use cereal, a C++ library for that.
 
 **Why not cereal.** Four needs, each of which would have meant working around it:
 
@@ -15,9 +15,10 @@ first plan named cereal.
 - No private library may show through the public headers, and an analyst's types are serialized in
   the analyst's own translation unit.
 
-**Choice.** One header, `serialize.hpp`. Plain structs are taken apart with structured bindings,
-so they need no code at all; other classes need cereal's familiar one line. We did not measure the
-two against each other: the reasons are not about speed.
+**Choice.** One header of our own, `include/blockwork/serialize.hpp`. Plain structs are taken apart
+with structured bindings, so they need no code at all; other classes need one line,
+`void serialize(auto& archive)`, as with cereal. We did not measure the two against each other: the
+reasons are not about speed.
 
 **Limits.** The format is the machine's own byte order, so a job's machines must agree in it. A
 struct with a base class, a C array or more than 24 fields needs the one line. An `unordered_map`

@@ -1,12 +1,14 @@
 # The simulator: what it judges by, and what it found
 
-**Problem.** The promises must hold under faults that meet inside windows of a few milliseconds. Real
-processes give a few runs a second and cannot replay one. How to use it is in
-`tests/simulation/README.md`. Times here were taken on a busy shared host.
+**Problem.** The promises must hold under faults that meet inside windows of a few milliseconds.
+Real processes give a few runs a second and cannot repeat one. So a simulator runs the real protocol
+on simulated machines, and one number, the *seed*, decides the whole run. *Checkers* watch it. [Its
+README](../tests/simulation/README.md) says how to use it. Times here were taken on a busy shared
+host.
 
 ## Choices
 
-**Judge by a serial model and by the disks, never by the protocol's own books.** The model takes
+**Judge by a serial model and by the disks, never by the protocol's own account of itself.** The model takes
 every block through each step in turn and keeps a digest of every state and inbox. Each callback of
 the real run is compared with it as it begins, and each commit as it lands, so a failure shows at
 the first wrong step rather than in the answer. A first idea was a step counter inside each block's
@@ -23,14 +25,15 @@ pauses and full disks never heal by themselves. When all of them healed, a job t
 passed the liveness check; letting them last found bugs 6, 7 and 9.
 
 **Planted bugs stay out of `src/`.** They are edits to a copy, made at build time, all in one extra
-executable behind a switch. There are 16, and every checker catches at least one. They also measure
-the generator: "trust a replayed value" was first caught in seed 10,554, and in seed 815 once jobs
-often rolled a die just before a merge that they then read.
+executable behind a switch. There were 16 at this writing, and every checker catches at least one.
+They also measure the generator: "trust a replayed value" was first caught in seed 10,554, and in
+seed 815 once jobs often rolled a die just before a merge that they then read.
 
 A seed costs about 3 to 7 ms of one core.
 
 ## Bugs found
-Rates are from the campaign that found each. Stories are in `tests/simulation/stories/`; each was
+Rates are from the campaign that found each. A *story* is a scenario written by hand to meet the bug again, in
+`tests/simulation/stories/`; each was
 seen to fail with its fix taken out.
 
 | | what was wrong | how often | fix | story |
@@ -47,7 +50,7 @@ seen to fail with its fix taken out.
 | 10 | Bug 4 again, deeper: the letters came from the right senders but from another step, and a callback **read them as its own type** and crashed. Letters now name their step | 3 in a million | 9c328c1 | none |
 | 11 | A damaged blob that spoiled a machine's own part also kept it from taking the result's second copy | 1 in a million | db0b15e | none |
 
-None of them gave a wrong answer. For bug 9 the first guess was wrong: shunning a machine for longer
+None of them gave a wrong answer. For bug 9 the first guess was wrong: keeping an evicted machine out for longer
 (0b3c1de, since undone) only slowed the turns down, and the same seed failed again. The coordinator
 now remembers which pairs were cut, and sends their copies elsewhere.
 
@@ -58,14 +61,15 @@ and 11. After those fixes the four passed, and so did 130,000 seeds, 100,000 of 
 - It wanted an ending under two lasting one-way cuts that left no two machines able to talk both
   ways. TCP could not keep such a cut one-way for ever, so one now becomes two-way after 20 s.
 - It wanted an ending when every member's disk was full, and a repair when the only copy left had
-  rotted. The operator now frees the disks, and a repair is asked for only from a whole copy.
+  rotted. The simulated operator now frees the disks, and a repair is asked for only from a whole copy.
 - Its time limit ignored a disk that stays slow. The limit now counts that disk's real latency.
 - It wanted two copies of a result whenever two machines lived. With no second disk that works, the
   design gives the answer from one.
 - It took the rollback that follows a callback's failure after a replay for a needless one.
 - The model counted the rounds of an array merge wrongly beyond 64 blocks.
 
-A reviewer found most of these excuses wider than they had to be, and narrowed them: see [the audit](../docs/audit.md).
+A reviewer found most of these excuses wider than they had to be, and narrowed them: see
+[changed-tests](changed-tests.md).
 
 ## At full scale
 65,536 blocks on 4,096 workers: two exchanges and two merges by 16,16,16,16, a commit every 2 rounds,
@@ -91,6 +95,7 @@ go down a tree 16 wide (20372b8), and the coordinator tells directly only a node
 after half a second. The price is a hop or two for each record, and the megabytes in the node rows.
 Up to 17 machines, the tree is the same star as before.
 
+## Later findings
 **A seed meant different things to different compilers.** A story that is pinned to a seed passed with GCC and failed
 with Clang. Two draws were arguments of one call, and the compilers evaluate those in opposite orders. With the draws in
 sequence the story passes unchanged, and 61 seeds give the same trace, line for line, from both.

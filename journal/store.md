@@ -1,9 +1,12 @@
 # The store: pack files without an index
 
-**Problem.** A commit may hold 65,536 blobs of a few bytes or one of over 2 GB, and is not saved until
-it is synced. The disk may come back torn, old, full or empty, and must never yield a wrong blob.
+**Problem.** A machine's store keeps *blobs*: saved states, each named by its hash. A commit may hold
+65,536 blobs of a few bytes or one of over 2 GB, and is not saved until it is synced. The disk may come
+back torn, old, full or empty, and must never yield a wrong blob.
 
-All times are from `bench/storage` (`ninja -C build storage_bench`), on ext4 in a virtual machine, on a
+**Choice.** Blobs are appended to a few large *pack* files, each behind a header with a checksum.
+
+All times are from `build/bin/storage_bench`, on ext4 in a virtual machine, on a
 busy shared host (load 3 to 9 on 32 cores). The "floor" is one `write` and one `fdatasync` of the same
 bytes; its slowest run was up to four times its median, so small differences mean nothing.
 
@@ -44,8 +47,9 @@ posted completion. It adds no delay, since a batch closes as soon as the thread 
   are dropped from the cache instead, because that process may have confirmed them.
 - **`fcntl` locks, not `flock`.** Workers are forked from the node and would inherit an `flock`. The price:
   one process can open a store twice.
-- **Compaction waits** until a pack's worth (64 MiB) is wasted in packs that are over half dead, and moves
-  about that much at most in one call. Most state dies at the next commit, so whole packs usually go for free.
+- **Compaction**, which rewrites the live blobs of a pack to free the rest, **waits** until a pack's
+  worth (64 MiB) is wasted in packs that are over half dead, and moves about that much at most in one
+  call. Most state dies at the next commit, so whole packs usually go for free.
 
 ## How it is checked
 `pack_set_test.cpp` compares random calls, damage and reopenings with a model in which only a blob whose

@@ -5,10 +5,11 @@ threads. The price: a healthy peer may read nothing for minutes. It must not be 
 workers must be found, since no heartbeat passes that way.
 
 ## Telling a cut from a busy peer
-Timeouts of our own cannot tell them apart, and `TCP_USER_TIMEOUT` also ends a connection whose window is merely full.
-The peer's kernel can: it acknowledges for a busy or stopped process. So a sender with bytes on their way reads `TCP_INFO`
-four times a second, and gives up after 3 s of looks in which something was asked and nothing answered. It counts looks
-and not time, so its own long callback proves nothing. On [a crowded link](crowded-links.md) it waits longer.
+Timeouts of our own cannot tell them apart, and `TCP_USER_TIMEOUT` also ends a connection whose receiver has merely
+stopped reading (a full window). The peer's kernel can: it acknowledges for a busy or stopped process. So a sender with
+bytes on their way reads `TCP_INFO` four times a second, and gives up after 3 s of looks in which something was asked and
+nothing answered. It counts looks and not time, so its own long callback proves nothing. On [a crowded
+link](crowded-links.md) it waits longer.
 
 - With nftables dropping one worker's port under a running job, the break was reported after 3.0 s (dropped on input) and
   3.5 s (on output; one run each). Both jobs evicted one side and finished.
@@ -19,10 +20,11 @@ and not time, so its own long callback proves nothing. On [a crowded link](crowd
   found only after two of them. If it also parts the nodes, heartbeats find it at once.
 
 ## The greeting
-A listener must drop silent strangers, but a dialer held up by a callback is silent too. Had the dialer sent frames right
-behind its proof, a dropped greeting would lose them and evict a healthy machine. So the listener speaks first and last
-(challenge, hello, proof) and frames wait for its proof. A greeting that is dropped has lost nothing, and is tried again
-without a word to the protocol. A wrong hello gets a blank proof, so that a stale address fails at once.
+A connection opens with a greeting, in which each side proves that it knows the job's secret. A listener must drop silent
+strangers, but a dialer held up by a callback is silent too. Had the dialer sent frames right behind its proof, a dropped
+greeting would lose them and evict a healthy machine. So the listener speaks first and last (challenge, hello, proof) and
+frames wait for its proof. A greeting that is dropped has lost nothing, and is tried again without a word to the
+protocol. A wrong hello gets a blank proof, so that a stale address fails at once.
 
 ## Frames of gigabytes
 A node passes on whole states, on the thread that sends its heartbeats. It used to checksum each in one piece as it came
@@ -35,9 +37,11 @@ hash is gone: the store checks a blob as it reads it, and the frame guards it fr
 fell silent, for the 60 and 83 s after which we stopped them. Allocating and freeing such a buffer is still done in one piece.
 
 ## Spinning, the slice, and Unix sockets
-Switches for these are in "Add switches to time spinning, the length of a slice and Unix sockets" (a02a076). The drill on
-2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. Seconds, median (best) of 5 alternating
-runs, **on a busy shared host** (32 cores, load average above 40). Ours is the outcome's `seconds`; MPI's leaves out its start.
+To *spin* is to keep looking for letters rather than sleep. The *slice* is how long a worker runs blocks before it looks
+at its sockets. Switches for these are in "Add switches to time spinning, the length of a slice and Unix sockets"
+(a02a076). The drill on 2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. Seconds, median
+(best) of 5 alternating runs, **on a busy shared host** (32 cores, load average above 40). Ours is the outcome's
+`seconds`; MPI's leaves out its start.
 
 | | latency | bandwidth | many blocks |
 | --- | --- | --- | --- |
@@ -58,4 +62,4 @@ faster and could not show it; they stay because no firewall rule or lack of port
 
 With many small blocks we are well behind MPI, and none of these switches closes the gap. A profile of 65,536 blocks on
 16 workers gave 14% to the kernel, 2% to checksums and 20% to the C library (mostly malloc and free); the rest was the
-drill's own code and the handling of each letter.
+drill's own code and the handling of each letter. [Worker-speed](worker-speed.md) takes this further, and lengthens the spin.

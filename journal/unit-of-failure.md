@@ -1,7 +1,8 @@
 # The unit of failure is a machine's life
 
 **Problem.** A worker can die alone, a machine can die whole, and a connection can break between two
-that are both alive. Each could lose letters in a different way.
+that are both alive. Each could lose letters (the messages between blocks) in a different way, and
+need a recovery of its own.
 
 **Options.**
 
@@ -12,7 +13,7 @@ that are both alive. Each could lose letters in a different way.
 2. *A machine's workers live and die together.* If one dies, stops or loses a connection, the node
    restarts them all under a new random name, a *life*. A life is admitted at most once.
 
-We chose the second. A lone worker's death then costs as much as a machine's, which we have to make
+**Choice.** The second. A lone worker's death then costs as much as a machine's, which we have to make
 cheap anyway. In return:
 
 - Only letters that cross machines are logged or digested.
@@ -23,12 +24,13 @@ cheap anyway. In return:
 
 ## Epochs fence blocks, not connections
 
+Each recovery begins a new *epoch*, and letters that were sent before it must not do harm after it.
 The first plan dropped all letters in flight at a new epoch, and had each link compare its last
-closed round and resend. We stamp each run of the placement with the epoch in which it was last
-restored, and drop a letter only if its sender or receiver has been restored since it was sent.
-Letters between survivors just arrive. The safe path is the case in which every run is stamped, so
-the two paths share all their code except the log. A worker that misses an epoch needs no catching
-up either: it compares the stamps with the last epoch that it knew.
+closed round and resend. Instead we stamp each run of blocks in the placement with the epoch in
+which it was last restored, and drop a letter only if its sender or receiver has been restored since
+it was sent. Letters between survivors just arrive. A rollback is the case in which every run is
+stamped, so it and replay share all their code except the log. A worker that misses an epoch needs
+no catching up either: it compares the stamps with the last epoch that it knew.
 
 ## A star for reports, a tree for records
 

@@ -1,8 +1,14 @@
 # The worker's speed: the order of blocks, and then the cost of a letter
 
 **Problem.** The engine should run the drill as fast as `reference/drill_mpi.cpp` over TCP. At
-153a436 it took 1.3 times as long on large blocks (HEAVY in `bench/drill.py`), and over 3 times as
-long on 65,536 small ones (FINE).
+153a436 it took 1.3 times as long on large blocks (HEAVY), and over 3 times as long on 65,536 small
+ones (FINE). [bench/](../bench/README.md#the-drills) describes those loads, and the two hot ones.
+
+**Choices.** A worker runs its blocks in Morton order, up to 16 rounds deep, so that they stay in
+the cache ([the order of blocks](#the-order-of-blocks)). It packs each letter once, never sorts
+them, and prefetches ([the cost of a letter](#the-cost-of-a-letter)). It keeps the memory that it
+frees. The first table is the outcome; the rest of the page is in the order in which the work was
+done.
 
 All figures are seconds for the whole process, 4 stand-in machines of 4 workers, on otherwise idle
 32-core AMD EPYC virtual machines. Each table or row of runs had a fresh one, whose host had other
@@ -61,7 +67,8 @@ its sweep 11%: cache misses, where MPI streams through one buffer. Three runs ea
 | and malloc keeps its memory (kept) | 6.7-7.6 | 12.4-13.8 | 6.6-7.3 | 3.4-3.8 |
 
 ## The order of blocks
-FINE for 150 rounds, one run of blocks for each worker, no moves. MPI took 1.2 to 1.4.
+FINE for 150 rounds, one run of consecutive blocks for each worker, no moves. Morton order is a curve through
+the grid that keeps near blocks together. MPI took 1.2 to 1.4.
 
 | which runnable block goes next | b109d3c | cb5cb32 | d38e0e9 |
 | --- | --- | --- | --- |
@@ -85,12 +92,12 @@ Putting the block woken last ahead of that order (one line, not committed) gave 
 5.9 on hot moving, in one run each, and no change on HEAVY. It has no bound on depth, so we left it.
 
 ## What else was tried
-| trial | with | without | |
+| trial | with | without | fate |
 | --- | --- | --- | --- |
 | huge pages for the worker's heap: FINE | 1.79, 1.79 | 1.85, 1.98 | removed later, below |
 | the same: hot moving | 5.4, 4.4 | 4.8, 4.9 | |
 | answering a small letter in its own buffer (cb5cb32) | 1.70-1.90 | 1.72-1.99 | removed |
-| slices of 100 us, not 400 | 1.89, 2.01 | 1.79, 1.79 | removed |
+| running blocks for a slice of 100 us, not 400, between looks at the sockets | 1.89, 2.01 | 1.79, 1.79 | removed |
 | slices of 800 us | 1.72-1.81 | 1.70-1.90 | removed |
 | no replay log, to see its cost | 1.95, 2.27 | 2.11, 2.28 | |
 | one merge rather than 15, to see their cost | 1.46, 1.67 | 1.79, 1.79 | |
@@ -155,8 +162,8 @@ it waits for its neighbors and so keeps less in the cache. Both instructions and
 | Work earns a worker up to 3 ms of looking for letters before it sleeps. | Blocks wait for their neighbors often, and briefly. |
 
 The engine now runs about 3,300 instructions (counted before the last prefetches). The drill's own
-code is unchanged. A receipt is still kept for each letter: a replay makes other batches than the
-first run did, so a digest of a batch could not be matched.
+code is unchanged. A receipt (a digest, for checking a replay) is still kept for each letter: a
+replay makes other batches than the first run did, so a digest of a batch could not be matched.
 
 ### The trials
 FINE, in seconds. Each table is from one host. The first two have 150 rounds, and two runs each.
