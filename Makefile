@@ -64,12 +64,12 @@ test-address:
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
 	$(PYTHON) $(PYTEST) tests -m sanitized
 
-# Most of the threads are in the storage layer; the protocol and the callbacks have none.
+# The unit tests of what runs on threads of its own: the store, the ledgers and the log of events.
 test-thread:
 	$(call need,build etcd test)
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
-	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync'
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10

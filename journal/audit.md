@@ -17,7 +17,7 @@ serves for callbacks and input that are random.
 - The census was given more smoothing to make it last. It then did all its passes after one swap, so it had no more rounds, and under
   `--commit auto` met no fault at all. It now commits every round, and is paced more slowly.
 
-**The cure for that pause.** The coordinator reached three of five machines, and the other two held the only copies of some
+**The cure for that pause.** The coordinator reached three of five machines, and the other two held both copies of some
 blocks. Those two were too few to take over; and the machines that reached all five heard the coordinator, so they had no
 complaint. Now a holder that cannot reach the coordinator tells the others that it has such copies, and a machine that hears both
 it and the coordinator takes over. That machine might lack other copies in turn, so it does this once for each coordinator and
