@@ -34,6 +34,11 @@ struct MergeSample {
   double bytes_of(double blocks) const;
 };
 
+inline MergeKind kind_of(const detail::Merge& merge) {
+  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::gathered;
+  return merge.scan ? MergeKind::scan : MergeKind::plain;
+}
+
 struct MergeFacts {
   MergeKind kind = MergeKind::plain;
   MergeSample sample;

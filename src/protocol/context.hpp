@@ -37,7 +37,7 @@ struct NodeContext {
   }
 
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }
-  BlockId bookmark_id() const { return BlockId(block_count()); }
+  BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }
 };
 
 // Lets a completion from the store find out whether the object that asked for it still exists.

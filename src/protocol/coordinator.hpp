@@ -1,8 +1,9 @@
 #pragma once
 
+#include "protocol/block_order.hpp"
 #include "protocol/coordinator/copies.hpp"
 #include "protocol/coordinator/network_probe.hpp"
-#include "protocol/node/ledger_view.hpp"
+#include "protocol/ledger_view.hpp"
 
 namespace bw {
 
@@ -83,6 +84,7 @@ class Coordinator {
 
   NodeContext& context_;
   LedgerView& ledger_;
+  const BlockId root_block_ = BlockOrder(context_.plan).root();
   Roll roll_;
   NetworkProbe probe_{context_};
   bool has_news_ = false;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator.hpp"
-#include "protocol/node/ledger_view.hpp"
+#include "protocol/ledger_view.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
 #include "protocol/node/succession.hpp"

@@ -1,7 +1,8 @@
 #include "protocol/outcome.hpp"
 
 #include "core/require.hpp"
-#include "protocol/worker/itinerary.hpp"
+#include "protocol/block_order.hpp"
+#include "protocol/bookmark.hpp"
 
 namespace bw {
 namespace {

@@ -1,7 +1,5 @@
 #include "protocol/plan_checks.hpp"
 
-#include "protocol/worker/pattern.hpp"
-
 namespace bw {
 namespace {
 

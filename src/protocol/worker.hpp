@@ -115,7 +115,6 @@ class Worker {
   float cost_scale();
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
-  BlockId bookmark_id() const { return BlockId(order_.size()); }
   bool halted() const { return !journey_ || journey_->doubt || journey_->failure; }
   bool verified() const { return !journey_->log.awaiting() && journey_->values.confirmed(); }
 

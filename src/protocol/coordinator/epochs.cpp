@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/bookmark.hpp"
 #include "protocol/coordinator.hpp"
 
 namespace bw {
@@ -44,7 +45,7 @@ std::optional<Record> Coordinator::change_epoch() {
     missing_.clear();
     return std::nullopt;
   }
-  const BlockRanges everything{{BlockId(), context_.bookmark_id()}};
+  const BlockRanges everything = context_.every_block();
   const BlockRanges lost = view().started() ? blocks_on(view().placement, change.lost) : everything;
   change.rollback = change.rollback || lost == everything ||
                     (!lost.empty() && context_.settings.recovery == Recovery::rollback);
@@ -176,21 +177,20 @@ bool Coordinator::is_anything_needed() const {
 // If anything that has to be restored has no live copy: all the blocks that have none.
 BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& to_restore) const {
   if (!record().commit || record().start_over) return {};
-  const BlockRange bookmark{context_.bookmark_id(), context_.bookmark_id() + 1};
   std::vector<BlockRange> without_copy;
   bool is_wanted = false;
   for (const Part& part : record().commit->parts) {
     if (!copies.holders(part.manifest).empty()) continue;
     without_copy.insert(without_copy.end(), part.blocks.begin(), part.blocks.end());
     is_wanted = is_wanted || !intersection(part.blocks, to_restore).empty() ||
-                (!to_restore.empty() && part.blocks.back().contains(bookmark.first)) ||
+                (!to_restore.empty() && part.blocks.back().contains(bookmark_id(context_.plan))) ||
                 std::ranges::any_of(view().members, [&](const Member& member) {
                   const Report* report = current_report(member);
                   return report != nullptr && report->needs.contains(part.manifest);
                 });
   }
   if (!is_wanted) return {};
-  const BlockRanges everything{{BlockId(), bookmark.first}};
+  const BlockRanges everything = context_.every_block();
   const BlockRanges blocks = intersection(normalized(std::move(without_copy)), everything);
   return blocks.empty() ? everything : blocks;  // without the bookmark, no block can go on
 }

@@ -20,8 +20,7 @@ constexpr std::size_t least_machines_for_a_spare = 5;
 }  // namespace
 
 std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Progress>& total) {
-  const BlockId root_block = context_.plan.order.empty() ? BlockId() : context_.plan.order.front();
-  const MachineId root = view().placement.find(root_block).worker.machine;
+  const MachineId root = view().placement.find(root_block_).worker.machine;
   const Report* of_root = current_report(view().member(root));
   const bool is_complete = total && total->finished && of_root != nullptr && of_root->result;
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator.hpp"
-#include "protocol/worker/pattern.hpp"
 
 namespace bw {
 namespace {

@@ -1,6 +1,7 @@
 #include "protocol/node/restorer.hpp"
 
 #include "core/require.hpp"
+#include "protocol/bookmark.hpp"
 
 namespace bw {
 namespace {
@@ -101,7 +102,7 @@ void Restorer::on_blob(Hash manifest, Hash hash, const Bytes& blob) {
 }
 
 void Restorer::ask(Restore& restore) {
-  const BlockId bookmark = context_.bookmark_id();
+  const BlockId bookmark = bookmark_id(context_.plan);
   for (auto claim = restore.waiting.begin(); restore.manifest && claim != restore.waiting.end();) {
     const auto [slot, block] = *claim;
     if (block != bookmark && !has_room(slot)) {  // without the bookmark, no block can begin

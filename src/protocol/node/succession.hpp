@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "protocol/node/ledger_view.hpp"
+#include "protocol/ledger_view.hpp"
 
 namespace bw {
 

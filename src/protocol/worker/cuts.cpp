@@ -19,7 +19,7 @@ void Worker::drop_cut() {
   in_cut_ = 0;
   told_all_saved_ = false;
   if (!journey_) return;
-  if (!journey_->result.empty()) save(bookmark_id(), journey_->result, Saved::Kind::result);
+  if (!journey_->result.empty()) save(bookmark_id(plan_), journey_->result, Saved::Kind::result);
   if (finished_ == 0) return;
   for (const Resident& block : residents_.all()) {
     if (block.phase == Resident::Phase::finished) save_piece(block);
@@ -61,7 +61,8 @@ bool Worker::pass_cut(Resident& block, const Leg& leg) {
   if (cut_.stage == Cut::Stage::saving && block.round == cut_.round + 1 && !block.in_cut) {
     if (unwritten_bytes_ > most_unwritten_bytes) return false;
     save(block.id, encode(block), Saved::Kind::state);
-    if (block.id == order_.root()) save(bookmark_id(), to_bytes(leg.start), Saved::Kind::state);
+    if (block.id == order_.root())
+      save(bookmark_id(plan_), to_bytes(leg.start), Saved::Kind::state);
     block.in_cut = true;
     ++in_cut_;
   }

@@ -112,7 +112,7 @@ bool Worker::is_replayed(const Letter& letter) {
 void Worker::ask_for_saved_state() {
   if (!commit_) return;
   RestoreWanted wanted{commit_->generation, {}};
-  if (!journey_->itinerary) wanted.blocks.push_back(bookmark_id());
+  if (!journey_->itinerary) wanted.blocks.push_back(bookmark_id(plan_));
   for (const Resident& block : residents_.all()) {
     if (block.phase == Phase::absent) wanted.blocks.push_back(block.id);
   }
@@ -128,7 +128,7 @@ void Worker::acknowledge(const Restored& restored) {
 
 void Worker::on_restored(Restored restored) {
   if (halted() || !commit_ || restored.commit != commit_->generation) return;
-  if (restored.block == bookmark_id()) {
+  if (restored.block == bookmark_id(plan_)) {
     if (!journey_->itinerary) begin_itinerary(&restored.state);
     return;
   }

@@ -5,23 +5,10 @@
 
 #include <deque>
 
+#include "protocol/bookmark.hpp"
 #include "protocol/worker/pattern.hpp"
 
 namespace bw {
-
-struct Cursor {
-  std::uint32_t step = 0;
-  std::uint32_t level = 0;               // rounds of that step already run
-  std::vector<std::int64_t> iterations;  // of the enclosing loops, the outermost first
-
-  std::int64_t iteration() const { return iterations.empty() ? 0 : iterations.back(); }
-};
-
-// The place between two rounds: all that a commit needs besides the blocks.
-struct Bookmark {
-  Cursor cursor;
-  MergedValues values;
-};
 
 // One round: local work, and then letters or a merged value to wait for.
 struct Leg {
@@ -56,7 +43,6 @@ class Itinerary {
             Round done, Bookmark bookmark);
 
   const Leg& at(Round round) const { return legs_[round.value - first_.value]; }
-  Round first() const { return first_; }
   Round last() const { return first_ + (legs_.size() - 1); }
 
   // Adds the round after the last, which handed back `value` if it is of that kind.

@@ -138,11 +138,6 @@ Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const 
   return rounds;
 }
 
-MergeKind kind_of(const detail::Merge& merge) {
-  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::gathered;
-  return merge.scan ? MergeKind::scan : MergeKind::plain;
-}
-
 Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
                const Block& block) {
   const bool is_root = block.id() == order.root();
@@ -151,8 +146,8 @@ Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& d
              (kind == MergeKind::spread && data.carried.size() == 1));
   Bytes carried = data.carried.empty() ? Bytes() : data.take_last();
   if (kind == MergeKind::spread) {
-    const Shares shares{merge.array->count, order.size()};
-    const std::uint64_t first = shares.begin(order.position_of(block.id()));
+    const EvenSplit split{merge.array->count, order.size()};
+    const std::uint64_t first = split.begin(order.position_of(block.id()));
     merge.array->keep(data.state.get(), first, carried, block);
     return {};
   }

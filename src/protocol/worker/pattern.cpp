@@ -67,17 +67,6 @@ void check_letters(bool as_expected) {
   if (!as_expected) throw Malformed("it got letters that do not belong to this round");
 }
 
-BlockOrder::BlockOrder(const detail::Plan& plan)
-    : size_(plan.decomposition.block_count()), blocks_(plan.order), positions_(plan.order.size()) {
-  for (std::uint32_t position = 0; position < blocks_.size(); ++position) {
-    positions_[blocks_[position].value] = position;
-  }
-}
-
-void BlockOrder::sort(std::span<Letter> letters) const {
-  std::ranges::sort(letters, {}, [&](const Letter& letter) { return position_of(letter.from); });
-}
-
 Patterns rounds_of(const detail::Exchange& exchange) {
   Patterns rounds;
   rounds.push_back(std::make_unique<ExchangeRound>(exchange));

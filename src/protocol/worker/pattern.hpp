@@ -5,6 +5,7 @@
 
 #include <blockwork/detail/plan.hpp>
 
+#include "protocol/block_order.hpp"
 #include "protocol/messages.hpp"
 
 namespace bw {
@@ -42,29 +43,6 @@ void check_letters(bool as_expected);
 
 using Patterns = std::vector<std::unique_ptr<const Pattern>>;
 
-// The declared order of the blocks, both ways.
-class BlockOrder {
- public:
-  explicit BlockOrder(const detail::Plan& plan);
-
-  std::uint32_t size() const { return size_; }
-  BlockId at(std::uint64_t position) const {
-    return blocks_.empty() ? BlockId(position) : blocks_[position];
-  }
-  std::uint32_t position_of(BlockId block) const {
-    return blocks_.empty() ? block.value : positions_[block.value];
-  }
-  // Where every merge ends up.
-  BlockId root() const { return at(0); }
-
-  void sort(std::span<Letter> letters) const;  // by their senders' positions
-
- private:
-  std::uint32_t size_;
-  std::span<const BlockId> blocks_;
-  std::vector<std::uint32_t> positions_;
-};
-
 Patterns rounds_of(const detail::Exchange& exchange);
 Patterns rounds_of(const detail::Route& route, std::uint32_t block_count);
 
@@ -74,7 +52,5 @@ Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const 
 // Follows a merge's last round, for every block. For the root, returns the result.
 Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
                const Block& block);
-
-MergeKind kind_of(const detail::Merge& merge);
 
 }  // namespace bw

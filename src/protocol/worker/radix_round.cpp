@@ -14,8 +14,8 @@ RadixRound::RadixRound(const detail::Merge& merge, const BlockOrder& order, Stag
       count_(std::max<std::uint64_t>(merge.array->count, 1)),
       element_bytes_(merge.array->count > 0 ? merge.array->element_bytes : 0) {}
 
-// How the run that begins at `first` shares out its value.
-Shares RadixRound::shares_in(Stage stage, std::uint64_t first) const {
+// How the run that begins at `first` divides its value among its holders.
+EvenSplit RadixRound::split_in(Stage stage, std::uint64_t first) const {
   const std::uint64_t blocks = std::min<std::uint64_t>(stage.span, order_.size() - first);
   return {count_, (blocks - 1) / stage.stride + 1};
 }
@@ -23,18 +23,18 @@ Shares RadixRound::shares_in(Stage stage, std::uint64_t first) const {
 RadixRound::Piece RadixRound::piece_at(Stage stage, std::uint64_t position) const {
   const std::uint64_t offset = position % stage.span;
   if (offset % stage.stride != 0) return {};
-  const Shares shares = shares_in(stage, position - offset);
-  return {position, shares.begin(offset / stage.stride), shares.end(offset / stage.stride)};
+  const EvenSplit split = split_in(stage, position - offset);
+  return {position, split.begin(offset / stage.stride), split.end(offset / stage.stride)};
 }
 
 // Cuts `piece` by who holds its elements, in the run of `stage` that begins at `first`.
 std::vector<RadixRound::Piece> RadixRound::parts_of(const Piece& piece, Stage stage,
                                                     std::uint64_t first) const {
-  const Shares shares = shares_in(stage, first);
+  const EvenSplit split = split_in(stage, first);
   std::vector<Piece> parts;
   for (std::uint64_t next = piece.begin; next < piece.end; next = parts.back().end) {
-    const std::uint64_t holder = shares.piece_of(next);
-    parts.push_back({first + holder * stage.stride, next, std::min(piece.end, shares.end(holder))});
+    const std::uint64_t holder = split.slice_of(next);
+    parts.push_back({first + holder * stage.stride, next, std::min(piece.end, split.end(holder))});
   }
   return parts;
 }
@@ -73,7 +73,7 @@ void RadixRound::send(BlockData& data, const Block& block, std::vector<Letter>& 
 
 void RadixRound::receive(BlockData& data, const Block& block, std::span<Letter> letters) const {
   if (letters.empty()) return;
-  order_.sort(letters);
+  std::ranges::sort(letters, {}, [&](const Letter& one) { return order_.position_of(one.from); });
   auto letter = letters.begin();
   std::vector<Bytes> values;
   for (const std::vector<Piece>& parts : sources_of(block.id())) {

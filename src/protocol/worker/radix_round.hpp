@@ -4,23 +4,10 @@
 // sends each part of its piece to whoever holds those elements next. That rule also gathers and
 // spreads the result, and needs no special case for an awkward count. See journal/radix-k.md.
 
+#include "protocol/worker/even_split.hpp"
 #include "protocol/worker/pattern.hpp"
 
 namespace bw {
-
-// Even pieces of `count` things, in order. The first piece is the last to be empty.
-struct Shares {
-  std::uint64_t count;
-  std::uint64_t pieces;
-
-  std::uint64_t begin(std::uint64_t piece) const {
-    return (static_cast<__uint128_t>(piece) * count + pieces - 1) / pieces;
-  }
-  std::uint64_t end(std::uint64_t piece) const { return begin(piece + 1); }
-  std::uint64_t piece_of(std::uint64_t thing) const {
-    return static_cast<__uint128_t>(thing) * pieces / count;
-  }
-};
 
 class RadixRound final : public Pattern {
  public:
@@ -38,7 +25,7 @@ class RadixRound final : public Pattern {
     std::uint64_t end = 0;
   };
 
-  Shares shares_in(Stage stage, std::uint64_t first) const;
+  EvenSplit split_in(Stage stage, std::uint64_t first) const;
   Piece piece_at(Stage stage, std::uint64_t position) const;
   std::vector<Piece> parts_of(const Piece& piece, Stage stage, std::uint64_t first) const;
   std::vector<std::vector<Piece>> sources_of(BlockId block) const;

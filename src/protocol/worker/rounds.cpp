@@ -153,7 +153,7 @@ void Worker::finish(Resident& block, const Leg& leg) {
       last.values.set(leg.merge->index, result);
     }
     journey_->result = to_bytes(last);
-    save(bookmark_id(), journey_->result, Saved::Kind::result);
+    save(bookmark_id(plan_), journey_->result, Saved::Kind::result);
   }
   if (plan_.gather) {
     BW_REQUIRE(block.data.carried.empty());

@@ -1,29 +1,29 @@
-// A redistribution. Each round cuts every run of block ids into a few even parts, and takes each
-// parcel to the part that its receiver is in, until the parts are single blocks. So a block has few
-// partners in a round, and a parcel for a nearby block never goes far.
+// A redistribution. Each round cuts every run of block ids into a few even slices, and takes each
+// parcel to the slice that its receiver is in, until the slices are single blocks. So a block has
+// few partners in a round, and a parcel for a nearby block never goes far.
 
 #include <algorithm>
 
+#include "protocol/worker/even_split.hpp"
 #include "protocol/worker/pattern.hpp"
-#include "protocol/worker/radix_round.hpp"
 
 namespace bw {
 namespace {
 
 using Parcels = std::vector<detail::Parcel>;
 
-// A run of block ids, cut into parts.
-struct Parts {
+// A run of block ids, cut into slices.
+struct Slices {
   std::uint64_t first;
-  Shares shares;
+  EvenSplit split;
 
-  std::uint64_t count() const { return shares.pieces; }
-  std::uint64_t of(BlockId block) const { return shares.piece_of(block.value - first); }
-  std::uint64_t begin(std::uint64_t part) const { return first + shares.begin(part); }
-  std::uint64_t size(std::uint64_t part) const { return shares.end(part) - shares.begin(part); }
+  std::uint64_t count() const { return split.slices; }
+  std::uint64_t of(BlockId block) const { return split.slice_of(block.value - first); }
+  std::uint64_t begin(std::uint64_t slice) const { return first + split.begin(slice); }
+  std::uint64_t size(std::uint64_t slice) const { return split.end(slice) - split.begin(slice); }
 };
 
-// A block writes to the one with the same offset in each part. Between rounds it carries the
+// A block writes to the one with the same offset in each slice. Between rounds it carries the
 // parcels that stayed and the letters that came, each an encoded list.
 class RouteRound final : public Pattern {
  public:
@@ -31,31 +31,31 @@ class RouteRound final : public Pattern {
       : route_(route), block_count_(block_count), depth_(depth), is_last_(is_last) {}
 
   std::size_t expects(BlockId block) const override {
-    const Parts parts = parts_around(block);
-    const std::uint64_t own = parts.of(block);
-    const std::uint64_t offset = block.value - parts.begin(own);
+    const Slices slices = slices_around(block);
+    const std::uint64_t own = slices.of(block);
+    const std::uint64_t offset = block.value - slices.begin(own);
     std::size_t letters = 0;
-    for (std::uint64_t part = 0; part < parts.count(); ++part) {
-      if (part == own || offset >= parts.size(part)) continue;
-      letters += (parts.size(part) - offset - 1) / parts.size(own) + 1;
+    for (std::uint64_t slice = 0; slice < slices.count(); ++slice) {
+      if (slice == own || offset >= slices.size(slice)) continue;
+      letters += (slices.size(slice) - offset - 1) / slices.size(own) + 1;
     }
     return letters;
   }
 
   void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
-    const Parts parts = parts_around(block.id());
-    std::vector<Parcels> by_part(parts.count());
+    const Slices slices = slices_around(block.id());
+    std::vector<Parcels> by_slice(slices.count());
     for (detail::Parcel& parcel : depth_ == 0 ? route_.send(data.state.get(), block) : open(data)) {
-      by_part.at(parts.of(parcel.to)).push_back(std::move(parcel));
+      by_slice.at(slices.of(parcel.to)).push_back(std::move(parcel));
     }
-    const std::uint64_t own = parts.of(block.id());
-    const std::uint64_t offset = block.id().value - parts.begin(own);
-    for (std::uint64_t part = 0; part < parts.count(); ++part) {
-      Bytes list = by_part[part].empty() ? Bytes() : to_bytes(by_part[part]);
-      if (part == own) {
+    const std::uint64_t own = slices.of(block.id());
+    const std::uint64_t offset = block.id().value - slices.begin(own);
+    for (std::uint64_t slice = 0; slice < slices.count(); ++slice) {
+      Bytes list = by_slice[slice].empty() ? Bytes() : to_bytes(by_slice[slice]);
+      if (slice == own) {
         data.carried.push_back(std::move(list));
       } else {
-        const BlockId partner(parts.begin(part) + offset % parts.size(part));
+        const BlockId partner(slices.begin(slice) + offset % slices.size(slice));
         out.push_back({block.round(), block.id(), partner, std::move(list)});
       }
     }
@@ -75,15 +75,15 @@ class RouteRound final : public Pattern {
   }
 
  private:
-  Parts parts_around(BlockId block) const {
+  Slices slices_around(BlockId block) const {
     const auto cut = [&](std::uint64_t first, std::uint64_t size) {
-      return Parts{first, {size, std::min<std::uint64_t>(size, route_.ways)}};
+      return Slices{first, {size, std::min<std::uint64_t>(size, route_.ways)}};
     };
-    Parts parts = cut(0, block_count_);
+    Slices slices = cut(0, block_count_);
     for (int depth = 0; depth < depth_; ++depth) {
-      parts = cut(parts.begin(parts.of(block)), parts.size(parts.of(block)));
+      slices = cut(slices.begin(slices.of(block)), slices.size(slices.of(block)));
     }
-    return parts;
+    return slices;
   }
 
   static Parcels open(BlockData& data) {
@@ -104,10 +104,10 @@ class RouteRound final : public Pattern {
 
 Patterns rounds_of(const detail::Route& route, std::uint32_t block_count) {
   Patterns rounds;
-  for (std::uint64_t parts = 1; rounds.empty() || parts < block_count;) {
-    parts *= route.ways;
+  for (std::uint64_t slices = 1; rounds.empty() || slices < block_count;) {
+    slices *= route.ways;
     rounds.push_back(
-        std::make_unique<RouteRound>(route, block_count, rounds.size(), parts >= block_count));
+        std::make_unique<RouteRound>(route, block_count, rounds.size(), slices >= block_count));
   }
   return rounds;
 }

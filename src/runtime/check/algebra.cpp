@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "protocol/worker/pattern.hpp"
+#include "protocol/block_order.hpp"
 
 namespace bw::check {
 namespace {

@@ -1,7 +1,5 @@
 #include "jobs/model.hpp"
 
-#include "protocol/worker/pattern.hpp"
-
 namespace bw::sim {
 namespace {
 

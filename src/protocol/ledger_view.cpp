@@ -1,4 +1,4 @@
-#include "protocol/node/ledger_view.hpp"
+#include "protocol/ledger_view.hpp"
 
 #include <fmt/format.h>
 

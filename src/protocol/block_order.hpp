@@ -1,0 +1,35 @@
+#pragma once
+
+#include <blockwork/detail/plan.hpp>
+
+namespace bw {
+
+// The declared order of the blocks, both ways. The plan outlives this.
+class BlockOrder {
+ public:
+  explicit BlockOrder(const detail::Plan& plan)
+      : size_(plan.decomposition.block_count()),
+        blocks_(plan.order),
+        positions_(plan.order.size()) {
+    for (std::uint32_t position = 0; position < blocks_.size(); ++position) {
+      positions_[blocks_[position].value] = position;
+    }
+  }
+
+  std::uint32_t size() const { return size_; }
+  BlockId at(std::uint64_t position) const {
+    return blocks_.empty() ? BlockId(position) : blocks_[position];
+  }
+  std::uint32_t position_of(BlockId block) const {
+    return blocks_.empty() ? block.value : positions_[block.value];
+  }
+  // Where every merge ends up.
+  BlockId root() const { return at(0); }
+
+ private:
+  std::uint32_t size_;
+  std::span<const BlockId> blocks_;
+  std::vector<std::uint32_t> positions_;
+};
+
+}  // namespace bw

@@ -1,0 +1,28 @@
+#pragma once
+
+// A place in the plan, in the form in which commits and the result store it.
+
+#include <blockwork/detail/plan.hpp>
+
+namespace bw {
+
+struct Cursor {
+  std::uint32_t step = 0;
+  std::uint32_t level = 0;               // rounds of that step already run
+  std::vector<std::int64_t> iterations;  // of the enclosing loops, the outermost first
+
+  std::int64_t iteration() const { return iterations.empty() ? 0 : iterations.back(); }
+};
+
+// The place between two rounds: all that a commit needs besides the blocks.
+struct Bookmark {
+  Cursor cursor;
+  MergedValues values;
+};
+
+// A bookmark is saved as if it were one more block, after the last.
+inline BlockId bookmark_id(const detail::Plan& plan) {
+  return BlockId(plan.decomposition.block_count());
+}
+
+}  // namespace bw
