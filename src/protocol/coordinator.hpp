@@ -33,15 +33,27 @@ class Coordinator {
     void explain(std::string_view reason);
   };
 
+  struct CurrentReport {
+    MachineId machine;
+    const Report& report;
+  };
+
   // coordinator/coordinator.cpp
   void decide();
   std::optional<Record> next_record();
   std::optional<Progress> total_progress() const;
   const Report* current_report(const Member& member) const;
-  std::optional<Record> end_in_failure() const;
+  std::vector<CurrentReport> current_reports() const;
   void direct(Contact& contact);
   void bring_up_to_date(Contact& contact, bool is_member);
+
+  // coordinator/pulse.cpp
   void beat();
+  JobState job_state(bool recovering) const;
+
+  // coordinator/failures.cpp
+  std::optional<Record> end_in_failure() const;
+  void add_crashes(std::vector<Crash>& crashes, const std::vector<bool>& lost) const;
 
   // coordinator/schedules.cpp
   std::optional<Record> choose_schedules();
@@ -74,7 +86,7 @@ class Coordinator {
   bool may_start() const;
   bool must_roll_back() const;
   bool is_cut_stuck() const;
-  bool is_anything_needed() const;
+  bool is_anyone_restoring() const;
   BlockRanges find_missing(const Copies& copies, const BlockRanges& to_restore) const;
   std::vector<Capacity> capacities(const View& view) const;
   Record begin_epoch(Change change, const BlockRanges& lost, const Copies& copies) const;
@@ -92,14 +104,14 @@ class Coordinator {
 
   Cut cut_;
   Copies::Errands errands_;
-  std::uint64_t serial_ = 0;
+  std::uint64_t serial_ = 0;      // of the last directive
   std::uint64_t view_version_;    // the first version with the present view
   std::uint64_t commit_version_;  // and with the present commit
   Time generation_began_at_;
-  Time saved_at_;  // or when the job last started from what was saved
-  std::optional<Time> copying_since_;
-  std::optional<Time> result_seen_at_;
-  std::optional<MachineId> quickest_holder_;
+  Time saved_at_;                      // or when the job last started from what was saved
+  std::optional<Time> copying_since_;  // when every block had been saved for the open cut
+  std::optional<Time> alone_since_;    // the result has had one holder, and no keeper for a second
+  std::optional<MachineId> quickest_holder_;  // of the result
   bool has_noted_pieces_ = false;
   double save_seconds_per_byte_;
   Time holders_updated_at_{};

@@ -83,14 +83,12 @@ std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed
   Commit commit{record().generation, cut_.round, needed > 1, {}};
   bool all_saved = true;
   bool all_secure = true;
-  for (std::size_t i = 0; i < view().members.size(); ++i) {
-    const Report* report = current_report(view().members[i]);
-    if (report == nullptr) continue;
-    all_saved = all_saved && report->parts;
-    for (std::size_t index = 0; report->parts && index < report->parts->size(); ++index) {
-      Part& part = commit.parts.emplace_back((*report->parts)[index]);
-      part.holders = {MachineId(i)};
-      all_secure = copies.secure(part, needed, index, report->parts->size()) && all_secure;
+  for (const auto& [machine, report] : current_reports()) {
+    all_saved = all_saved && report.parts;
+    for (std::size_t index = 0; report.parts && index < report.parts->size(); ++index) {
+      Part& part = commit.parts.emplace_back((*report.parts)[index]);
+      all_secure =
+          copies.secure(part, needed, machine, {index, report.parts->size()}) && all_secure;
     }
   }
   if (all_saved && !copying_since_) copying_since_ = context_.now;
@@ -129,9 +127,8 @@ Coordinator::Seconds Coordinator::commit_cost() const {
 
 std::uint64_t Coordinator::largest_state_bytes() const {
   std::uint64_t largest = 0;
-  for (const Member& member : view().members) {
-    const Report* report = current_report(member);
-    if (report != nullptr) largest = std::max(largest, report->progress.state_bytes);
+  for (const auto& [machine, report] : current_reports()) {
+    largest = std::max(largest, report.progress.state_bytes);
   }
   return largest;
 }

@@ -1,10 +1,5 @@
 #include "protocol/coordinator.hpp"
 
-#include <fmt/format.h>
-
-#include <csignal>
-#include <cstring>
-
 #include "protocol/relay.hpp"
 
 namespace bw {
@@ -16,23 +11,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_machines_for_instant_decisions = 32;
 constexpr Duration between_ledger_reads = 500ms;
 constexpr Duration resend_record_after = 500ms;
-constexpr int fatal_crashes = 3;
-constexpr Round last_noted_round(64);  // shows where a census spends its time, and bounds the log
-
-std::optional<std::string> find_fatal_crash(const std::vector<Crash>& crashes) {
-  for (const Crash& crash : crashes) {
-    // Being killed may be anyone's doing, unless it keeps happening at the same block.
-    const auto is_alike = [&](const Crash& other) {
-      return other.round == crash.round &&
-             (other.block == crash.block || (other.signal != SIGKILL && crash.signal != SIGKILL));
-    };
-    if (std::ranges::count_if(crashes, is_alike) < fatal_crashes) continue;
-    return fmt::format("block {} crashed in round {} ({}), where workers have now died {} times",
-                       crash.block.value, crash.round.value,
-                       crash.signal != 0 ? strsignal(crash.signal) : "it exited", fatal_crashes);
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -49,14 +27,15 @@ Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, Deposed depos
 }
 
 void Coordinator::on_record(const Record& before) {
-  // One that was read back has new pointers, and may well be our own.
+  // A record that was read from the ledger has new pointers even to what has not changed. Taking
+  // its commit for a new one only makes an update larger.
   if (!before.view || before.view->epoch != view().epoch) view_version_ = record().version;
   if (before.commit != record().commit) commit_version_ = record().version;
   if (before.generation != record().generation) {
     cut_ = {};
     errands_.clear();
     copying_since_.reset();
-    result_seen_at_.reset();
+    alone_since_.reset();
     has_noted_pieces_ = false;
     generation_began_at_ = context_.now;
   }
@@ -120,37 +99,24 @@ const Report* Coordinator::current_report(const Member& member) const {
   return is_current ? &*report : nullptr;
 }
 
-// Nothing unless every member has been heard in this generation.
-std::optional<Progress> Coordinator::total_progress() const {
-  std::optional<Progress> total;
-  for (const Member& member : view().members) {
-    if (!member.alive) continue;
-    const Report* report = current_report(member);
-    if (report == nullptr) return std::nullopt;
-    if (total) {
-      combine(*total, report->progress);
-    } else {
-      total = report->progress;
-    }
+// Of the members that have one, by rising id.
+std::vector<Coordinator::CurrentReport> Coordinator::current_reports() const {
+  std::vector<CurrentReport> reports;
+  for (MachineId machine; machine.value < view().members.size(); machine = machine + 1) {
+    if (const Report* report = current_report(view().member(machine)))
+      reports.push_back({machine, *report});
   }
-  return total;
+  return reports;
 }
 
-std::optional<Record> Coordinator::end_in_failure() const {
-  std::optional<Failure> failure;
-  if (auto crash = find_fatal_crash(record().crashes)) failure = {Verdict::failed, *crash};
-  for (const Member& member : view().members) {
-    const Report* report = current_report(member);
-    if (failure || report == nullptr || !report->progress.failure) continue;
-    // After a replay it may stem from a callback that is not deterministic: roll back and see.
-    if (!record().replayed || report->progress.failure->verdict == Verdict::bad_input) {
-      failure = report->progress.failure;
-    }
-  }
-  if (!failure) return std::nullopt;
-  Record next = record();
-  next.ending = Ending{failure->verdict, failure->reason};
-  return next;
+// Nothing unless every member has been heard in this generation.
+std::optional<Progress> Coordinator::total_progress() const {
+  const std::vector<CurrentReport> reports = current_reports();
+  if (reports.empty() || reports.size() < view().count_alive()) return std::nullopt;
+  Progress total = reports.front().report.progress;
+  for (const auto& [machine, report] : std::span(reports).subspan(1))
+    combine(total, report.progress);
+  return total;
 }
 
 void Coordinator::direct(Contact& contact) {
@@ -190,54 +156,6 @@ void Coordinator::bring_up_to_date(Contact& contact, bool is_member) {
   context_.host.send(
       contact.node.address, Lane::control,
       make_update(record(), known, known >= view_version_, known >= commit_version_));
-}
-
-void Coordinator::beat() {
-  Progress total;
-  bool recovering = false;
-  std::uint32_t reached = 0;
-  for (const auto& [name, contact] : roll_.contacts()) reached += roll_.present(contact) ? 1 : 0;
-  for (const Member& member : view().members) {
-    if (!member.alive) continue;
-    const Report* report = current_report(member);
-    if (report != nullptr) combine(total, report->progress);
-    recovering = recovering || report == nullptr || report->progress.recovering;
-    if (report == nullptr)
-      total.slowest = std::min(total.slowest.value_or(pulse_.round), pulse_.round);
-  }
-
-  const JobState before = pulse_.state;
-  const bool is_fresh_epoch = pulse_.epoch != view().epoch;
-  // Blocks are also restored at the start and when they move, which is no recovery.
-  const bool follows_loss =
-      record().replayed || (record().tally.recoveries > 0 && view().rolled_back == view().epoch);
-  pulse_.silent = roll_.absences(view()).silent;
-  if (record().ending) {
-    pulse_.state = record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
-  } else if (!missing_.empty()) {
-    pulse_.state = JobState::paused;
-  } else if (!view().started()) {
-    pulse_.state = JobState::starting;
-  } else if (!pulse_.silent.empty() ||
-             (recovering && follows_loss && (is_fresh_epoch || before != JobState::running))) {
-    pulse_.state = JobState::recovering;
-  } else {
-    pulse_.state = JobState::running;
-  }
-  if (pulse_.state == before && !is_fresh_epoch && context_.now - pulsed_at_ < pace::pulse) return;
-
-  pulsed_at_ = context_.now;
-  ++pulse_.beat;
-  pulse_.epoch = view().epoch;
-  if (total.slowest && total.slowest != pulse_.round && *total.slowest <= last_noted_round) {
-    context_.host.note("round", fmt::format("every block is past {}", total.slowest->value));
-  }
-  pulse_.round = total.slowest.value_or(pulse_.round);
-  if (!recovering && total.slowest) pulse_.progress = total.fraction;
-  pulse_.saving = cut_.stage != Cut::Stage::never;
-  pulse_.missing = missing_;
-  pulse_.reached = reached;
-  context_.host.ledger().write_pulse(to_bytes(pulse_));
 }
 
 }  // namespace bw

@@ -8,6 +8,8 @@ constexpr std::size_t least_shares_at_once = 2;
 constexpr std::size_t most_shares_at_once = 32;
 constexpr std::uint64_t most_bytes_at_once = 24 << 20;
 
+constexpr std::size_t machines_for_repairs = 3;
+
 }  // namespace
 
 Copies::Copies(const Roll& roll, const View& view, Generation generation)
@@ -35,13 +37,12 @@ const std::vector<MachineId>& Copies::holders(Hash manifest) const {
   return found == holders_.end() ? nobody : found->second;
 }
 
-bool Copies::secure(Part& part, std::size_t needed, std::size_t index, std::size_t count) {
-  const MachineId origin = part.holders.at(0);
+bool Copies::secure(Part& part, std::size_t needed, MachineId maker, Nth nth) {
   // A node that is behind may hold the same content for a cut that it is about to throw away.
   part.holders = holders(part.manifest);
   std::erase_if(part.holders, [&](MachineId holder) { return !up_to_date_[holder.value]; });
   if (part.holders.size() >= needed) return true;
-  if (needed > 1 && present_.contains(origin)) send_for(part.manifest, origin, index, count);
+  if (needed > 1 && present_.contains(maker)) send_for(part.manifest, maker, nth);
   return false;
 }
 
@@ -55,7 +56,8 @@ std::vector<MachineId> Copies::holders_of_all(std::span<const Share> shares) con
   return common;
 }
 
-// Whoever has begun goes on, though a death has moved the root or replaced the coordinator.
+// A machine that has fetched some is chosen again, even if a death has moved the root or replaced
+// the coordinator. Next come those that have never been cut off from a maker.
 void Copies::gather(std::span<const Share> shares, MachineId root, std::size_t others) {
   std::set<MachineId> begun;
   std::set<MachineId> cut_off;
@@ -72,9 +74,9 @@ void Copies::gather(std::span<const Share> shares, MachineId root, std::size_t o
   const auto is_fit = [&](MachineId one) { return is_free(one) && !cut_off.contains(one); };
   const auto has_begun = [&](MachineId one) { return is_fit(one) && begun.contains(one); };
   for (std::size_t index = 0; index < others; ++index) {
-    std::optional<MachineId> next = find_keeper(root, index, others, has_begun);
-    if (!next) next = find_keeper(root, index, others, is_fit);
-    if (!next) next = find_keeper(root, index, others, is_free);
+    std::optional<MachineId> next = find_keeper(root, {index, others}, has_begun);
+    if (!next) next = find_keeper(root, {index, others}, is_fit);
+    if (!next) next = find_keeper(root, {index, others}, is_free);
     if (next) chosen.insert(*next);
   }
   for (const MachineId machine : chosen) bring(shares, machine);
@@ -85,6 +87,7 @@ void Copies::ask_the_hopeless(std::span<const Share> shares, MachineId root) {
   for (const MachineId machine : hopeless_) bring(shares, machine);
 }
 
+// Has `machine` fetch the first few of `shares` that it lacks.
 void Copies::bring(std::span<const Share> shares, MachineId machine) {
   std::size_t count = 0;
   std::uint64_t bytes = 0;
@@ -108,7 +111,9 @@ void Copies::bring(std::span<const Share> shares, MachineId machine) {
 
 void Copies::repair(const Part& part) {
   const std::vector<MachineId>& now = holders(part.manifest);
-  if (now.size() == 1) send_for(part.manifest, now.front(), part.manifest.low % 3, 3);
+  // The parts of a machine that is gone are repaired on several others, picked by their hashes.
+  const Nth nth{part.manifest.low % machines_for_repairs, machines_for_repairs};
+  if (now.size() == 1) send_for(part.manifest, now.front(), nth);
   if (now.empty()) mend(part);
 }
 
@@ -124,17 +129,17 @@ void Copies::mend(const Part& part) {
   }
 }
 
-void Copies::send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count) {
+void Copies::send_for(Hash manifest, MachineId source, Nth nth) {
   const Contact& from = *present_.at(source);
-  std::optional<MachineId> keeper = find_keeper(
-      source, index, count, [&](MachineId one) { return !from.cut_from.contains(one); });
-  if (!keeper) keeper = find_keeper(source, index, count, [](MachineId) { return true; });
+  std::optional<MachineId> keeper =
+      find_keeper(source, nth, [&](MachineId one) { return !from.cut_from.contains(one); });
+  if (!keeper) keeper = find_keeper(source, nth, [](MachineId) { return true; });
   if (keeper) errands_[*keeper].push_back({manifest, {from.node.address}});
 }
 
 // Copies go to machines evenly spaced around the roster from their source. Machines thus fall into
 // small groups that back each other up, and neighbors in a rack are in different groups.
-std::optional<MachineId> Copies::find_keeper(MachineId source, std::size_t index, std::size_t count,
+std::optional<MachineId> Copies::find_keeper(MachineId source, Nth nth,
                                              const std::function<bool(MachineId)>& suits) const {
   const auto others_in = [&](const std::vector<MachineId>& machines) {
     return machines.size() - (std::ranges::binary_search(machines, source) ? 1 : 0);
@@ -144,7 +149,7 @@ std::optional<MachineId> Copies::find_keeper(MachineId source, std::size_t index
   if (others == 0) return std::nullopt;
   const std::size_t after = std::ranges::upper_bound(ring, source) - ring.begin();
   const std::size_t steps =
-      std::clamp<std::size_t>((others + 1) * (index + 1) / (count + 1), 1, others);
+      std::clamp<std::size_t>((others + 1) * (nth.index + 1) / (nth.count + 1), 1, others);
   for (std::size_t more = 0; more < ring.size(); ++more) {
     const MachineId machine = ring[(after + steps - 1 + more) % ring.size()];
     if (machine != source && suits(machine)) return machine;

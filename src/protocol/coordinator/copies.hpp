@@ -20,7 +20,7 @@ class Copies {
 
   const std::vector<MachineId>& holders(Hash manifest) const;
 
-  // How many machines can take copies.
+  // A keeper is a member that is present and can take copies.
   std::size_t keepers() const { return keepers_.size(); }
   bool has_keeper_besides(MachineId machine) const {
     return keepers_.size() > 1 || (keepers_.size() == 1 && keepers_.front() != machine);
@@ -32,12 +32,18 @@ class Copies {
   // Has the root's machine and so many `others` fetch what they lack of `shares`.
   void gather(std::span<const Share> shares, MachineId root, std::size_t others);
 
-  // The same for the machines that keep being cut off.
+  // Has the machines that keep being cut off fetch them too: the last try for a second holder.
   void ask_the_hopeless(std::span<const Share> shares, MachineId root);
 
-  // Fills in the holders of a part that is to be committed, which is the `index`-th of `count` from
-  // its machine. True if there are `needed` of them; otherwise sends someone for a copy.
-  bool secure(Part& part, std::size_t needed, std::size_t index, std::size_t count);
+  // One of several copies from the same source. Each is sent to another stretch of the roster.
+  struct Nth {
+    std::size_t index;
+    std::size_t count;
+  };
+
+  // Fills in the holders of a part that `maker` has saved for the open cut. True if there are
+  // `needed` of them; otherwise sends someone for a copy.
+  bool secure(Part& part, std::size_t needed, MachineId maker, Nth nth);
 
   // Sends someone for a second copy of a committed part that has only one, or for the rest of a
   // damaged copy if it has none.
@@ -48,9 +54,9 @@ class Copies {
 
  private:
   void mend(const Part& part);
-  void send_for(Hash manifest, MachineId source, std::size_t index, std::size_t count);
+  void send_for(Hash manifest, MachineId source, Nth nth);
   void bring(std::span<const Share> shares, MachineId machine);
-  std::optional<MachineId> find_keeper(MachineId source, std::size_t index, std::size_t count,
+  std::optional<MachineId> find_keeper(MachineId source, Nth nth,
                                        const std::function<bool(MachineId)>& suits) const;
 
   std::map<Hash, std::vector<MachineId>> holders_;

@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration stuck_after = 2s;
-constexpr std::size_t crashes_remembered = 32;
 
 BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines) {
   std::vector<BlockRange> blocks;
@@ -22,7 +21,7 @@ BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machi
   return normalized(std::move(blocks));
 }
 
-// The links of the first few, which is enough to judge a placement by.
+// The links of the first few exchanges, which is enough to judge a placement by.
 std::vector<Links> exchanges_of(const detail::Plan& plan) {
   constexpr std::size_t most = 4;
   std::vector<Links> links;
@@ -41,7 +40,7 @@ std::optional<Record> Coordinator::change_epoch() {
   if (!absences.settled) return std::nullopt;
 
   Change change = survey(absences.silent);
-  if (change.why.empty() && !is_anything_needed()) {
+  if (change.why.empty() && !is_anyone_restoring()) {
     missing_.clear();
     return std::nullopt;
   }
@@ -108,7 +107,8 @@ void Coordinator::Change::explain(std::string_view reason) {
   if (why.size() < longest) why += fmt::format("{}{}", why.empty() ? "" : "; ", reason);
 }
 
-// They come straight back as newcomers, so that their copies stay within reach.
+// Those that are cut off from others, or cannot write. They come straight back as newcomers, so
+// that their copies stay within reach.
 void Coordinator::evict_troublemakers(Change& change) {
   const auto expel = [&](MachineId machine, std::string_view why) {
     roll_.shun(view().member(machine).node.name);
@@ -145,10 +145,10 @@ void Coordinator::admit_newcomers(Change& change) const {
 }
 
 bool Coordinator::must_roll_back() const {
-  return record().start_over || std::ranges::any_of(view().members, [&](const Member& member) {
-           const Report* report = current_report(member);
-           return report != nullptr && (report->progress.doubt || report->progress.failure);
-         });
+  const auto is_in_doubt = [](const CurrentReport& one) {
+    return one.report.progress.doubt || one.report.progress.failure;
+  };
+  return record().start_over || std::ranges::any_of(current_reports(), is_in_doubt);
 }
 
 // A disk has failed, or too few machines are left to take copies.
@@ -168,7 +168,7 @@ bool Coordinator::is_cut_stuck() const {
   return is_open && copies_needed(keepers) == 0;
 }
 
-bool Coordinator::is_anything_needed() const {
+bool Coordinator::is_anyone_restoring() const {
   return std::ranges::any_of(roll_.contacts(), [&](const auto& entry) {
     return roll_.present(entry.second) && !entry.second.report->needs.empty();
   });
@@ -177,6 +177,10 @@ bool Coordinator::is_anything_needed() const {
 // If anything that has to be restored has no live copy: all the blocks that have none.
 BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& to_restore) const {
   if (!record().commit || record().start_over) return {};
+  std::set<Hash> being_restored;
+  for (const auto& [machine, report] : current_reports()) {
+    being_restored.insert(report.needs.begin(), report.needs.end());
+  }
   std::vector<BlockRange> without_copy;
   bool is_wanted = false;
   for (const Part& part : record().commit->parts) {
@@ -184,10 +188,7 @@ BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& t
     without_copy.insert(without_copy.end(), part.blocks.begin(), part.blocks.end());
     is_wanted = is_wanted || !intersection(part.blocks, to_restore).empty() ||
                 (!to_restore.empty() && part.blocks.back().contains(bookmark_id(context_.plan))) ||
-                std::ranges::any_of(view().members, [&](const Member& member) {
-                  const Report* report = current_report(member);
-                  return report != nullptr && report->needs.contains(part.manifest);
-                });
+                being_restored.contains(part.manifest);
   }
   if (!is_wanted) return {};
   const BlockRanges everything = context_.every_block();
@@ -195,17 +196,19 @@ BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& t
   return blocks.empty() ? everything : blocks;  // without the bookmark, no block can go on
 }
 
+// The machines that are to get blocks: those in good standing, or else the shunned, or else even
+// those whose disks fail.
 std::vector<Capacity> Coordinator::capacities(const View& view) const {
   std::vector<Capacity> best;
-  int best_rank = 0;
+  int best_standing = 0;
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const Member& member = view.members[i];
     if (!member.alive) continue;
     const Contact& contact = roll_.of(member);
-    const int rank = contact.report->store_failing ? 0 : roll_.shunned(contact) ? 1 : 2;
-    if (rank > best_rank) best.clear();
-    best_rank = std::max(best_rank, rank);
-    if (rank == best_rank) {
+    const int standing = contact.report->store_failing ? 0 : roll_.shunned(contact) ? 1 : 2;
+    if (standing > best_standing) best.clear();
+    best_standing = std::max(best_standing, standing);
+    if (standing == best_standing) {
       best.push_back({MachineId(i), static_cast<std::uint16_t>(member.crew.ports.size())});
     }
   }
@@ -239,14 +242,7 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
     ++next.tally.recoveries;
     next.tally.blocks_moved += count_moved(view().placement, placement);
   }
-  for (const auto& [name, contact] : roll_.contacts()) {
-    const std::optional<MachineId> machine = contact.machine;
-    if (!contact.report || !machine || !change.lost[machine->value]) continue;
-    for (const Crash& crash : contact.report->crashes) {
-      if (crash.life == view().member(*machine).crew.life) next.crashes.push_back(crash);
-    }
-  }
-  while (next.crashes.size() > crashes_remembered) next.crashes.erase(next.crashes.begin());
+  add_crashes(next.crashes, change.lost);
 
   const std::string_view event = !view().started() ? "start"
                                  : change.rollback ? "rollback"

@@ -12,8 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Equal work costs this much more on one worker than on the average for no lasting reason: two
-// workers may share a core for a while. Even a greater gap must last, since fresh memory is slow.
+// Equal work can cost this much more on one worker than on the average, as when two share a core
+// for a while. A greater gap counts only once it has lasted, since the first laps touch fresh
+// pages.
 constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
 constexpr Duration lasting = 2s;
@@ -51,10 +52,8 @@ bool Coordinator::move_pays(const Progress& total) {
 void Coordinator::move_blocks(Record& next) {
   ++moves_tried_;
   std::vector<float> costs(context_.block_count());
-  for (const Member& member : view().members) {
-    const Report* report = current_report(member);
-    if (report == nullptr) continue;
-    for (const auto [block, seconds] : report->costs) costs.at(block.value) = seconds;
+  for (const auto& [machine, report] : current_reports()) {
+    for (const auto [block, seconds] : report.costs) costs.at(block.value) = seconds;
   }
   View moved = view();
   moved.epoch = moved.epoch + 1;

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A cut may have healed, or a disk. If not, this is too short for anyone to be evicted over it
-// again.
+// A cut may have healed, or a disk been freed. If not, this is over before the failed transfers can
+// get anyone evicted again.
 constexpr Duration last_try_for_a_copy = 2s;
 
 // In a job of this many, a third machine fetches the pieces too, and the first two to have them all
@@ -27,11 +27,10 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
   std::vector<Share> shares;
   std::vector<Hash> pieces;
   if (is_complete) shares.push_back({of_root->result->manifest, root});
-  for (std::size_t i = 0; i < view().members.size(); ++i) {
-    const Report* report = current_report(view().members[i]);
-    if (report == nullptr || !report->pieces) continue;
-    shares.push_back({report->pieces->manifest, MachineId(i), report->pieces->bytes});
-    pieces.push_back(report->pieces->manifest);
+  for (const auto& [machine, report] : current_reports()) {
+    if (!report.pieces) continue;
+    shares.push_back({report.pieces->manifest, machine, report.pieces->bytes});
+    pieces.push_back(report.pieces->manifest);
   }
   if (shares.empty()) return std::nullopt;
   if (is_complete && !pieces.empty() && !std::exchange(has_noted_pieces_, true)) {
@@ -62,8 +61,8 @@ bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& co
   if (holders.size() != 1) return holders.size() > 1;
   // A machine that has only just fallen silent still counts, until it is evicted.
   if (copies.has_keeper_besides(root) || !roll_.absences(view()).silent.empty()) return false;
-  if (!result_seen_at_) result_seen_at_ = context_.now;
-  if (view().count_alive() == 1 || context_.now - *result_seen_at_ >= last_try_for_a_copy) {
+  if (!alone_since_) alone_since_ = context_.now;
+  if (view().count_alive() == 1 || context_.now - *alone_since_ >= last_try_for_a_copy) {
     return true;
   }
   copies.ask_the_hopeless(shares, root);

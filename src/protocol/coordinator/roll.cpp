@@ -120,9 +120,10 @@ Roll::Absences Roll::absences(const View& view) const {
   return absences;
 }
 
-std::vector<MachineId> Roll::outcasts(const View& view) {
+// Pairs of which the first cannot reach the second, though the coordinator hears both.
+std::vector<Roll::Quarrel> Roll::find_quarrels(const View& view) {
   std::map<std::pair<Life, Life>, Time> standing;
-  std::vector<std::pair<MachineId, MachineId>> quarrels;
+  std::vector<Quarrel> quarrels;
   for (const auto& [name, contact] : contacts_) {
     if (!present(contact)) continue;
     for (const Life other : contact.report->unreachable) {
@@ -140,6 +141,11 @@ std::vector<MachineId> Roll::outcasts(const View& view) {
     }
   }
   complaints_ = std::move(standing);
+  return quarrels;
+}
+
+std::vector<MachineId> Roll::outcasts(const View& view) {
+  std::vector<Quarrel> quarrels = find_quarrels(view);
   for (const auto& [from, to] : quarrels) {
     contacts_.at(view.member(from).node.name).cut_from.insert(to);
     contacts_.at(view.member(to).node.name).cut_from.insert(from);

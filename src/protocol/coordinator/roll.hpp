@@ -11,8 +11,8 @@ struct Contact {
   std::optional<MachineId> machine;  // once it has been admitted
   std::optional<Report> report;      // none from a member that only the ledger tells of
   Time heard_at{};                   // or when the wait for it began
-  Time spoke_at{};                   // even if it was deaf
-  bool broken = false;
+  Time spoke_at{};      // its last report; one that says it is deaf does not count as heard
+  bool broken = false;  // the connection to it, since it was last heard
 
   // A machine that has caused trouble gets no blocks or copies for a while, if others can.
   Time shunned_until{};
@@ -22,7 +22,7 @@ struct Contact {
   // The last directive sent to it.
   Directive told;
   Time told_at{};
-  Time record_sent_at{};
+  Time record_sent_at{};  // directly, or down the tree
 };
 
 // The last coordinator, if there was one. It is not given the whole wait again.
@@ -33,7 +33,7 @@ struct Deposed {
 
 class Roll {
  public:
-  // Numbers in names count as numbers: m2 comes before m10.
+  // Shorter names first, so that m2 comes before m10.
   struct ByName {
     bool operator()(const std::string& a, const std::string& b) const {
       return a.size() != b.size() ? a.size() < b.size() : a < b;
@@ -62,7 +62,7 @@ class Roll {
 
   struct Absences {
     std::vector<MachineId> silent;
-    bool settled = true;  // nobody else is about to be added, and no grace is running
+    bool settled = true;  // false while it pays to wait: more may fall silent, or come back
   };
   Absences absences(const View& view) const;
 
@@ -70,7 +70,10 @@ class Roll {
   std::vector<MachineId> outcasts(const View& view);
 
  private:
+  using Quarrel = std::pair<MachineId, MachineId>;
+
   Duration time_left(const Contact& contact) const;
+  std::vector<Quarrel> find_quarrels(const View& view);
 
   NodeContext& context_;
   Contacts contacts_;

@@ -20,9 +20,7 @@ MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
 
 std::optional<Record> Coordinator::choose_schedules() {
   Progress asked;
-  for (const Member& member : view().members) {
-    if (const Report* report = current_report(member)) combine(asked, report->progress);
-  }
+  for (const auto& [machine, report] : current_reports()) combine(asked, report.progress);
   std::erase_if(asked.samples,
                 [&](auto& entry) { return record().schedules.contains(entry.first); });
   if (asked.samples.empty()) return std::nullopt;

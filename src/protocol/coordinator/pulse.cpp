@@ -1,0 +1,59 @@
+// The pulse tells status how the job is doing, and other nodes that the coordinator is at work.
+
+#include <fmt/format.h>
+
+#include "protocol/coordinator.hpp"
+
+namespace bw {
+namespace {
+
+constexpr Round last_noted_round(64);  // shows where a census spends its time, and bounds the log
+
+}  // namespace
+
+void Coordinator::beat() {
+  const std::vector<CurrentReport> reports = current_reports();
+  Progress total;
+  for (const auto& [machine, report] : reports) combine(total, report.progress);
+  if (reports.size() < view().count_alive()) {  // the others may be no further than they were
+    total.recovering = true;
+    total.slowest = std::min(total.slowest.value_or(pulse_.round), pulse_.round);
+  }
+
+  pulse_.silent = roll_.absences(view()).silent;
+  const JobState state = job_state(total.recovering);
+  const bool is_news = state != pulse_.state || pulse_.epoch != view().epoch;
+  if (!is_news && context_.now - pulsed_at_ < pace::pulse) return;
+
+  pulsed_at_ = context_.now;
+  ++pulse_.beat;
+  pulse_.epoch = view().epoch;
+  pulse_.state = state;
+  if (total.slowest && total.slowest != pulse_.round && *total.slowest <= last_noted_round) {
+    context_.host.note("round", fmt::format("every block is past {}", total.slowest->value));
+  }
+  pulse_.round = total.slowest.value_or(pulse_.round);
+  if (!total.recovering && total.slowest) pulse_.progress = total.fraction;
+  pulse_.saving = cut_.stage != Cut::Stage::never;
+  pulse_.missing = missing_;
+  pulse_.reached = std::ranges::count_if(
+      roll_.contacts(), [&](const auto& entry) { return roll_.present(entry.second); });
+  context_.host.ledger().write_pulse(to_bytes(pulse_));
+}
+
+JobState Coordinator::job_state(bool recovering) const {
+  if (record().ending) {
+    return record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
+  }
+  if (!missing_.empty()) return JobState::paused;
+  if (!view().started()) return JobState::starting;
+  if (!pulse_.silent.empty()) return JobState::recovering;
+
+  // Blocks are also restored at the start and when they move, which is no recovery.
+  const bool follows_loss =
+      record().replayed || (record().tally.recoveries > 0 && view().rolled_back == view().epoch);
+  const bool has_recovered = pulse_.epoch == view().epoch && pulse_.state == JobState::running;
+  return recovering && follows_loss && !has_recovered ? JobState::recovering : JobState::running;
+}
+
+}  // namespace bw
