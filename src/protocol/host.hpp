@@ -24,8 +24,8 @@ class Store {
   // Nothing if the blob is absent or no longer matches its hash, after which it counts as absent.
   virtual void get(Hash hash, std::function<void(std::optional<Bytes>)> done) = 0;
 
-  // Those that are absent or damaged. Reads and checks any that it has not written itself since
-  // the last sync but one.
+  // Those that are absent or damaged. It reads and checks each, except that it may trust one which
+  // it has written itself since the last sync but one.
   virtual void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) = 0;
 
   // Makes every blob that is there durable, including those left by an earlier process. After a

@@ -1,7 +1,7 @@
 #pragma once
 
-// All that the parts say to each other. Reports and orders each carry the sender's whole state
-// rather than a change to it, so that a lost one is made good by the next.
+// All that workers and nodes say to each other. Reports, directives and orders each carry the
+// sender's whole state rather than a change to it, so that a lost one is made good by the next.
 
 #include <chrono>
 #include <set>
@@ -41,8 +41,8 @@ struct PeerMessage {
 
 struct Cut {
   enum class Stage : std::uint8_t {
-    none,    // a cut may be coming: stop at any round at which one is always made
-    never,   // nothing can be saved at present: do not wait for it
+    none,    // no cut is open. Blocks still stop where one is sure to come, as with `--commit N`
+    never,   // nothing can be saved at present, so blocks do not stop even there
     asking,  // report the furthest round, and go no further
     saving,  // save every block after `round`
   };
@@ -180,18 +180,17 @@ struct Report {
   Life life;
   std::uint64_t version = 0;  // of the record that it knows
   Progress progress;
-  std::optional<std::vector<Part>>
-      parts;  // its blocks in this generation's cut, once all are saved
-  std::vector<BlockCost> costs;
-  std::optional<Part> result;
+  std::optional<std::vector<Part>> parts;  // of the open cut, once all its blocks are saved
+  std::vector<BlockCost> costs;            // with those, if the blocks wait to be moved
+  std::optional<Part> result;              // the last bookmark, on the root's machine
   std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`
   std::set<Hash> holds;          // manifests that it has synced, along with all that they name
   std::set<Hash> needs;          // manifests that its workers are waiting to be restored from
   std::set<Life> unreachable;    // by its workers, or for copies
   bool checking = false;         // it is still going through the copies that it found on its disk
-  bool store_failing = false;
-  bool takes_copies = true;  // it may, though a damaged blob has spoiled its own part
-  bool save_soon = false;
+  bool store_failing = false;    // it cannot save its own blocks in this generation
+  bool takes_copies = true;      // its disk can be written, even if its own parts are damaged
+  bool save_soon = false;        // the job is about to be stopped
   std::vector<Crash> crashes;
   Crowding crowding{};  // as this machine has lately measured it
 };

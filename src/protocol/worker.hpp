@@ -35,13 +35,14 @@ class Worker {
   // For the host's records: the last round that every block here has finished, whether nothing more
   // will run in this epoch, and the time that each block has used since the last such call.
   std::optional<Round> slowest() const;
-  bool has_stopped() const { return halted() || finished_ == residents_.size(); }
+  bool has_stopped() const { return halted() || finished_blocks_ == residents_.size(); }
   void take_costs(const std::function<void(BlockId, float seconds)>& take);
 
  private:
   using Batches = std::map<WorkerId, Letters>;
 
-  // All that is thrown away when no block here survives an epoch.
+  // What this worker has built up since it last started from a commit or the input. An epoch that
+  // restores all of its blocks throws it away. A worker with no blocks has none.
   struct Journey {
     Journey(Round start, std::uint64_t chunk_bytes, ValueTree::Send send)
         : log(start), values(start, chunk_bytes, std::move(send)), furthest(start) {}
@@ -49,9 +50,9 @@ class Worker {
     std::optional<Itinerary> itinerary;  // waits for the bookmark
     ReplayLog log;
     ValueTree values;
-    Round furthest;  // that any block has begun
-    Bytes result;    // the last bookmark, on the root's worker
-    bool doubt = false;
+    Round furthest;      // that any block has begun
+    Bytes result;        // the last bookmark, on the root's worker
+    bool doubt = false;  // replay cannot be trusted
     std::optional<Failure> failure;
   };
 
@@ -69,7 +70,9 @@ class Worker {
   void send_letters();
   void send_to(WorkerId worker, PeerMessage::Body body);
   void guard(BlockId block, Round round, const std::function<void()>& callbacks);
-  Block context(const Resident& block, const Leg& leg, std::int64_t iteration) const;
+  // What a callback is told. The iteration is that of the round itself, unless one is given.
+  Block as_block(const Resident& block, const Leg& leg,
+                 std::optional<std::int64_t> iteration = {}) const;
 
   // worker/merges.cpp: entering and leaving merges.
   bool may_enter_merge(Resident& block, const Leg& leg);
@@ -95,13 +98,13 @@ class Worker {
   void raise_doubt(std::string_view why);
 
   // worker/cuts.cpp: saving blocks.
-  void drop_cut();
-  void set_limit();
+  void begin_generation();
+  std::optional<Round> find_limit() const;
   bool pass_cut(Resident& block, const Leg& leg);
   void save(BlockId block, Bytes state, Saved::Kind kind);
   void save_piece(const Resident& block);
   void on_written(std::uint64_t bytes);
-  std::size_t write(const Resident& block, std::byte* out) const;
+  std::size_t write_state(const Resident& block, std::byte* out) const;
   Bytes encode(const Resident& block) const;
   void forget_through(Round round);
   void trim_history();
@@ -116,6 +119,7 @@ class Worker {
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
   bool halted() const { return !journey_ || journey_->doubt || journey_->failure; }
+  // Every letter and value that a replay is to repeat has come again, and was the same.
   bool verified() const { return !journey_->log.awaiting() && journey_->values.confirmed(); }
 
   const detail::Plan& plan_;
@@ -132,22 +136,22 @@ class Worker {
 
   Residents residents_;
   std::optional<Journey> journey_;
-  std::size_t unloaded_ = 0;
+  std::size_t unloaded_blocks_ = 0;
+  std::size_t finished_blocks_ = 0;
   std::uint64_t taken_bytes_ = 0;  // of restored states, since the node was last told
-  std::size_t finished_ = 0;
-  std::vector<Letter> drafted_;  // kept only for its capacity
+  std::vector<Letter> drafted_;    // kept only for its capacity
   Batches outgoing_;
   std::vector<PeerMessage> from_later_epochs_;
 
   struct {
     Round round;
     std::uint64_t bytes = 0;
-  } early_;  // values that were made for a merge before it had a schedule
+  } early_values_;  // values that were made for a merge before it had a schedule
   MergeWatch watch_;
 
   Cut cut_;
   std::optional<Round> limit_;  // the last round that a block may begin
-  std::size_t in_cut_ = 0;
+  std::size_t blocks_in_cut_ = 0;
   bool told_all_saved_ = false;
   std::uint64_t unwritten_bytes_ = 0;
 

@@ -13,15 +13,14 @@ enum class Aim : std::uint8_t {
 };
 
 struct Fault {
-  std::string kind;  // from the table in faults.cpp
+  std::string kind;  // from the table in harms.cpp
   // Counted from the fault before: it strikes when `trigger` has matched `skip` + 1 events, or
   // after `wait` if that is sooner. A trigger matches the events that begin with it.
   Duration wait{};
   std::optional<std::string> trigger{};
   std::uint32_t skip = 0;
-  std::optional<Round>
-      round{};     // another trigger: a letter of this round, whose receiver is the actor
-  Duration lag{};  // after the trigger
+  std::optional<Round> round{};  // its letters trigger it too, with their receivers as actors
+  Duration lag{};                // after the trigger
   Aim aim = Aim::anyone;
   std::optional<std::size_t> machine{};  // overrides the aim
   std::optional<Duration> lasts{};       // or else until the operator has to repair it

@@ -33,7 +33,7 @@ void Keeper::on_record(const Record& record) {
 
   look_for_copies();
   const std::optional<MachineId> self = record.view->find(context_.self.name);
-  fenced_ = fenced_ || (self && record.view->member(*self).node.boot == context_.self.boot);
+  admitted_ = admitted_ || (self && record.view->member(*self).node.boot == context_.self.boot);
 }
 
 // Whatever an earlier process left on this disk is worth something only if the commit names it.
@@ -44,7 +44,7 @@ void Keeper::look_for_copies() {
   for (const Part& part : record_.commit->parts) {
     const bool listed = self && std::ranges::count(part.holders, *self) > 0;
     if (listed) listed_.push_back(part.manifest);
-    if ((listed || !fenced_) && !holdings_.contains(part.manifest)) {
+    if ((listed || !admitted_) && !holdings_.contains(part.manifest)) {
       begin(part.manifest, Holding::Origin::found);
     }
   }
@@ -210,7 +210,7 @@ void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {
 void Keeper::tick() {
   store_.tick();
   share_link();
-  if (has_garbage_ && fenced_) collect_garbage();
+  if (has_garbage_ && admitted_) collect_garbage();
   if (probe_at_ && context_.host_time >= *probe_at_) probe();
 }
 
@@ -224,6 +224,7 @@ void Keeper::share_link() {
   for (Transfer* transfer : transfers) transfer->allow_for_others(bytes - transfer->bytes_asked());
 }
 
+// Tries a disk that has failed.
 void Keeper::probe() {
   probe_at_.reset();
   const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
@@ -247,7 +248,7 @@ void Keeper::collect_garbage() {
   }
   std::vector<Hash> kept = loose_;
   for (const auto& [manifest, holding] : holdings_) {
-    if (!holding.manifest) return;  // soon, then
+    if (!holding.manifest) return;  // it is still being read or fetched: try at the next tick
     kept.push_back(manifest);
     for (const ManifestEntry& entry : *holding.manifest) kept.push_back(entry.state);
   }

@@ -33,15 +33,21 @@ class Keeper {
   bool failing() const { return spoiled_ || !writable_ || store_.stalled(); }
 
  private:
+  // One part, on its way to being held: read_manifest(), check(), and then sync(). What an errand
+  // lacks is fetched, and it starts again; any other that lacks something is given up.
   struct Holding {
-    enum class Origin : std::uint8_t { found, own, errand };
+    enum class Origin : std::uint8_t {
+      found,   // the commit names it, and it may be on this disk
+      own,     // this machine's workers saved it in this generation
+      errand,  // it is fetched from other machines
+    };
 
     Origin origin = Origin::found;
     bool held = false;
     bool of_pieces = false;  // kept until a rollback, whatever the commit names
     std::optional<Manifest> manifest;
     std::optional<Transfer> transfer;  // of an errand
-    std::size_t fetching = 0;
+    std::size_t fetching = 0;          // blobs
     Lifeline lifeline;
   };
 
@@ -66,7 +72,9 @@ class Keeper {
   std::map<Hash, Holding> holdings_;  // by manifest
   std::vector<Hash> listed_;          // the commit's parts that name this machine as a holder
   std::vector<Hash> loose_;           // put in this generation
-  bool fenced_ = false;               // no commit that an earlier process took part in can land now
+  // The ledger has admitted this process. Until then, a commit that counts on what an earlier
+  // process stored here may still land, so nothing is deleted and every part is looked for.
+  bool admitted_ = false;
   bool has_garbage_ = true;
   bool spoiled_ = false;  // this generation's own parts cannot be completed
   bool writable_ = true;

@@ -8,10 +8,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration founder_head_start = 2s;
-constexpr std::uint32_t most_blind_founders = 16;
+// In a job no larger than this, the founder writes the first record without reading the ledger.
+constexpr std::uint32_t most_machines_to_found_unread = 16;
 constexpr Duration uneasy_after = 3 * pace::heartbeat;
 constexpr Duration stalled_after = 4 * pace::pulse;
-constexpr Duration turn = 200ms;  // between one class of successors and the next, twice as large
+// The first in line may take over at once, the next a turn later, then two more, then four.
+constexpr Duration turn = 200ms;
 constexpr Duration support_lasts = 4 * pace::heartbeat;
 constexpr std::size_t challengers = 5;
 
@@ -33,8 +35,9 @@ void Succession::on_support(const Support& support) {
   }
 }
 
-// This node hears both the coordinator and copies that the coordinator cannot reach, so the job
-// need not pause under it. It may lack others in turn, so it tries only once.
+// This node hears both the coordinator and a holder that the coordinator cannot reach, so it takes
+// over to end the pause. It may be cut off from other holders, so it does that only once for each
+// coordinator and commit.
 void Succession::step_in() {
   const Record& record = ledger_.record();
   if (!record.commit) return;
@@ -47,6 +50,7 @@ void Succession::step_in() {
   }
 }
 
+// Whether the job is paused for blocks of which this machine is listed as a holder.
 bool Succession::is_missed() const {
   const Record& record = ledger_.record();
   const std::optional<MachineId> self = record.view->find(context_.self.name);
@@ -95,12 +99,14 @@ std::size_t Succession::rank() const {
   return ahead;
 }
 
+// Makes the job's first record, if there is none.
 void Succession::found() {
   ledger_.refresh(std::min<Duration>(context_.now / 8, pace::heartbeat));
   if (!ledger_.can_propose()) return;
   if (!founder_ && context_.now < founder_head_start) return;
   // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
-  if (!ledger_.was_read() && (!founder_ || context_.settings.machines > most_blind_founders))
+  if (!ledger_.was_read() &&
+      (!founder_ || context_.settings.machines > most_machines_to_found_unread))
     return;
 
   Record first;

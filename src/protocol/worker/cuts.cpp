@@ -14,46 +14,41 @@ constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
 
 }  // namespace
 
-void Worker::drop_cut() {
+// For a new generation. The node forgets what was saved in the last, so what this worker has made
+// of the result is saved again.
+void Worker::begin_generation() {
   for (Resident& block : residents_.all()) block.in_cut = false;
-  in_cut_ = 0;
+  blocks_in_cut_ = 0;
   told_all_saved_ = false;
   if (!journey_) return;
   if (!journey_->result.empty()) save(bookmark_id(plan_), journey_->result, Saved::Kind::result);
-  if (finished_ == 0) return;
+  if (finished_blocks_ == 0) return;
   for (const Resident& block : residents_.all()) {
     if (block.phase == Resident::Phase::finished) save_piece(block);
   }
 }
 
-void Worker::set_limit() {
+// The last round that a block may begin under the present orders, if there is a limit.
+std::optional<Round> Worker::find_limit() const {
+  if (cut_.stage == Cut::Stage::never) return std::nullopt;
+  const std::uint64_t every = settings_.commit_every;
+  const bool must_save_input = !commit_ && !plan_.rereadable;
+  if (cut_.stage == Cut::Stage::saving) {
+    BW_REQUIRE(blocks_in_cut_ > 0 || !journey_ || journey_->furthest <= cut_.round);
+    if (cut_.hold || must_save_input) return cut_.round;
+    return every > 0 ? std::optional(cut_.round + every) : std::nullopt;
+  }
+
   // What has been heard from lost blocks counts as reached: the cut waits until it is confirmed.
   Round reached = committed();
   if (journey_) {
     reached = std::max(
         {journey_->furthest, journey_->log.last_awaited(), journey_->values.latest(), reached});
   }
-  const std::uint64_t every = settings_.commit_every;
+  if (must_save_input) return reached;
   const Round next = std::max(reached, committed() + 1);
-
-  limit_.reset();
-  if (cut_.stage == Cut::Stage::never) return;
-  if (cut_.stage == Cut::Stage::saving) {
-    BW_REQUIRE(in_cut_ > 0 || !journey_ || journey_->furthest <= cut_.round);
-    if (cut_.hold || (!commit_ && !plan_.rereadable)) {
-      limit_ = cut_.round;
-    } else if (every > 0) {
-      limit_ = cut_.round + every;
-    }
-  } else if (!commit_ && !plan_.rereadable) {
-    limit_ = reached;
-  } else if (every > 0 && !cut_.urgent) {
-    limit_ = Round((next.value + every - 1) / every * every);
-  } else if (cut_.stage == Cut::Stage::asking) {
-    limit_ = next;
-  }
-  // Nobody passes the cut before all have answered, so a log begun now will cover what follows it.
-  if (journey_ && cut_.stage == Cut::Stage::asking) journey_->log.resume();
+  if (every > 0 && !cut_.urgent) return Round((next.value + every - 1) / every * every);
+  return cut_.stage == Cut::Stage::asking ? std::optional(next) : std::nullopt;
 }
 
 // Whether the block may begin its round.
@@ -64,7 +59,7 @@ bool Worker::pass_cut(Resident& block, const Leg& leg) {
     if (block.id == order_.root())
       save(bookmark_id(plan_), to_bytes(leg.start), Saved::Kind::state);
     block.in_cut = true;
-    ++in_cut_;
+    ++blocks_in_cut_;
   }
   return !limit_ || block.round <= *limit_;
 }
@@ -86,7 +81,8 @@ void Worker::on_written(std::uint64_t bytes) {
   if (was_full && unwritten_bytes_ <= room) residents_.wake_parked();
 }
 
-std::size_t Worker::write(const Resident& block, std::byte* out) const {
+// Returns the size. With a null `out`, it only measures.
+std::size_t Worker::write_state(const Resident& block, std::byte* out) const {
   Writer writer(out);
   writer(block.data.carried);
   plan_.save(block.data.state.get(), writer);
@@ -94,8 +90,8 @@ std::size_t Worker::write(const Resident& block, std::byte* out) const {
 }
 
 Bytes Worker::encode(const Resident& block) const {
-  Bytes bytes(write(block, nullptr));
-  const std::size_t written = write(block, bytes.data());
+  Bytes bytes(write_state(block, nullptr));
+  const std::size_t written = write_state(block, bytes.data());
   BW_REQUIRE(written == bytes.size());
   return bytes;
 }
@@ -106,6 +102,8 @@ void Worker::forget_through(Round round) {
   if (journey_->itinerary) journey_->itinerary->forget_before(round + 1);
 }
 
+// Gives up the replay log if it has outgrown its budget. Without one, only the rounds that blocks
+// here are still in need be remembered.
 void Worker::trim_history() {
   if (!journey_->itinerary) return;
   ReplayLog& log = journey_->log;

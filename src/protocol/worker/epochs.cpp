@@ -27,7 +27,8 @@ void Worker::on_orders(Orders orders) {
   generation_ = orders.generation;
   commit_ = orders.commit;
   schedules_ = std::move(orders.schedules);
-  // An answer is a promise. Asked again, it might name a round that others have reached meanwhile.
+  // The limit that was reported must stand: the cut may already have been announced to others, and
+  // what they have sent since would raise it.
   const bool has_answered = !is_new_generation && cut_.stage == Cut::Stage::asking &&
                             orders.cut.stage == Cut::Stage::asking;
   cut_ = orders.cut;
@@ -35,8 +36,13 @@ void Worker::on_orders(Orders orders) {
   if (journey_ && is_new_generation) forget_through(committed());
   if (orders.view) on_epoch(std::move(orders.view));
   if (journey_ && journey_->itinerary) journey_->itinerary->on_schedules();
-  if (is_new_generation) drop_cut();
-  if (!has_answered) set_limit();
+  if (is_new_generation) begin_generation();
+  if (!has_answered) {
+    limit_ = find_limit();
+    // Nobody passes the cut before all have answered, so a log begun now will cover what follows
+    // it.
+    if (journey_ && cut_.stage == Cut::Stage::asking) journey_->log.resume();
+  }
   residents_.wake_parked();
   for (PeerMessage& early : std::exchange(from_later_epochs_, {}))
     on_peer_message(std::move(early));
@@ -60,11 +66,11 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   });
   residents_.on_epoch(plan_.decomposition, placement, self_, known, committed() + 1,
                       commit_ ? Phase::absent : Phase::unloaded);
-  unloaded_ = std::ranges::count(residents_.all(), false, &Resident::loaded);
-  finished_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);
+  unloaded_blocks_ = std::ranges::count(residents_.all(), false, &Resident::loaded);
+  finished_blocks_ = std::ranges::count(residents_.all(), Phase::finished, &Resident::phase);
 
   heat_ = {};
-  early_ = {};
+  early_values_ = {};
   watch_ = MergeWatch();
   if (!survives) journey_.reset();
   if (residents_.size() == 0) return;

@@ -28,8 +28,8 @@ struct BlockHeat {
   float untaken_seconds = 0;  // see Worker::take_costs
 };
 
-// A worker's cost is not the sum of its blocks': whatever slows the whole worker strikes a
-// different block in each lap.
+// A worker's steady cost is measured by itself. The sum of its blocks' would miss whatever slows
+// the whole worker, since that strikes a different block in each lap.
 class WorkerHeat {
  public:
   static void charge(BlockHeat& block, Duration spent) {

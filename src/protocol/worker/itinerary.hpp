@@ -30,7 +30,7 @@ struct Leg {
   Kind kind = Kind::end;
   const detail::Merge* merge = nullptr;
   const Pattern* pattern = nullptr;  // null for letters while `merge` has no schedule
-  bool ends_step = true;
+  bool ends_step = true;             // or else the next round is of the same step
 
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
   bool awaits_schedule() const { return kind == Kind::letters && pattern == nullptr; }

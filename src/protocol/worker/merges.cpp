@@ -10,22 +10,41 @@ namespace {
 // Until a merge has a schedule nothing can be folded, so only about this much of its values is
 // made.
 constexpr std::uint64_t most_early_bytes = 4 << 20;
+// Blocks whose values are this large make them in the declared order, so that each is folded at
+// once, in the cache.
 constexpr std::uint64_t least_ordered_bytes = 16 << 10;
 
+// The first round of the merge that the block is in.
 Round opening_of(const Resident& block, const Leg& leg) { return block.round - leg.cursor.level; }
+
+// Folds two values, leaving them as they are, to see how long that takes and how large it comes
+// out.
+void try_fold(const detail::Merge& merge, const Bytes& earlier, const Bytes& later, Host& host,
+              MergeSample& sample) {
+  std::size_t combined = 0;
+  // The first try also pays for cold code and fresh pages.
+  sample.combine_time = Duration::max();
+  for (int tries = earlier.size() <= most_early_bytes ? 3 : 1; tries > 0; --tries) {
+    const std::array copies{Bytes::copy_of(earlier.text()), later};  // one to write over
+    const Time start = host.now();
+    combined = merge.fold(copies).size();
+    sample.combine_time = std::min(sample.combine_time, host.now() - start);
+  }
+  sample.growth =
+      static_cast<float>(2 * combined + 2) / static_cast<float>(earlier.size() + later.size() + 2);
+}
 
 }  // namespace
 
 // If not, the block is set to wait.
 bool Worker::may_enter_merge(Resident& block, const Leg& leg) {
   if (!leg.awaits_schedule()) {
-    // Values that are made in the declared order are folded at once, in the cache.
     const std::uint64_t bytes = schedules_.at(leg.merge->index).value_bytes;
     return bytes < least_ordered_bytes || residents_.take_turn(block, order_.position_of(block.id));
   }
-  if (early_.round != block.round) early_ = {block.round};
+  if (early_values_.round != block.round) early_values_ = {block.round};
   // However large they are, the sample needs two that the merge will combine.
-  if (early_.bytes <= most_early_bytes || value_of_partner(block) != nullptr) return true;
+  if (early_values_.bytes <= most_early_bytes || value_of_partner(block) != nullptr) return true;
   residents_.park(block);
   return false;
 }
@@ -40,16 +59,15 @@ const Bytes* Worker::value_of_partner(const Resident& block) {
 
 void Worker::enter_merge(Resident& block, const Leg& leg) {
   BW_REQUIRE(block.data.carried.empty());
-  block.data.carried.push_back(
-      leg.merge->value_of(block.data.state.get(), context(block, leg, leg.cursor.iteration())));
-  if (leg.awaits_schedule()) early_.bytes += block.data.carried.back().size();
+  block.data.carried.push_back(leg.merge->value_of(block.data.state.get(), as_block(block, leg)));
+  if (leg.awaits_schedule()) early_values_.bytes += block.data.carried.back().size();
 }
 
 void Worker::take_letters(Resident& block, const Leg& leg, std::span<Letter> letters) {
   const bool is_timed =
       leg.merge != nullptr && !letters.empty() && watch_.is_filling(opening_of(block, leg));
   const Time start = is_timed ? host_.now() : Time();
-  leg.pattern->receive(block.data, context(block, leg, leg.cursor.iteration()), letters);
+  leg.pattern->receive(block.data, as_block(block, leg), letters);
   if (is_timed) watch_.on_folded(host_.now() - start);
 }
 
@@ -59,7 +77,7 @@ bool Worker::is_throttled(Round round) const {
 }
 
 Bytes Worker::conclude_merge(Resident& block, const Leg& leg) {
-  return conclude(*leg.merge, order_, block.data, context(block, leg, leg.cursor.iteration()));
+  return conclude(*leg.merge, order_, block.data, as_block(block, leg));
 }
 
 void Worker::hand_back(Resident& block, const Leg& leg) {
@@ -88,35 +106,25 @@ void Worker::sample_merge() {
 
   std::uint64_t count = 0;
   MergeSample sample;
-  std::vector<Bytes> pair;  // the largest that the merge itself will combine
-  BlockId first_of_pair;
+  const Resident* first_of_pair = nullptr;  // the largest that the merge itself will combine
+  std::size_t pair_bytes = 0;
   for (const Resident& block : residents_.all()) {
     if (block.round != round || block.data.carried.empty()) continue;
-    const Bytes* value = &block.data.carried.front();
+    const std::size_t bytes = block.data.carried.front().size();
     ++count;
-    sample.value_bytes += value->size();
+    sample.value_bytes += bytes;
     const Bytes* other = order_.position_of(block.id) % 2 == 0 ? value_of_partner(block) : nullptr;
-    if (other != nullptr &&
-        (pair.empty() || value->size() + other->size() > pair[0].size() + pair[1].size())) {
-      pair = {*value, *other};
-      first_of_pair = block.id;
+    if (other != nullptr && (first_of_pair == nullptr || bytes + other->size() > pair_bytes)) {
+      first_of_pair = &block;
+      pair_bytes = bytes + other->size();
     }
   }
   if (count == 0) return;
   sample.value_bytes /= count;
-  if (!pair.empty()) {
-    guard(first_of_pair, round, [&] {
-      std::size_t combined = 0;
-      // The first try also pays for cold code and fresh pages.
-      sample.combine_time = Duration::max();
-      for (int tries = pair[0].size() <= most_early_bytes ? 3 : 1; tries > 0; --tries) {
-        const std::array copies{Bytes::copy_of(pair[0].text()), pair[1]};  // one to write over
-        const Time start = host_.now();
-        combined = leg.merge->fold(copies).size();
-        sample.combine_time = std::min(sample.combine_time, host_.now() - start);
-      }
-      sample.growth = static_cast<float>(2 * combined + 2) /
-                      static_cast<float>(pair[0].size() + pair[1].size() + 2);
+  if (first_of_pair != nullptr) {
+    guard(first_of_pair->id, round, [&] {
+      try_fold(*leg.merge, first_of_pair->data.carried.front(), *value_of_partner(*first_of_pair),
+               host_, sample);
     });
   }
   progress_.samples[leg.merge->index] = sample;

@@ -31,7 +31,7 @@ class ReplayLog {
   void resume() { keeping_ = true; }
   bool keeping() const { return keeping_; }
 
-  // These senders will say again all that they have said.
+  // These senders will send all of their letters again, and each must match its receipt.
   void await_replay(const std::function<bool(BlockId)>& is_restored);
   bool awaiting() const { return unmatched_ > 0; }
   Round last_awaited() const { return awaiting() ? awaited_.back().round : Round(); }

@@ -23,8 +23,8 @@ float own_seconds(const Resident& block) {
 }  // namespace
 
 std::optional<Time> Worker::report() {
-  const bool settled = !journey_ || (!halted() && unloaded_ == 0 && verified());
-  if (settled && cut_.stage == Cut::Stage::saving && in_cut_ == residents_.size() &&
+  const bool settled = !journey_ || (!halted() && unloaded_blocks_ == 0 && verified());
+  if (settled && cut_.stage == Cut::Stage::saving && blocks_in_cut_ == residents_.size() &&
       !std::exchange(told_all_saved_, true)) {
     host_.tell_node(AllSaved{generation_, cut_.hold ? block_costs() : std::vector<BlockCost>()});
   }
@@ -36,7 +36,7 @@ std::optional<Time> Worker::report() {
   progress_.slowest = slowest();
   progress_.limit = cut_.stage == Cut::Stage::asking ? limit_ : std::nullopt;
   progress_.recovering = !settled;
-  progress_.finished = settled && finished_ == residents_.size();
+  progress_.finished = settled && finished_blocks_ == residents_.size();
   progress_.doubt = journey_ && journey_->doubt;
   progress_.failure = journey_ ? journey_->failure : std::nullopt;
 
@@ -102,7 +102,7 @@ float Worker::cost_scale() {
 
 // Measures a few blocks, without copying them, so that a commit can be priced before it is made.
 void Worker::sample_state_size() {
-  if (settings_.commit_every > 0 || unloaded_ > 0) return;
+  if (settings_.commit_every > 0 || unloaded_blocks_ > 0) return;
   const Time start = host_.now();
   const std::size_t count = std::min(blocks_in_size_sample, residents_.size());
   std::uint64_t bytes = count * overhead_bytes_per_block;
@@ -110,7 +110,7 @@ void Worker::sample_state_size() {
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t index = (size_samples_ + i * residents_.size() / count) % residents_.size();
     const Resident& block = residents_.all()[index];
-    guard(block.id, block.round, [&] { bytes += write(block, nullptr); });
+    guard(block.id, block.round, [&] { bytes += write_state(block, nullptr); });
   }
   progress_.state_bytes = bytes * residents_.size() / count;
   if (residents_.find(order_.root()) != nullptr) {  // it also saves the merged values

@@ -83,9 +83,9 @@ void Residents::wake(Resident& block, bool first) {
   }
 }
 
-bool Residents::take_turn(Resident& block, std::uint32_t rank) {
+bool Residents::take_turn(Resident& block, std::uint32_t position) {
   if (&block == has_turn_) return true;
-  if (!std::exchange(block.queued, true)) in_line_.emplace(rank, &block);
+  if (!std::exchange(block.queued, true)) in_line_.emplace(position, &block);
   return false;
 }
 

@@ -22,7 +22,7 @@ struct alignas(64) Resident {
     finished,
   };
 
-  // The coming of a letter touches only the first cache line, which ends inside the mailbox.
+  // Delivering a letter touches only the first cache line, which ends inside the mailbox.
   Round round;
   std::uint32_t expected = 0;  // letters, once it has sent
   Phase phase = Phase::absent;
@@ -56,12 +56,15 @@ class Residents {
     return offset < by_id_.size() ? by_id_[offset] : nullptr;
   }
 
-  // The queue of blocks that may be able to run. Loaded blocks go first, since others may be
-  // waiting for them, and the lowest in Morton order first among them. That takes a corner of the
-  // grid through several rounds while it is in the cache, and neighboring workers through the same
-  // corner together. A block that carries a partial value goes `first` of all, so that values are
-  // folded as they are made, and do not pile up. Latecomers are loaded at once: their replay
-  // keeps several workers in step, and the blocks that were here already can fill its waits.
+  // The queue of blocks that may be able to run. next() gives them out in this order:
+  // 1. Those woken `first`, which carry partial values: folded at once, these do not pile up.
+  // 2. Latecomers that are not loaded yet. Their replay keeps several workers in step, and the
+  //    blocks that were here already can fill its waits.
+  // 3. Loaded blocks, since others may be waiting for them; the lowest in Morton order first. That
+  //    takes a corner of the grid through several rounds while it is in the cache, and neighboring
+  //    workers through the same corner together.
+  // 4. Other blocks that are not loaded yet.
+  // 5. Those in line for take_turn().
   void wake(Resident& block, bool first = false);
   Resident* next();
   bool idle() const {
@@ -69,9 +72,9 @@ class Residents {
            late_.empty();
   }
 
-  // Queues a block behind all other work, and by `rank` among its like. True once its turn has
-  // come.
-  bool take_turn(Resident& block, std::uint32_t rank);
+  // Queues a block behind all other work, and by `position` among those that wait likewise. True
+  // once its turn has come.
+  bool take_turn(Resident& block, std::uint32_t position);
 
   // For a block that waits on something other than its letters, until wake_parked().
   void park(Resident& block);

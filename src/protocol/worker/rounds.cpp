@@ -30,6 +30,7 @@ bool Worker::step(Duration slice) {
   return true;
 }
 
+// Runs the job's own code. If that throws, the worker halts and reports where.
 void Worker::guard(BlockId block, Round round, const std::function<void()>& callbacks) {
   const auto fail = [&](Verdict verdict, std::string_view why) {
     const Resident* resident = residents_.find(block);
@@ -88,12 +89,13 @@ void Worker::load(Resident& block) {
     block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0),
                                         run_end.value - block.id.value - 1));
     progress_.read_seconds += std::chrono::duration<double>(host_.now() - start).count();
-    if (unloaded_ == 1) host_.check_input();
+    if (unloaded_blocks_ == 1) host_.check_input();
   }
-  --unloaded_;
+  --unloaded_blocks_;
   block.phase = Phase::ready;
 }
 
+// This, send() and receive() return whether the block has gone on to its next phase.
 bool Worker::prepare(Resident& block, const Leg& leg) {
   if (!pass_cut(block, leg)) {
     residents_.park(block);
@@ -105,7 +107,7 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   host_.enter_callback(block.id, block.round);
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {
-    chore.work->run(state, context(block, leg, chore.iteration));
+    chore.work->run(state, as_block(block, leg, chore.iteration));
   }
   if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
@@ -124,7 +126,7 @@ bool Worker::send(Resident& block, const Leg& leg) {
   switch (leg.kind) {
     case Leg::Kind::letters:
       drafted_.clear();
-      leg.pattern->send(block.data, context(block, leg, leg.cursor.iteration()), drafted_);
+      leg.pattern->send(block.data, as_block(block, leg), drafted_);
       for (Letter& letter : drafted_) {
         letter.step = leg.cursor.step;
         post(std::move(letter));
@@ -157,12 +159,12 @@ void Worker::finish(Resident& block, const Leg& leg) {
   }
   if (plan_.gather) {
     BW_REQUIRE(block.data.carried.empty());
-    Bytes piece = plan_.gather(block.data.state.get(), context(block, leg, 0));
+    Bytes piece = plan_.gather(block.data.state.get(), as_block(block, leg));
     if (!piece.empty()) block.data.carried.push_back(std::move(piece));
     save_piece(block);
   }
   block.phase = Phase::finished;
-  ++finished_;
+  ++finished_blocks_;
 }
 
 bool Worker::receive(Resident& block, const Leg& leg) {
@@ -187,8 +189,10 @@ bool Worker::receive(Resident& block, const Leg& leg) {
   return true;
 }
 
-Block Worker::context(const Resident& block, const Leg& leg, std::int64_t iteration) const {
-  return {plan_.decomposition, block.id, block.round, Moment(leg.start.values, iteration)};
+Block Worker::as_block(const Resident& block, const Leg& leg,
+                       std::optional<std::int64_t> iteration) const {
+  const Moment moment(leg.start.values, iteration.value_or(leg.cursor.iteration()));
+  return {plan_.decomposition, block.id, block.round, moment};
 }
 
 [[gnu::flatten]] inline void Worker::post(Letter&& letter) {

@@ -22,6 +22,7 @@ class ValueTree {
   // If the root runs again, what it gave out before must be confirmed by what it gives out now.
   void on_epoch(const Placement& placement, WorkerId self, BlockId root, bool root_is_restored);
 
+  // Asks for a value, unless it is here or has been asked for. find() gives null until it has come.
   void need(const ValueWanted& wanted);
   const Bytes* find(Round round) const;
 

@@ -16,9 +16,8 @@ struct Phase {
   Call::Kind kind;
   std::uint32_t step;
   std::int64_t iteration;
-  std::uint32_t
-      idle_rounds;  // just before it: a loop's iteration takes a round even if it needs none
-  std::vector<std::uint64_t> states;   // as it begins
+  std::uint32_t idle_rounds;          // just before it: one for each iteration that needed no round
+  std::vector<std::uint64_t> states;  // as it begins
   std::vector<std::uint64_t> letters;  // for a receive
   MergedDigests merged;
   std::vector<Bytes> pieces{};  // at the end: of the gathered list, in the declared order
