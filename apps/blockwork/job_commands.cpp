@@ -55,6 +55,10 @@ int restart(const Words& words) {
     throw bw::BadInput(
         fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
   }
+  // Status then says "paused" too, though the job may lack nothing.
+  if (!status.ledger_answers) {
+    throw bw::BadInput("the ledger does not answer, and a restart would not mend that");
+  }
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }

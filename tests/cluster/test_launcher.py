@@ -199,6 +199,17 @@ def test_status_answers_while_the_ledger_has_no_quorum(probe):
     finish(probe, job)
 
 
+def test_restart_does_not_take_a_silent_ledger_for_lost_copies(probe):
+    job = probe.start(LAYOUT, "--ledger etcd --commit 5")
+    job.wait_for_commit()
+    members = [pid for pid in job.processes() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
+    send_signal(members[:2], signal.SIGSTOP)
+    refusal = blockwork("restart", job.dir)  # must not wait, and then drop the commit
+    send_signal(members, signal.SIGCONT)
+    assert refusal.returncode == 2 and "the ledger does not answer" in refusal.stderr
+    finish(probe, job)
+
+
 def test_a_finished_job_whose_stores_are_gone_can_be_run_from_the_start(jobs):
     job = jobs.start("drill", LAYOUT, "--commit 5")
     job.outcome()
