@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "census/varint.hpp"
+#include "census/packer.hpp"
 
 namespace census {
 namespace {

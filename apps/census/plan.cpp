@@ -231,16 +231,17 @@ class Plan {
 
   // Each eddy learns only the one before it. The Catalog follows these links into tracks.
   void link() {
-    const auto send = [this](Tile& tile, bw::Outbox<Roll>& outbox, const bw::Block& block) {
+    const auto send = [this](Tile& tile, bw::Outbox<EddyLookup>& outbox, const bw::Block& block) {
       for (const auto& [snapshot, collected] : tile.collected) {
         if (snapshot + 1 == geometry_.axes.snapshots) continue;
-        outbox.send(collector_of(block.decomposition(), snapshot + 1), collected.roll);
+        outbox.send(collector_of(block.decomposition(), snapshot + 1), collected.lookup);
       }
     };
-    const auto receive = [](Tile& tile, bw::Inbox<Roll>& inbox) {
-      for (const auto [from, roll] : inbox) link_eddies(roll, tile.collected.at(roll.snapshot + 1));
+    const auto receive = [](Tile& tile, bw::Inbox<EddyLookup>& inbox) {
+      for (const auto [from, lookup] : inbox)
+        link_eddies(lookup, tile.collected.at(lookup.snapshot + 1));
     };
-    job_.exchange<Roll>(links_to_next_collectors(job_.decomposition()), send, receive);
+    job_.exchange<EddyLookup>(links_to_next_collectors(job_.decomposition()), send, receive);
   }
 
   // Counted apart from the pages, so that the Catalog can tell if one is missing.

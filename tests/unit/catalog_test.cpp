@@ -1,10 +1,13 @@
 #include "census/catalog.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <blockwork/errors.hpp>
 #include <fstream>
 
+#include "census/analysis/eddies.hpp"
+#include "census/input/synthetic.hpp"
 #include "census/output/writers.hpp"
 #include "storage_rig.hpp"
 
@@ -65,6 +68,25 @@ TEST(Catalog, IsPrintedInOrderByManyThreads) {
     ASSERT_TRUE(line.starts_with(std::to_string(id) + "," + std::to_string(track_of(id)) + ","));
   }
   EXPECT_FALSE(std::getline(file, line));
+}
+
+TEST(Catalog, NamesTheLastCellOfTheFullSize) {
+  const Geometry geometry(make_synthetic({1024, 42, 2400, 3600}, 1)->axes());
+  const bw::Box corner{{1023, 41, 2399, 3599}, {1024, 42, 2400, 3600}};
+  const Slice core{.mask = {1}, .candidates = {{.w = -2, .vorticity = 1}}};
+  const Labelled labelled = label_cores({&core, 1}, std::array{-1.0F}, corner, geometry, 1);
+  const Collected collected = collect_eddies({labelled.findings}, bw::BlockId(0), geometry, 1);
+  std::vector<Page> pages;
+  for (std::int64_t t = 0; t < 1023; ++t) add_pages(t, {}, pages);
+  add_pages(1023, collected.eddies, pages);
+
+  const bw::storage_rig::Scratch scratch;
+  write_csv(Catalog(pages, 1024, 1), geometry.axes, scratch / "catalog.csv");
+  std::ifstream file(scratch / "catalog.csv");
+  std::string header;
+  std::string row;
+  file >> header >> row;
+  EXPECT_THAT(row, testing::StartsWith("371589119999,371589119999,1023,1,cyclonic,1,359.95"));
 }
 
 TEST(Catalog, RefusesToLackAnyPage) {

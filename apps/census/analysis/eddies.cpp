@@ -92,8 +92,8 @@ Totals add_up(const std::vector<Findings>& blocks, const DisjointSets::Numbering
 
 Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
                          const Geometry& geometry, std::int64_t min_cells) {
-  Collected result{.roll = {.snapshot = blocks[0].snapshot, .block_starts = {0}}};
-  std::vector<std::uint32_t>& starts = result.roll.block_starts;
+  Collected result{.lookup = {.snapshot = blocks[0].snapshot, .block_starts = {0}}};
+  std::vector<std::uint32_t>& starts = result.lookup.block_starts;
   for (Findings& block : blocks) {
     starts.push_back(starts.back() + block.fragments.size());
     result.overlaps.push_back(std::move(block.overlaps));
@@ -114,15 +114,16 @@ Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
     result.eddies.push_back(
         describe(totals.wholes[set], &totals.areas[totals.area_starts[set]], geometry));
   }
-  for (const std::uint32_t set : numbering.set_of) result.roll.eddy_of.push_back(eddy_of_set[set]);
+  for (const std::uint32_t set : numbering.set_of)
+    result.lookup.eddy_of.push_back(eddy_of_set[set]);
   return result;
 }
 
-void link_eddies(const Roll& before, Collected& now) {
+void link_eddies(const EddyLookup& before, Collected& now) {
   std::vector<Overlap> overlaps;
   for (std::size_t block = 0; block < now.overlaps.size(); ++block) {
     for (const auto& [theirs, ours, cells] : now.overlaps[block]) {
-      const Overlap overlap{before.eddy(block, theirs), now.roll.eddy(block, ours), cells};
+      const Overlap overlap{before.eddy(block, theirs), now.lookup.eddy(block, ours), cells};
       if (overlap.theirs != no_eddy && overlap.ours != no_eddy) overlaps.push_back(overlap);
     }
   }

@@ -8,7 +8,7 @@
 namespace census {
 
 // Which eddy each fragment of a snapshot became, or `no_eddy`.
-struct Roll {
+struct EddyLookup {
   std::int64_t snapshot = 0;
   std::vector<std::uint32_t> block_starts;
   std::vector<std::uint32_t> eddy_of;
@@ -19,7 +19,7 @@ struct Roll {
 };
 
 struct Collected {
-  Roll roll;
+  EddyLookup lookup;
   std::vector<Eddy> eddies;                    // sorted by first cell
   std::vector<std::vector<Overlap>> overlaps;  // as each block found them
 };
@@ -28,7 +28,7 @@ struct Collected {
 Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
                          const Geometry& geometry, std::int64_t min_cells);
 
-// Step 5 of census.md: sets each eddy's `previous`, given the roll of the snapshot before.
-void link_eddies(const Roll& before, Collected& now);
+// Step 5 of census.md: sets each eddy's `previous`, given the lookup of the snapshot before.
+void link_eddies(const EddyLookup& before, Collected& now);
 
 }  // namespace census

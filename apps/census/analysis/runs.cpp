@@ -1,6 +1,6 @@
 #include "census/analysis/runs.hpp"
 
-#include "census/varint.hpp"
+#include "census/packer.hpp"
 
 namespace census {
 

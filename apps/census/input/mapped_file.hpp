@@ -8,7 +8,8 @@
 
 namespace census {
 
-// Tells whether a file is still the one that was inspected.
+// Tells whether a file is still the one that was inspected. The library checks only during `load`,
+// and the census reads its mappings after that.
 struct FileStamp {
   std::int64_t bytes = 0;
   std::int64_t modified_ns = 0;
