@@ -6,6 +6,8 @@
 #include <blockwork/errors.hpp>
 #include <cstring>
 
+#include "runtime/launcher/job_dir.hpp"
+
 namespace command {
 
 Words parse_up_to_program(CLI::App& app, const Words& words) {
@@ -21,6 +23,13 @@ void become(const std::string& program, const Words& command) {
   argv.push_back(nullptr);
   execvp(program.c_str(), argv.data());
   throw bw::BadInput(fmt::format("cannot run {}: {}", program, std::strerror(errno)));
+}
+
+void become_job(const bw::Handover& handover, const std::string& program, const Words& command) {
+  handover.put_in_environment();
+  // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
+  if (handover.node) setenv("PYTHONHASHSEED", "0", /*replace=*/0);
+  become(program, command);
 }
 
 }  // namespace command

@@ -8,6 +8,10 @@
 
 #include "arguments/arguments.hpp"
 
+namespace bw {
+struct Handover;
+}
+
 namespace command {
 
 using arguments::parse;
@@ -28,5 +32,9 @@ Words parse_up_to_program(CLI::App& app, const Words& words);
 
 // Replaces this process.
 [[noreturn]] void become(const std::string& program, const Words& command);
+
+// The same for a job's program, which finds `handover` in its environment.
+[[noreturn]] void become_job(const bw::Handover& handover, const std::string& program,
+                             const Words& command);
 
 }  // namespace command

@@ -39,8 +39,7 @@ int resume(const Words& words) {
   if (json) job.command.insert(std::ranges::find(job.command, "--"), "--json");
   handover.resume_dir = dir.path();
   handover.node = job.node;
-  handover.put_in_environment();
-  become(job.executable, job.command);
+  become_job(handover, job.executable, job.command);
 }
 
 int restart(const Words& words) {

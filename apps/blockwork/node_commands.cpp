@@ -123,8 +123,7 @@ int node(const Words& words) {
   const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();
   handover.resume_dir = resumes ? node.dir : "";
   handover.node = node;
-  handover.put_in_environment();
-  become(program.front(), program);
+  become_job(handover, program.front(), program);
 }
 
 int secret(const Words& words) {

@@ -1,6 +1,7 @@
 """`blockwork node`: one command for each machine."""
 
 import json
+import sys
 
 import pytest
 from harness import BLOCKWORK
@@ -45,6 +46,13 @@ def test_a_node_with_another_plan_is_refused(jobs, start_node):
     first.wait_for(lambda status: status["coordinator"])
     other = start_node("birch", [BLOCKWORK, "drill"])
     assert other.wait() == 2 and "another" in other.stderr
+
+
+def test_machines_agree_on_the_hash_of_a_python_string(start_node, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    nodes = [start_node(name, [sys.executable, "-c", "print(hash('eddy'))"]) for name in NAMES]
+    assert [node.wait() for node in nodes] == [0] * 3
+    assert len({int(node.stdout) for node in nodes}) == 1
 
 
 def test_a_secret_that_others_can_read_is_refused(jobs, start_node):
