@@ -10,9 +10,9 @@
 
 #include "commands.hpp"
 #include "runtime/launcher/delivery.hpp"
-#include "runtime/launcher/machines.hpp"
 #include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/status.hpp"
+#include "runtime/launcher/stop_signals.hpp"
 #include "runtime/words.hpp"
 #include "slurm_nodes.hpp"
 
@@ -162,7 +162,7 @@ class Allocation {
 
   // The step whose output is the job's, or null while that is still awaited. Only steps that have
   // something to say are awaited, since that of a dead node may never exit.
-  const Step* step_that_ends_it(const bw::Snapshot& ledger) const {
+  const Step* step_that_ends_it(const bw::LedgerReading& ledger) const {
     Words awaited;
     if (ledger.ended()) {
       const bw::Record& record = *ledger.record;

@@ -6,7 +6,8 @@
 
 #include "protocol/plan_checks.hpp"
 #include "runtime/check/algebra.hpp"
-#include "runtime/launcher/machines.hpp"
+#include "runtime/launcher/job_dir.hpp"
+#include "runtime/launcher/stop_signals.hpp"
 
 namespace bw {
 namespace check {

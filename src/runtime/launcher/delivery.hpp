@@ -2,34 +2,20 @@
 
 // From an ending in the ledger to an answer in the caller's hands.
 
-#include <thread>
-
-#include "runtime/launcher/job_dir.hpp"
 #include "runtime/launcher/ledger_client.hpp"
+#include "runtime/launcher/prepare.hpp"
 
 namespace bw {
 
 std::vector<std::string> result_holders(const Record& record);
 
-// Nothing unless the stores of these machines have all of it between them.
-std::optional<Result> read_result(const detail::Plan& plan, const Record& record, const JobDir& dir,
-                                  const std::vector<std::string>& machines);
+// Reads the result of a job that is done from this host's stores, and calls `write_output`. Among
+// separate machines only a holder of the result does so; the others return nothing.
+// With `again`, a holder does so whatever the other has done. Throws JobFailed if its copy is gone.
+std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, bool again,
+                              const std::function<void(Result&)>& write_output);
 
-// While this lives the ledger's pulse goes on, which tells the second holder of the result that the
-// first is still at work on the output.
-class SignOfLife {
- public:
-  explicit SignOfLife(LedgerPlace place);
-
- private:
-  std::jthread thread_;
-};
-
-// Among separate machines: whether this holder of the result is the one to write the output. The
-// first holder has a head start, which is short unless it gives signs of life, and the other stands
-// in unless the ledger says by then that the output is written. A claim made before writing would
-// be no use: the claimant may die.
-bool is_our_turn_to_deliver(LedgerClient& ledger, const std::string& machine);
-void record_delivery(LedgerClient& ledger, const std::string& machine);
+// The machine that has written the output, or is to.
+std::string output_writer(const Record& record);
 
 }  // namespace bw

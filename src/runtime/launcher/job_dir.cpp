@@ -49,8 +49,8 @@ struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
 
-// Using these names could destroy what is not ours. Any other file is left alone.
-bool is_ours(const std::string& name) {
+// A job writes over files with these names, so they must not be there when it starts.
+bool is_reserved(const std::string& name) {
   static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record",
                                               "shown-record"};
   return names.contains(name) || (name.size() > 1 && name[0] == 'm' &&
@@ -67,6 +67,8 @@ Handover Handover::from_environment() {
 void Handover::put_in_environment() const {
   checked(setenv(handover_variable, Json(*this).dump().c_str(), 1), "set the environment");
 }
+
+std::string stand_in_name(std::size_t number) { return fmt::format("m{}", number); }
 
 JobDir::JobDir(const fs::path& path) : path_(fs::absolute(path).lexically_normal()) {}
 
@@ -114,7 +116,7 @@ void JobDir::check_unused() const {
         path_.string()));
   }
   for (const auto& entry : fs::directory_iterator(path_)) {
-    if (!is_ours(entry.path().filename())) continue;
+    if (!is_reserved(entry.path().filename())) continue;
     throw BadInput(fmt::format("{} is in the way; use an empty --dir", entry.path().string()));
   }
 }

@@ -50,6 +50,8 @@ struct Handover {
   void put_in_environment() const;
 };
 
+std::string stand_in_name(std::size_t number);  // m0, m1, ...
+
 class JobDir {
  public:
   explicit JobDir(const fs::path& path);  // touches nothing

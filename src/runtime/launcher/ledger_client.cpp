@@ -19,10 +19,11 @@ std::optional<Pulse> decode_pulse(const Bytes& bytes, const std::optional<Record
 
 }  // namespace
 
-LedgerClient::LedgerClient(const LedgerPlace& place)
-    : ledger_(open_ledger(place, [this](std::function<void()> completion) {
-        asio::post(io_, std::move(completion));
-      })) {}
+LedgerClient::LedgerClient(const LedgerPlace& place, LedgerReading known)
+    : ledger_(open_ledger(
+          place,
+          [this](std::function<void()> completion) { asio::post(io_, std::move(completion)); })),
+      latest_(std::move(known)) {}
 
 template <class Answer>
 std::optional<Answer> LedgerClient::await(Clock::duration patience, const auto& call) {

@@ -8,7 +8,7 @@
 namespace bw {
 
 // What the ledger held at one moment.
-struct Snapshot {
+struct LedgerReading {
   std::optional<Record> record;  // nothing before the first
   std::optional<Pulse> pulse;    // only one that belongs to the record's epoch
 
@@ -19,20 +19,20 @@ struct Snapshot {
 // does not fork.
 class LedgerClient {
  public:
-  explicit LedgerClient(const LedgerPlace& place);
+  explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
   // False if there was no answer in time, in which case latest() stays as it was.
   bool refresh(Clock::duration patience = 2500ms);
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
-  const Snapshot& latest() const { return latest_; }
+  const LedgerReading& latest() const { return latest_; }
 
   // Writes the last pulse again, with another beat.
   void beat();
 
-  // Swaps in what `change` makes of the record, again and again until it returns false for the
-  // record that the ledger holds. So it returns false once its change is there. Throws JobFailed
-  // if the ledger stays silent.
+  // Swaps in what `change` makes of the record, and starts again if that swap is lost or in doubt.
+  // `change` returns false to leave the record alone, as it must if its change is there already.
+  // Throws JobFailed if the ledger stays silent.
   void amend(const std::function<bool(Record&)>& change);
 
  private:
@@ -41,7 +41,7 @@ class LedgerClient {
 
   asio::io_context io_{1};
   std::unique_ptr<Ledger> ledger_;
-  Snapshot latest_;
+  LedgerReading latest_;
 };
 
 }  // namespace bw

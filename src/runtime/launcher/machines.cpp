@@ -1,19 +1,17 @@
 #include "runtime/launcher/machines.hpp"
 
-#include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "runtime/net/sockets.hpp"
 
 namespace bw {
 namespace {
-
-constexpr std::array stop_signals = {SIGINT, SIGTERM};
-std::atomic<int> stop_count = 0;
 
 void wait_for(pid_t pid) {
   while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
@@ -30,22 +28,6 @@ std::vector<std::uint32_t> declared_merges(const detail::Plan& plan) {
 
 }  // namespace
 
-StopSignals::StopSignals() {
-  stop_count = 0;
-  struct sigaction action {};
-  action.sa_handler = [](int signal) {
-    if (signal == SIGINT || stop_count == 0) ++stop_count;
-  };
-  action.sa_flags = SA_RESTART;
-  for (std::size_t i = 0; i < before_.size(); ++i) sigaction(stop_signals[i], &action, &before_[i]);
-}
-
-StopSignals::~StopSignals() {
-  for (std::size_t i = 0; i < before_.size(); ++i) sigaction(stop_signals[i], &before_[i], nullptr);
-}
-
-int StopSignals::count() { return stop_count; }
-
 Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& plan)
     : machines_(file.node ? 1 : file.machines),
       pids_(machines_.size() * (1 + file.processes)),
@@ -57,7 +39,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
       logs_(dir.logs()) {
   const std::size_t each = 1 + file.processes;
   for (std::size_t i = 0; i < machines_.size(); ++i) {
-    const std::string name = file.node ? file.node->name : fmt::format("m{}", i);
+    const std::string name = file.node ? file.node->name : stand_in_name(i);
     machines_[i].setup = {.name = name,
                           .founder = i == 0,  // real machines each try, and the first to start wins
                           .has_own_launcher = file.node.has_value(),
@@ -91,7 +73,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   const SharedArray<std::atomic<bool>> done(faults.size());
   for (std::size_t i = 0; i < faults.size(); ++i) {
     // Of separate machines, each is given every fault and inflicts only its own.
-    const auto victim = std::ranges::find(machines_, fmt::format("m{}", faults[i].machine),
+    const auto victim = std::ranges::find(machines_, stand_in_name(faults[i].machine),
                                           [](const Machine& one) { return one.setup.name; });
     if (victim == machines_.end()) continue;
     Fault fault = faults[i];

@@ -34,8 +34,8 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
 
 // The later of the launcher's copy and ours: the launcher may lag, and a commit that status has
 // shown once must not seem to be taken back.
-Snapshot last_known(const JobDir& dir) {
-  Snapshot known;
+LedgerReading last_known(const JobDir& dir) {
+  LedgerReading known;
   for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
     try {
       Record record = decode_record(Bytes::copy_of(read_file(copy).value_or("")));
@@ -53,7 +53,7 @@ void remember_shown(const JobDir& dir, const Record& record) {
   }
 }
 
-// A coordinator somewhere is at work.
+// Whether a coordinator on some other machine is at work.
 bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline) {
   const auto mark = [&] { return to_bytes(ledger.latest().pulse); };
   const Bytes first = mark();
@@ -68,10 +68,10 @@ bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(p
 
 }  // namespace
 
-Status status_of(const Snapshot& snapshot) {
+Status status_of(const LedgerReading& reading) {
   Status status;
-  if (!snapshot.record) return status;
-  const Record& record = *snapshot.record;
+  if (!reading.record) return status;
+  const Record& record = *reading.record;
   status.coordinator = record.view->coordinator.name;
   status.tally = record.tally;
   status.record = record;
@@ -90,7 +90,7 @@ Status status_of(const Snapshot& snapshot) {
     status.progress = status.state == JobState::done ? 1 : 0;
     status.reason = record.ending->reason;
   }
-  if (snapshot.pulse) add_pulse(status, *snapshot.pulse, record);
+  if (reading.pulse) add_pulse(status, *reading.pulse, record);
   return status;
 }
 

@@ -30,7 +30,7 @@ struct Status {
   std::optional<Record> record;
 };
 
-Status status_of(const Snapshot& snapshot);
+Status status_of(const LedgerReading& reading);
 
 // For a job that another process runs or ran. Takes under two seconds, whoever is dead.
 Status look_up_status(const JobDir& dir);

@@ -12,7 +12,8 @@
 
 namespace bw {
 
-// Something to do, in a worker, before its first callback of that round or a later one.
+// How --kill and --freeze hit one round: each worker calls `trip` before its first callback of
+// that round or a later one.
 struct Tripwire {
   Round round;
   std::function<void()> trip;
@@ -41,7 +42,7 @@ struct Network {
 
 struct MachineSetup {
   std::string name;
-  bool founder = false;
+  bool founder = false;           // it tries to write the ledger's first record
   bool has_own_launcher = false;  // it is a real machine, and no stand-in
   Network network;
   fs::path store;
