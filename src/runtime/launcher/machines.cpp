@@ -112,13 +112,11 @@ Notice Machines::wait(std::chrono::milliseconds timeout) {
   Notice heard;
   pollfd notices{.fd = notices_.get(), .events = POLLIN};
   while (poll(&notices, 1, static_cast<int>(timeout.count())) > 0) {
-    const Bytes datagram(Notice::most_bytes);
-    const ssize_t size = recv(notices_.get(), datagram.data(), datagram.size(), 0);
-    if (size <= 0) break;
-    auto notice = from_bytes<Notice>(datagram.slice(0, size));
-    if (notice.refusal) return notice;
-    if (notice.record) heard.record = std::move(notice.record);
-    heard.ended = heard.ended || notice.ended;
+    std::optional<Notice> notice = receive_notice(notices_.get());
+    if (!notice) break;
+    if (notice->refusal) return *notice;
+    if (notice->record) heard.record = std::move(notice->record);
+    heard.ended = heard.ended || notice->ended;
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     timeout = heard.ended ? 0ms : std::max(left, 0ms);
   }

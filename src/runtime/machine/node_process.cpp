@@ -34,12 +34,6 @@ Fd listen_as_node(const Network& network) {
   return listen_on(network.listen, {network.node_port, network.node_port});
 }
 
-void notify(int notice_socket, Notice notice) {
-  if (notice.refusal) notice.refusal->reason = notice.refusal->reason.substr(0, 2000);
-  const Bytes bytes = to_bytes(notice);
-  ::send(notice_socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-}
-
 class NodeProcess final : public NodeHost {
  public:
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
@@ -78,11 +72,11 @@ class NodeProcess final : public NodeHost {
   void allow_for(Crowding crowding) override { gauge_[0].allow_for(crowding); }
   Crew start_workers(Life life) override { return workers_.start(life); }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
-  void refuse(Failure why) override { notify(notice_socket_, {.refusal = std::move(why)}); }
+  void refuse(Failure why) override { send_notice(notice_socket_, {.refusal = std::move(why)}); }
 
   void ended(const Record&) override {
     pass_on_record();
-    notify(notice_socket_, {.ended = true});
+    send_notice(notice_socket_, {.ended = true});
   }
 
   void note(std::string_view event, const std::string& detail) override {
@@ -136,7 +130,7 @@ class NodeProcess final : public NodeHost {
   void pass_on_record() {
     const Record& record = node_.record();
     if (has_own_launcher_ && std::exchange(passed_on_, record.version) != record.version) {
-      notify(notice_socket_, {.record = record});
+      send_notice(notice_socket_, {.record = record});
     }
   }
 
@@ -189,9 +183,9 @@ void run_node(const JobSetup& job, const MachineSetup& machine, int notice_socke
   try {
     NodeProcess(job, machine, notice_socket, listen_as_node(machine.network)).run();
   } catch (const BadInput& error) {
-    notify(notice_socket, {Failure{Verdict::bad_input, machine.name + ": " + error.what()}});
+    send_notice(notice_socket, {Failure{Verdict::bad_input, machine.name + ": " + error.what()}});
   } catch (const JobFailed& error) {
-    notify(notice_socket, {Failure{Verdict::failed, machine.name + ": " + error.what()}});
+    send_notice(notice_socket, {Failure{Verdict::failed, machine.name + ": " + error.what()}});
   }
 }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+// What a node tells its launcher, as a datagram that may be lost: the launcher has the ledger to
+// fall back on.
+struct Notice {
+  std::optional<Failure> refusal{};  // why it cannot take part
+  std::optional<Record> record{};    // saves hundreds of launchers from fetching it all at once
+  bool ended = false;
+};
+
+// Neither waits.
+void send_notice(int socket, Notice notice);
+std::optional<Notice> receive_notice(int socket);
+
+}  // namespace bw
