@@ -12,6 +12,7 @@ job's `finish` function.
 **One process group.** A group for each machine would make it easy to kill, but Ctrl-Z, and a scheduler that stops a
 group, would then miss the workers. Instead everything dies with its parent (`PR_SET_PDEATHSIG`), nodes write their
 workers' pids into shared memory, and the launcher adopts the orphans and waits for them, after it has written the output.
+Only the members of `--ledger etcd` have groups of their own: Ctrl-C ended all three just as the job asked for a last commit.
 
 **A stopped worker.** A thread in each worker bumps a shared counter four times a second. The node measures how long it has stood
 still in the node's own ticks, so a pause of the whole machine adds nothing. After 1.5 s it asks `/proc`: a stopped thread is a lost

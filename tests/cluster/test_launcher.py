@@ -119,6 +119,15 @@ def test_a_signal_saves_and_a_resume_goes_on_from_there(jobs, probe, kill, numbe
     finish(probe, jobs.resume(job))
 
 
+def test_ctrl_c_spares_the_etcd_that_is_to_record_the_last_commit(probe):
+    job = probe.start(LAYOUT, "--commit 100000 --ledger etcd")
+    job.wait_for_round(4)
+    members = (job.dir / "etcd/members.json").read_text()
+    os.killpg(job.process.pid, signal.SIGINT)
+    assert "after saving" in job.outcome(exit_status=1)["reason"]
+    assert (job.dir / "etcd/members.json").read_text() == members
+
+
 @pytest.mark.parametrize("ledger", ["dir", "etcd"])
 def test_resume_after_everything_died_and_again_when_done(jobs, probe, ledger):
     job = probe.start(LAYOUT, "--commit 5 --ledger", ledger)

@@ -21,6 +21,7 @@ namespace {
 [[noreturn]] void become(char* const* arguments, const char* log, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
+  ::setpgid(0, 0);  // Ctrl-C must spare it, since the job then makes one more commit
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
