@@ -10,6 +10,7 @@
 
 #include "runtime/system.hpp"
 #include "runtime/words.hpp"
+#include "storage/storage.hpp"
 
 namespace bw {
 namespace {

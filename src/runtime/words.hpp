@@ -14,8 +14,4 @@ std::vector<std::string> split(std::string_view text, char separator);
 std::uint64_t whole_number(std::string_view text, std::uint64_t least, std::uint64_t most,
                            std::string_view subject);
 
-inline bool is_url(std::string_view text) {
-  return text.starts_with("http://") || text.starts_with("https://");
-}
-
 }  // namespace bw

@@ -23,6 +23,10 @@ class BlockingLedger {
 std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir);
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place);
 
+// The two halves of check_ledger.
+void check_ledger_directory(const std::filesystem::path& dir);
+void check_etcd_place(const LedgerPlace& place);
+
 // Adds the threads, and completes a call that outlasts `deadline` as unanswered.
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
                                        Clock::duration deadline, Post post);

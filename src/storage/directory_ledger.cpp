@@ -3,10 +3,13 @@
 // is held, so a paused writer delays nobody. Names are never freed, so it cannot win late either.
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <blockwork/errors.hpp>
 
 #include "storage/blocking_ledger.hpp"
 #include "storage/file.hpp"
@@ -129,7 +132,33 @@ class DirectoryLedger final : public BlockingLedger {
   std::atomic<std::uint64_t> durable_version_ = 0;  // the newest that this process has seen
 };
 
+// Does what a swap does, under names of its own. Returns 0, or the errno of the step that failed.
+int try_to_link_in(const Path& dir) {
+  std::error_code error;
+  std::filesystem::create_directories(dir, error);
+  if (error) return error.value();
+  const Path first = scratch_name(dir / "trial");
+  const Path second = scratch_name(dir / "trial");
+  const bool linked =
+      File(first, O_WRONLY | O_CREAT | O_EXCL) && ::link(first.c_str(), second.c_str()) == 0;
+  const int reason = linked ? 0 : errno;
+  ::unlink(first.c_str());
+  ::unlink(second.c_str());
+  return reason;
+}
+
 }  // namespace
+
+void check_ledger_directory(const std::filesystem::path& dir) {
+  if (status_of(dir / numbered_name(record_prefix, 1))) return;
+  // Other errors may pass, as a full disk does.
+  constexpr std::array lasting = {EACCES, EEXIST, ENOENT, ENOSYS, ENOTDIR, ENOTSUP, EPERM, EROFS};
+  const int reason = try_to_link_in(dir);
+  if (std::ranges::count(lasting, reason) == 0) return;
+  throw BadInput(
+      fmt::format("cannot keep a ledger in {} ({}): it must be a directory with hard links",
+                  dir.native(), std::generic_category().message(reason)));
+}
 
 std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir) {
   return std::make_shared<DirectoryLedger>(dir);

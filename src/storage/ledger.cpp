@@ -82,6 +82,11 @@ std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
 
 }  // namespace storage
 
+void check_ledger(const LedgerPlace& place) {
+  using namespace storage;
+  place.endpoints.empty() ? check_ledger_directory(place.dir) : check_etcd_place(place);
+}
+
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post) {
   using namespace storage;
   return with_deadlines(place.endpoints.empty() ? directory_ledger(place.dir) : etcd_ledger(place),

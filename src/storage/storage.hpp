@@ -1,7 +1,7 @@
 #pragma once
 
 // Real stores and ledgers. Each does its I/O on threads of its own, and hands every completion to
-// `post`, which runs it on the protocol's thread. None logs, so that their owner can fork safely.
+// `post`, which runs it on the protocol's thread.
 
 #include <filesystem>
 #include <functional>
@@ -21,6 +21,10 @@ std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post);
 std::optional<std::vector<Bytes>> read_blobs(const std::vector<std::filesystem::path>& stores,
                                              const std::vector<Hash>& hashes);
 
+inline bool is_url(std::string_view text) {
+  return text.starts_with("http://") || text.starts_with("https://");
+}
+
 struct LedgerPlace {
   std::filesystem::path dir;           // a directory ledger, unless there are `endpoints`
   std::vector<std::string> endpoints;  // the URLs of etcd members
@@ -31,6 +35,10 @@ struct LedgerPlace {
 // Throws BadInput for a malformed URL or an unreadable certificate. An etcd cluster that is not
 // ours should run with --auto-compaction-retention, or the pulse fills its quota in the end.
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
+
+// For before a job begins. Throws BadInput as open_ledger does, and also for a directory in which
+// no swap could ever succeed, where the job would wait for good. Blocks.
+void check_ledger(const LedgerPlace& place);
 
 // Three etcd members for one job, on loopback and with client certificates. They keep their data
 // in `dir`, start again from it, and end with this object or with the thread that calls it, which

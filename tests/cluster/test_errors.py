@@ -1,9 +1,10 @@
 """Mistakes get one clear line, and a failing callback is named."""
 
+import subprocess
 import tomllib
 
 import pytest
-from harness import ROOT, blockwork
+from harness import BLOCKWORK, PATIENCE_SECONDS, ROOT, blockwork, drill_answer, words
 from probe import Probe
 
 pytestmark = pytest.mark.sanitized
@@ -23,6 +24,7 @@ pytestmark = pytest.mark.sanitized
     ("drill --kill m2@1 --machines 2", "m2"),
     ("drill --no-such-option", "--no-such-option"),
     ("drill --dir /proc/nowhere", "/proc/nowhere"),
+    ("drill --check --dir /proc/nowhere", "/proc/nowhere"),
     ("status .", "no job"),
     ("resume .", "no job"),
     ("node --name a", "required"),
@@ -44,6 +46,23 @@ def test_a_dir_that_holds_a_job_is_refused_with_the_remedy(jobs):
     job.outcome()
     done = blockwork("drill --dir", job.dir)
     assert done.returncode == 2 and f"blockwork resume {job.dir}" in done.stderr
+
+
+@pytest.mark.parametrize("mistake, says", [("--ledger etcd", "cannot find etcd"),
+                                           ("--ledger https://127.0.0.1:1 --ledger-ca absent", "absent")])
+def test_a_mistake_about_the_ledger_leaves_the_dir_fit_for_the_next_try(tmp_path, mistake, says):
+    done = blockwork("drill --processes 1 --dir job", mistake, cwd=tmp_path, env={"PATH": "/nowhere"})
+    assert done.returncode == 2 and says in done.stderr
+    done = blockwork("drill --processes 1 --dir job", cwd=tmp_path)
+    assert done.stdout.strip() == drill_answer(""), done.stderr
+
+
+@pytest.mark.parametrize("options", ["", "--json", "--check"])
+def test_an_answer_that_cannot_be_printed_is_a_failure(tmp_path, options):
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([BLOCKWORK, *words("drill --blocks 1,2,2 --processes 1 --dir job", options)],
+                              cwd=tmp_path, stdout=full, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_SECONDS)
+    assert done.returncode == 1 and "standard output" in done.stderr
 
 
 @pytest.mark.parametrize("mischief, says", [("throw", "the sea is on fire"), ("stray", "9")])

@@ -59,3 +59,9 @@ def test_a_secret_that_others_can_read_is_refused(jobs, start_node):
     (jobs.folder / "secret").chmod(0o640)
     node = start_node("ash", [BLOCKWORK, "drill"])
     assert node.wait() == 2 and "chmod 600" in node.stderr
+
+
+def test_a_ledger_that_cannot_be_made_is_refused(jobs, start_node):
+    (jobs.folder / "ledger").write_text("a file")
+    node = start_node("ash", [BLOCKWORK, "drill"])
+    assert node.wait() == 2 and "cannot keep a ledger" in node.stderr

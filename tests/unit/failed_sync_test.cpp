@@ -4,6 +4,8 @@
 #include <linux/seccomp.h>
 #include <sys/syscall.h>
 
+#include <blockwork/errors.hpp>
+
 #include "storage/blocking_ledger.hpp"
 #include "storage/pack_set.hpp"
 #include "storage_rig.hpp"
@@ -13,12 +15,12 @@ namespace {
 
 using namespace storage;
 
-// Runs `body` on a thread for which one system call fails with EIO. False if it cannot be done.
-bool with_failing(unsigned call, const std::function<void()>& body) {
+// Runs `body` on a thread for which one system call fails. False if it cannot be done.
+bool with_failing(unsigned call, const std::function<void()>& body, unsigned error = EIO) {
   std::array<sock_filter, 4> rules = {
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
-       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog filter{rules.size(), rules.data()};
   bool installed = false;
@@ -99,6 +101,22 @@ TEST_P(FailedSync, KeepsAVersionOfTheLedgerFromWriterAndReaderAlike) {
   });
   // Only content that was synced gets a name, which a reader can then sync by itself.
   EXPECT_EQ(directory_ledger(dir)->read(0)->version, GetParam() == SYS_fsync ? 2 : 1);
+}
+
+TEST(CheckLedger, RefusesAFileSystemWithoutHardLinksButNotAFullOne) {
+#ifdef SYS_link
+  constexpr unsigned link_call = SYS_link;
+#else
+  constexpr unsigned link_call = SYS_linkat;
+#endif
+  const Scratch scratch;
+  const LedgerPlace place{.dir = scratch / "ledger"};
+  const auto is_refused = [&] { EXPECT_THROW(check_ledger(place), BadInput); };
+  const auto passes = [&] { EXPECT_NO_THROW(check_ledger(place)); };
+  if (!with_failing(link_call, is_refused, EPERM)) GTEST_SKIP() << "no seccomp filters here";
+  with_failing(link_call, passes, ENOSPC);
+  passes();
+  EXPECT_TRUE(fs::is_empty(place.dir));
 }
 
 }  // namespace

@@ -57,7 +57,10 @@ class Checker {
       : plan_(plan),
         options_(options),
         dir_(options.dir.empty() ? JobDir::make_new().path() : fs::path(options.dir) / "check") {
-    if (!fs::create_directories(dir_) && !options.dir.empty()) {
+    std::error_code error;
+    const bool is_new = fs::create_directories(dir_, error);
+    if (error) throw BadInput(fmt::format("cannot use {}: {}", dir_.string(), error.message()));
+    if (!is_new && !options.dir.empty()) {
       throw BadInput(fmt::format("{} is in the way; use an empty --dir", dir_.string()));
     }
   }

@@ -15,6 +15,9 @@ using Finish = std::function<void(Result&)>;
 void write_output(Result& result, const Finish& finish, const RunOptions& options) {
   if (finish) finish(result);
   if (options.json) print_outcome(result);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw JobFailed("the job finished, but its standard output cannot be written");
+  }
 }
 
 void point_elsewhere(const Record& record, const RunOptions& options) {

@@ -108,7 +108,8 @@ void check_store(const JobDir& dir, const JobFile& file) {
   check_same_job(dir, file);
 }
 
-// Nor is a full disk: it may hold the very copies that a paused job is waiting for.
+// A real machine goes on even if its disk is full, which may hold the very copies that a paused job
+// is waiting for.
 void write_job_file(const JobDir& dir, const JobFile& file) {
   try {
     dir.write(file);
@@ -124,11 +125,12 @@ Hash with_secret(Hash fingerprint, const JobFile& file) {
   return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
 }
 
-LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const Secret& secret) {
+// But for its key in an etcd that is not ours, which follows from the secret.
+LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFile& file) {
+  if (file.node) return file.node->ledger;
   if (options.ledger == "dir") return {.dir = dir.ledger()};
-  const auto whole = [](const std::string& file) { return file.empty() ? "" : fs::absolute(file); };
+  const auto whole = [](const std::string& path) { return path.empty() ? "" : fs::absolute(path); };
   return {.endpoints = split(options.ledger, ','),
-          .key = fmt::format("blockwork/{:016x}", secret.job()),
           .ca = whole(options.ledger_ca),
           .certificate = whole(options.ledger_cert),
           .private_key = whole(options.ledger_key)};
@@ -157,38 +159,31 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   const bool was_here_before = dir.holds_job();
   if (file.node) {
     check_store(dir, file);
-  } else if (resumed && dir.holds_job()) {
+  } else if (resumed && was_here_before) {
     check_same_job(dir, file);
   } else {
     dir.check_unused();
-    Secret::create(dir.secret());
   }
 
-  const Secret secret = secret_for(dir, file);
+  // The ledger comes first, so that a mistake about it leaves nothing in the way of the next try.
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
-  if (file.node) {
-    file.ledger = file.node->ledger;
-  } else {
-    file.ledger = etcd ? etcd->place() : ledger_for(options, dir, secret);
-  }
+  file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
+  if (!was_here_before) check_ledger(file.ledger);
+  if (!was_here_before && !file.node) Secret::create(dir.secret());
+  const Secret secret = secret_for(dir, file);
+  if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
   write_job_file(dir, file);
 
-  const JobSetup setup{plan,
-                       settings,
-                       secret,
-                       file.ledger,
-                       input,
-                       static_cast<std::uint16_t>(file.processes),
-                       static_cast<double>(workers_on_host(file)) / usable_cores()};
-  const bool dir_is_new = !resumed && !file.node && options.dir.empty();
-  return {std::move(dir),
-          file,
-          setup,
-          std::move(etcd),
-          dir_is_new,
-          resumed.has_value(),
-          resumed && handover.from_start,
-          was_here_before};
+  return {.dir = std::move(dir),
+          .file = file,
+          .setup = {plan, settings, secret, file.ledger, input,
+                    static_cast<std::uint16_t>(file.processes),
+                    static_cast<double>(workers_on_host(file)) / usable_cores()},
+          .etcd = std::move(etcd),
+          .dir_is_new = !resumed && !file.node && options.dir.empty(),
+          .resumed = resumed.has_value(),
+          .from_start = resumed && handover.from_start,
+          .was_here_before = was_here_before};
 }
 
 }  // namespace bw

@@ -119,15 +119,19 @@ class EtcdLedger final : public BlockingLedger {
 
 }  // namespace
 
-std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place) {
+void check_etcd_place(const LedgerPlace& place) {
   for (const auto& url : place.endpoints) {
-    if (url.starts_with("http://") || url.starts_with("https://")) continue;
+    if (is_url(url)) continue;
     throw BadInput(fmt::format("'{}' is not an etcd URL: write https://HOST:PORT", url));
   }
   for (const auto& file : {place.ca, place.certificate, place.private_key}) {
     if (file.empty() || ::access(file.c_str(), R_OK) == 0) continue;
     throw BadInput(fmt::format("cannot read {}, which etcd needs: check the path", file.native()));
   }
+}
+
+std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place) {
+  check_etcd_place(place);
   return std::make_shared<EtcdLedger>(place);
 }
 
