@@ -15,7 +15,6 @@
 #include <cstring>
 #include <fstream>
 #include <iostream>
-#include <map>
 #include <sstream>
 #include <vector>
 
@@ -144,20 +143,6 @@ int usable_cores() {
     return std::clamp(static_cast<int>(std::lround(quota_us / period_us)), 1, cores);
   }
   return cores;
-}
-
-std::uint64_t memory_bytes() {
-  const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  std::uint64_t limit = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(limit, physical) : physical;
-}
-
-std::uint64_t used_memory_bytes() {
-  std::map<std::string, std::uint64_t> kilobytes;
-  std::ifstream file("/proc/meminfo");
-  for (std::string name; file >> name && file >> kilobytes[name];) file.ignore(80, '\n');
-  if (!kilobytes.contains("MemAvailable:")) return memory_bytes();
-  return (kilobytes["MemTotal:"] - kilobytes["MemAvailable:"]) << 10;
 }
 
 double seconds_since_process_start() {

@@ -88,8 +88,6 @@ void replace_file(const fs::path& path, std::string_view text, Durable durable, 
 
 std::string host_name();
 int usable_cores();
-std::uint64_t memory_bytes();
-std::uint64_t used_memory_bytes();  // by the whole host, without caches; all of it, if unknown
 double seconds_since_process_start();
 
 // One line on standard error.

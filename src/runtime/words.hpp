@@ -1,6 +1,6 @@
 #pragma once
 
-// Reading the values of command-line options.
+// Taking text apart, such as the values of command-line options.
 
 #include <cstdint>
 #include <string>

@@ -12,6 +12,7 @@
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
+#include "runtime/memory.hpp"
 #include "runtime/net/dialer.hpp"
 #include "runtime/net/listener.hpp"
 
@@ -37,7 +38,7 @@ class WorkerProcess final : public WorkerHost {
         tripwires_(job.tripwires),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
-                  [] { return used_memory_bytes() < memory_bytes() / 2; }),
+                  [] { return half_of_memory_is_free(); }),
         meter_(*machine.meters, machine.marks[slot]),
         node_(std::make_shared<Channel>(io_, job.secret.job())),
         remote_(io_, job.secret, worker_name(life, slot), std::move(sockets.remote), from_peer()),

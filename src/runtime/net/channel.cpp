@@ -3,6 +3,8 @@
 #include <asio/post.hpp>
 #include <climits>
 
+#include "runtime/memory.hpp"
+
 namespace bw {
 namespace {
 
