@@ -57,10 +57,6 @@ void throw_errno(std::string_view doing) {
   throw JobFailed(fmt::format("cannot {}: {}{}", doing, std::strerror(error), remedy));
 }
 
-Fd::~Fd() {
-  if (number_ >= 0) close(number_);
-}
-
 std::pair<Fd, Fd> socket_pair(int type) {
   std::array<int, 2> ends{};
   checked(socketpair(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()),

@@ -21,6 +21,8 @@ namespace bw {
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
+using storage::Durable;
+using storage::Fd;
 
 // Throws JobFailed for errno, naming the limit to raise if one was hit.
 [[noreturn]] void throw_errno(std::string_view doing);
@@ -30,25 +32,6 @@ T checked(T result, std::string_view doing) {
   if (result < 0) throw_errno(doing);
   return result;
 }
-
-// Owns a file descriptor.
-class Fd {
- public:
-  explicit Fd(int number = -1) : number_(number) {}
-  Fd(Fd&& other) noexcept : number_(other.release()) {}
-  Fd& operator=(Fd other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Fd();
-
-  int get() const { return number_; }
-  int release() { return std::exchange(number_, -1); }
-  explicit operator bool() const { return number_ >= 0; }
-
- private:
-  int number_;
-};
 
 std::pair<Fd, Fd> socket_pair(int type);
 
@@ -82,8 +65,7 @@ char thread_state(pid_t process, pid_t thread);
 
 std::optional<std::string> read_file(const fs::path& path);
 
-// The file appears whole or not at all, and only its owner can read it if `mode` says so.
-using storage::Durable;
+// The file appears whole or not at all. Throws JobFailed.
 void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode = 0644);
 
 std::string host_name();

@@ -41,25 +41,25 @@ std::optional<FileStatus> status_of(const Path& path) {
   return status_from(found);
 }
 
+Fd::~Fd() {
+  const int reason = errno;
+  if (number_ >= 0) ::close(number_);
+  errno = reason;
+}
+
 // O_NONBLOCK means nothing to a regular file, but keeps a stray FIFO from hanging the open.
 File::File(const Path& path, int flags, unsigned mode)
     : fd_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
 
-File::~File() {
-  const int reason = errno;
-  if (fd_ >= 0) ::close(fd_);
-  errno = reason;
-}
-
 std::optional<FileStatus> File::status() const {
   struct stat found {};
-  if (::fstat(fd_, &found) != 0) return std::nullopt;
+  if (::fstat(fd(), &found) != 0) return std::nullopt;
   return status_from(found);
 }
 
 std::optional<Bytes> File::read(std::uint64_t offset, std::uint64_t size) const {
   Bytes bytes(size);
-  if (!transfer_all(::pread, fd_, bytes.data(), size, offset)) return std::nullopt;
+  if (!transfer_all(::pread, fd(), bytes.data(), size, offset)) return std::nullopt;
   return bytes;
 }
 
@@ -70,14 +70,14 @@ std::optional<Bytes> File::read_whole(std::uint64_t most_bytes) const {
 }
 
 bool File::write(std::uint64_t offset, std::string_view data) const {
-  return transfer_all(::pwrite, fd_, data.data(), data.size(), offset);
+  return transfer_all(::pwrite, fd(), data.data(), data.size(), offset);
 }
 
 bool File::truncate(std::uint64_t size) const {
-  return ::ftruncate(fd_, static_cast<off_t>(size)) == 0;
+  return ::ftruncate(fd(), static_cast<off_t>(size)) == 0;
 }
 
-bool File::sync() const { return ::fdatasync(fd_) == 0; }
+bool File::sync() const { return ::fdatasync(fd()) == 0; }
 
 std::optional<std::vector<std::string>> names_in(const Path& dir) {
   std::vector<std::string> names;

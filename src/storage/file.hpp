@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace bw::storage {
@@ -29,20 +29,33 @@ struct FileStatus {
 // On failure, errno says why.
 std::optional<FileStatus> status_of(const Path& path);
 
+// Owns a file descriptor. Closing it leaves errno as it was.
+class Fd {
+ public:
+  explicit Fd(int number = -1) : number_(number) {}
+  Fd(Fd&& other) noexcept : number_(other.release()) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_;
+};
+
 class File {
  public:
   File() = default;
   // `flags` are those of open(2). On failure the File is false, and errno says why.
   File(const Path& path, int flags, unsigned mode = 0666);
-  File(File&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  File& operator=(File other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~File();
 
-  explicit operator bool() const { return fd_ >= 0; }
-  int fd() const { return fd_; }
+  explicit operator bool() const { return static_cast<bool>(fd_); }
+  int fd() const { return fd_.get(); }
   std::optional<FileStatus> status() const;
 
   // All or nothing.
@@ -55,7 +68,7 @@ class File {
   bool sync() const;
 
  private:
-  int fd_ = -1;
+  Fd fd_;
 };
 
 std::optional<std::vector<std::string>> names_in(const Path& dir);

@@ -3,6 +3,8 @@
 // A pack is a file of blobs, each behind a header that gives its hash and length. It has no index
 // and no trailer, so whatever part of it is intact can be read.
 
+#include <span>
+
 #include "core/hash.hpp"
 #include "storage/file.hpp"
 

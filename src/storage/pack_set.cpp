@@ -219,7 +219,7 @@ bool PackSet::append(std::span<const Blob> blobs) {
     return false;
   }
   for (const Extent& extent : *extents) {
-    index_[extent.hash] = Place{number, extent, syncs_ + 2};
+    index_[extent.hash] = Place{number, extent, syncs_ + 2};  // as Store::lacking promises
     pack.bytes = extent.offset + extent.bytes;
   }
   return true;

@@ -30,13 +30,13 @@ class PackSet {
     FileStatus identity;
     std::uint64_t bytes = 0;
     std::uint64_t synced_bytes = 0;
-    bool inherited = false;
+    bool inherited = false;  // this process did not write it
     File writer;  // open until all is synced, since only it is sure to hear of a failed write
   };
   struct Place {
     PackNumber pack = 0;
     Extent extent;
-    std::uint64_t trusted_before_sync = 0;  // from that sync on, it is checked by reading it
+    std::uint64_t trusted_before_sync = 0;  // once `syncs_` reaches this, `holds` reads it first
   };
   struct HashBits {
     std::size_t operator()(Hash hash) const noexcept { return hash.low; }
@@ -65,12 +65,12 @@ class PackSet {
   std::map<PackNumber, Pack> packs_;
   Index index_;
   PackNumber next_pack_ = 1;
-  std::optional<PackNumber> growing_;
+  std::optional<PackNumber> growing_;  // the pack that takes new blobs
   std::pair<PackNumber, File> last_read_;
   std::uint64_t syncs_ = 0;
   bool path_synced_ = false;
   bool names_synced_ = false;
-  bool lost_blobs_ = false;  // to someone else's hand since the last sync, so the next must fail
+  bool lost_blobs_ = false;  // someone deleted or cut a pack, so the next sync must fail
 };
 
 }  // namespace bw::storage

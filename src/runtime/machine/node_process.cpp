@@ -15,8 +15,8 @@
 namespace bw {
 namespace {
 
-// A message to a node that has left this much unread is dropped. The wait for a lost blob grows
-// with its size, so a large one may queue behind others of its kind.
+// A message is dropped if this much is already queued for that node. A large one is allowed a
+// longer queue, since whoever asked for it waits longer before asking again.
 constexpr std::uint64_t most_queued_bytes(Lane lane, std::uint64_t message_bytes) {
   return lane == Lane::control ? 4 << 20 : (512 << 20) + 16 * message_bytes;
 }

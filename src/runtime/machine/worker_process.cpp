@@ -23,7 +23,8 @@ namespace {
 constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
-// more than a whole round of small blocks. Work earns it longer, so an idle worker wastes little.
+// more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
+// so a busy worker spins longer and an idle one wastes little.
 constexpr Clock::duration least_spin = 100us;
 constexpr Clock::duration most_spin = 3ms;
 

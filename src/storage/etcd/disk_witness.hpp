@@ -6,7 +6,8 @@
 
 namespace bw::storage {
 
-// Differs for any copy of the file, even one put under the same name. Empty if there is no file.
+// The file's inode and time of birth. It differs for any copy of the file, even one put under the
+// same name. Empty if there is no file.
 std::string birthmark_of(const Path& path);
 
 // Watches the write-ahead log in a member's data directory.

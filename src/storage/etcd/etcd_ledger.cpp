@@ -20,7 +20,8 @@ constexpr Clock::duration call_time = ledger_deadline * 9 / 10;
 // All machines make their first read at once. One that gave up early would only add a handshake.
 constexpr Clock::duration patience_in_a_crowd = std::chrono::seconds(1);
 
-// Members that lost their disks can form a quorum that has forgotten what it acknowledged.
+// Whether both replies can belong to one history. Members that lost their disks can form a quorum
+// that has forgotten what it acknowledged.
 bool follows(const EtcdReply& reply, const EtcdReply& earlier) {
   if (earlier.cluster == 0) return true;
   if (reply.cluster != earlier.cluster || reply.revision < earlier.revision) return false;
@@ -60,7 +61,7 @@ class EtcdLedger final : public BlockingLedger {
       if (reply && accept(*reply, earlier)) return entry_in(*reply, known_version);
       reads_.turn_to_next_member();
     }
-    // None is where the ledger was. An older version tells the protocol to refuse it.
+    // No member follows what we saw. An older version tells the protocol to refuse the ledger.
     if (reply && reply->record.version < std::min(known_version, earlier.record.version)) {
       return entry_in(*reply, known_version);
     }
@@ -81,7 +82,8 @@ class EtcdLedger final : public BlockingLedger {
       return Ledger::Swap::unknown;
     }
     if (reply->succeeded) return Ledger::Swap::won;
-    return answer.repeated ? Ledger::Swap::unknown : Ledger::Swap::lost;  // maybe to itself
+    // A swap that was repeated may have lost to its own first try.
+    return answer.repeated ? Ledger::Swap::unknown : Ledger::Swap::lost;
   }
 
   void write_pulse(const Bytes& pulse) override {

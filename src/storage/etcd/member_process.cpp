@@ -53,14 +53,13 @@ Path find_etcd() {
 }
 
 bool loopback_port_is_free(std::uint16_t port) {
-  const int fd = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int on = 1;
-  ::setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);  // as etcd will
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);  // as etcd will
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  const bool bound = ::bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  const bool taken = !bound && errno == EADDRINUSE;  // any other trouble is etcd's to report
-  ::close(fd);
-  return !taken;
+  const int failed =
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  return failed == 0 || errno != EADDRINUSE;  // any other trouble is etcd's to report
 }
 
 std::uint16_t pick_loopback_port() {
