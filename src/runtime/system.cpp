@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include <cstring>
 #include <fstream>
 #include <iostream>
+#include <map>
 #include <sstream>
 #include <vector>
 
@@ -24,7 +26,14 @@ namespace {
 const Clock::time_point process_start = Clock::now();
 
 std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+std::map<int, off_t> inherited_offsets;  // of those that are only read
 int hushes = 0;
+
+bool is_file_for_reading(int fd) {
+  struct stat about {};
+  return (fcntl(fd, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY && fstat(fd, &about) == 0 &&
+         S_ISREG(about.st_mode);
+}
 
 void close_all_but(std::vector<int> keep) {
   std::ranges::sort(keep);
@@ -79,6 +88,22 @@ void note_inherited_files() {
   }
   std::erase_if(listed, [](int fd) { return fcntl(fd, F_GETFD) < 0; });  // the listing's own
   inherited_files = std::move(listed);
+  inherited_offsets.clear();
+  for (const int fd : inherited_files) {
+    if (is_file_for_reading(fd)) inherited_offsets[fd] = lseek(fd, 0, SEEK_CUR);
+  }
+}
+
+void unshare_file_offsets() {
+  for (const auto& [fd, offset] : inherited_offsets) {
+    if (!is_file_for_reading(fd)) continue;  // a thread of the program has closed it since
+    const std::string path = fmt::format("/proc/self/fd/{}", fd);
+    Fd own(open(path.c_str(), O_RDONLY));
+    // One that we may not open is most likely here by accident. A read of it then fails.
+    if (!own) own = Fd(checked(open("/", O_PATH), "open a file again"));
+    lseek(own.get(), offset, SEEK_SET);
+    dup3(own.get(), fd, (fcntl(fd, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+  }
 }
 
 pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) {

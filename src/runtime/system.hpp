@@ -60,6 +60,10 @@ pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body);
 // callbacks may use them.
 void note_inherited_files();
 
+// Forked processes share a file's offset, so one's seek would misdirect another's read. This opens
+// again, under the same descriptor, each of the program's files that is open only for reading.
+void unshare_file_offsets();
+
 // The letter that /proc gives for a thread: R, S, D, T, Z and so on. X if it is gone.
 char thread_state(pid_t process, pid_t thread);
 

@@ -13,6 +13,10 @@ target_link_libraries(merge_job PRIVATE Blockwork::blockwork)
 add_executable(funnel_job funnel_job.cpp)
 target_link_libraries(funnel_job PRIVATE Blockwork::blockwork)
 
+add_executable(reader_job reader_job.cpp)
+target_include_directories(reader_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(reader_job PRIVATE blockwork_shared)
+
 add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
 target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
 

@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -226,3 +227,9 @@ def test_a_finished_job_whose_stores_are_gone_can_be_run_from_the_start(jobs):
         shutil.rmtree(job.dir / name)
     assert "--from-start" in jobs.resume(job).outcome(exit_status=1)["reason"]
     assert jobs.resume(job, "--from-start").outcome()["answer"] == drill_answer("")
+
+
+def test_each_worker_has_its_own_offset_in_a_file_that_main_opened(jobs):
+    file = jobs.folder / "words"
+    file.write_bytes(struct.pack("65q", *range(65)))
+    assert jobs.start(file, LAYOUT, program=BLOCKWORK.parent / "reader_job").outcome()["wrong"] == 0

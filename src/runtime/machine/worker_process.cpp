@@ -191,6 +191,7 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
   start_beating(vitals);
   yield_to_nodes(job.workers_per_core);
+  unshare_file_offsets();
   if (job.plan.on_worker_start) job.plan.on_worker_start();
   vitals.in_callback = false;
   const BufferCache buffers;
