@@ -23,20 +23,41 @@ std::string build_id_in(std::string_view notes) {
   return "";
 }
 
-// The linker's hash of the executable, which costs nothing to read; failing that, the whole file.
-std::string program_contents() {
-  std::string id;
-  const auto search_first_object = [](dl_phdr_info* object, std::size_t, void* found) {
-    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-      if (segment.p_type != PT_NOTE) continue;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the loader gives addresses
-      const auto* notes = reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr);
-      *static_cast<std::string*>(found) += build_id_in({notes, segment.p_memsz});
+struct LoadedObject {
+  std::string build_id;  // the linker's hash of it, which costs nothing to read
+  bool holds_blockwork = false;
+};
+
+// The executable comes first, and then its shared libraries.
+std::vector<LoadedObject> loaded_objects() {
+  const auto add = [](dl_phdr_info* info, std::size_t, void* objects) {
+    LoadedObject& object = static_cast<std::vector<LoadedObject>*>(objects)->emplace_back();
+    for (const auto& segment : std::span(info->dlpi_phdr, info->dlpi_phnum)) {
+      const std::uintptr_t start = info->dlpi_addr + segment.p_vaddr;
+      if (segment.p_type == PT_LOAD) {
+        const auto our_code = reinterpret_cast<std::uintptr_t>(&build_id_in);
+        object.holds_blockwork |= our_code >= start && our_code < start + segment.p_memsz;
+      } else if (segment.p_type == PT_NOTE) {
+        // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the loader gives addresses
+        object.build_id += build_id_in({reinterpret_cast<const char*>(start), segment.p_memsz});
+      }
     }
-    return 1;
+    return 0;
   };
-  dl_iterate_phdr(search_first_object, &id);
-  return id.empty() ? read_file("/proc/self/exe").value_or("") : id;
+  std::vector<LoadedObject> objects;
+  dl_iterate_phdr(add, &objects);
+  return objects;
+}
+
+// Blockwork counts even as a shared library, since messages and saved states have no version.
+std::string program_contents() {
+  const std::vector<LoadedObject> objects = loaded_objects();
+  std::string contents = objects.front().build_id;
+  if (contents.empty()) contents = read_file("/proc/self/exe").value_or("");
+  for (const LoadedObject& object : objects) {
+    if (object.holds_blockwork) contents += object.build_id;
+  }
+  return contents;
 }
 
 }  // namespace

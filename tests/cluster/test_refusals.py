@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from cluster import alive
 from disks import wipe
-from harness import blockwork, wait_until
+from harness import BLOCKWORK, blockwork, wait_until
 from loads import Census
 from namespaces import NODE_PORT
 from probe import PROGRAM, Probe
@@ -33,16 +33,30 @@ def test_a_return_with_anything_else_is_refused_even_on_an_empty_disk(cluster, j
     cluster.start().finish()
 
 
+def change_build_id(path):
+    code = bytearray(path.read_bytes())
+    code[code.index(b"\x14\0\0\0\x03\0\0\0GNU\0") + 12] ^= 1
+    path.unlink()
+    path.write_bytes(code)
+    path.chmod(0o700)
+
+
 def test_a_resume_with_a_rebuilt_program_is_refused(jobs):
     program, probe = Path(shutil.copy(PROGRAM, jobs.folder)), Probe(jobs).set("slow")
     job = jobs.start(*probe.arguments, "--machines 2 --processes 1 --commit 5", program=program)
     job.wait_for_commit()
     job.kill()
-    code = bytearray(program.read_bytes())
-    code[code.index(b"\x14\0\0\0\x03\0\0\0GNU\0") + 12] ^= 1  # its build id
-    program.unlink()
-    program.write_bytes(code)
-    program.chmod(0o700)
+    change_build_id(program)
+    assert "another program" in jobs.resume(job).outcome(exit_status=2)["reason"]
+
+
+def test_a_resume_with_a_rebuilt_library_is_refused(jobs, monkeypatch):
+    library = Path(shutil.copy(next(BLOCKWORK.parents[1].glob("libblockwork.so.*")), jobs.folder))
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(jobs.folder))
+    job = jobs.start("/dev/null --processes 1", program=BLOCKWORK.parent / "reader_job")
+    job.outcome()
+    jobs.resume(job).outcome()
+    change_build_id(library)
     assert "another program" in jobs.resume(job).outcome(exit_status=2)["reason"]
 
 
