@@ -1,10 +1,11 @@
 """`blockwork node`: one command for each machine."""
 
 import json
+import re
 import sys
 
 import pytest
-from harness import BLOCKWORK
+from harness import BLOCKWORK, wait_until
 from probe import Probe
 
 NAMES = ["ash", "birch", "cedar"]
@@ -65,3 +66,24 @@ def test_a_ledger_that_cannot_be_made_is_refused(jobs, start_node):
     (jobs.folder / "ledger").write_text("a file")
     node = start_node("ash", [BLOCKWORK, "drill"])
     assert node.wait() == 2 and "cannot keep a ledger" in node.stderr
+
+
+def test_run_options_that_the_node_overrides_are_named(start_node):
+    node = start_node("ash", [BLOCKWORK, *"drill --ledger etcd --dir elsewhere --processes 2".split()], machines=1)
+    assert node.wait() == 0
+    assert re.findall(r"the program's (\S+) is ignored", node.stderr) == ["--dir", "--ledger"]
+
+
+def test_a_resume_waits_for_a_silent_ledger(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    node = start_node("ash", probe.command(), machines=1)
+    node.wait_for_round(2)
+    node.kill()
+    newest = max(jobs.folder.glob("ledger/record-????????"))
+    sound = newest.read_bytes()
+    newest.write_bytes(b"")
+    resumed = jobs.resume(node)
+    wait_until(lambda: "the ledger does not answer" in resumed.stderr, "a complaint")
+    newest.write_bytes(sound)
+    probe.clear("slow")
+    assert resumed.outcome()["answer"] == probe.answer()

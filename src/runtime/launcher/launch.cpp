@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "runtime/check/check.hpp"
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/printing.hpp"
@@ -26,6 +28,13 @@ void point_elsewhere(const Record& record, const RunOptions& options) {
   if (options.json) print_delivery_elsewhere(output_writer(record));
 }
 
+// After a loss of power, a machine may well be up before the ledger is.
+void wait_for_an_answer(LedgerClient& ledger) {
+  if (ledger.refresh()) return;
+  say("the ledger does not answer; waiting for it");
+  while (!ledger.refresh()) std::this_thread::sleep_for(500ms);
+}
+
 // A resume takes back a failure. With --from-start it takes back any ending, and drops the commit.
 void reopen(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
@@ -47,6 +56,7 @@ LedgerReading take_up_ledger(const PreparedJob& job) {
   if (!job.resumed && !job.was_here_before) return {};
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.resumed) {
+    if (job.file.node) wait_for_an_answer(ledger);
     reopen(job, ledger);
   } else {
     ledger.refresh();

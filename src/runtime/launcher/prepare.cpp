@@ -41,6 +41,18 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
   return file;
 }
 
+// `blockwork node` has options of its own for these, and `blockwork slurm` sets them.
+void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
+  const auto warn = [](bool is_ignored, std::string_view option) {
+    if (!is_ignored) return;
+    say(fmt::format("the program's {} is ignored: blockwork node or slurm decides that", option));
+  };
+  warn(options.machines > 1 && options.machines != file.machines, "--machines");
+  warn(options.processes > 0 && options.processes != file.processes, "--processes");
+  warn(!options.dir.empty(), "--dir");
+  warn(options.ledger != "dir", "--ledger");
+}
+
 Settings settings_for(const RunOptions& options, const JobFile& file) {
   Settings settings{.machines = static_cast<std::uint32_t>(file.machines),
                     .schedule = options.schedule,
@@ -146,6 +158,7 @@ Secret secret_for(const JobDir& dir, const JobFile& file) {
 PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   const Handover handover = Handover::from_environment();
   JobFile file = describe_job(options, handover.node);
+  if (file.node) warn_of_ignored_options(options, file);
   Settings settings = settings_for(options, file);
   check_plan(plan, settings);
   check_limits(file);
