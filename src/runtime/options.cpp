@@ -150,7 +150,7 @@ std::string RunOptions::help() {
   --schedule auto|K,K,...     merge group sizes (auto)
   --commit auto|every|N       commit every N rounds (auto)
   --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
-  --replay-log MB             the most that a worker keeps for replay (256; the census: any)
+  --replay-log MB             the most that a worker keeps for replay (256, unless the job says)
   --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
   --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
   --json                      the outcome as one JSON object on standard output

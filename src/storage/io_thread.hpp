@@ -34,9 +34,9 @@ class IoThread {
 };
 
 // A Post that its owner can shut, so that a task that was left behind reaches nobody.
-class Outbox {
+class GuardedPost {
  public:
-  explicit Outbox(Post post) : post_(std::move(post)) {}
+  explicit GuardedPost(Post post) : post_(std::move(post)) {}
 
   void post(Task completion) {
     const std::lock_guard lock(mutex_);

@@ -11,12 +11,12 @@ template <class Result>
 struct Call {
   void complete(Result result) {
     if (completed.exchange(true)) return;
-    outbox->post([done = std::move(done), result = std::move(result)]() mutable {
+    guarded_post->post([done = std::move(done), result = std::move(result)]() mutable {
       done(std::move(result));
     });
   }
 
-  std::shared_ptr<Outbox> outbox;
+  std::shared_ptr<GuardedPost> guarded_post;
   std::function<void(Result)> done;
   std::atomic<bool> completed = false;
 };
@@ -26,10 +26,10 @@ class ThreadedLedger final : public Ledger {
   ThreadedLedger(std::shared_ptr<BlockingLedger> ledger, Clock::duration deadline, Post post)
       : ledger_(std::move(ledger)),
         deadline_(deadline),
-        outbox_(std::make_shared<Outbox>(std::move(post))) {}
+        guarded_post_(std::make_shared<GuardedPost>(std::move(post))) {}
 
   ~ThreadedLedger() override {
-    outbox_->shut();
+    guarded_post_->shut();
     ledger_->abandon();
   }
 
@@ -57,7 +57,7 @@ class ThreadedLedger final : public Ledger {
   template <class Result>
   void call(IoThread& thread, std::function<void(Result)> done, Result unanswered, auto work) {
     auto call = std::make_shared<Call<Result>>();
-    call->outbox = outbox_;
+    call->guarded_post = guarded_post_;
     call->done = std::move(done);
     if (thread.waiting() < most_waiting) {
       thread.run([call, work = std::move(work)] {
@@ -69,7 +69,7 @@ class ThreadedLedger final : public Ledger {
 
   std::shared_ptr<BlockingLedger> ledger_;
   Clock::duration deadline_;
-  std::shared_ptr<Outbox> outbox_;
+  std::shared_ptr<GuardedPost> guarded_post_;
   IoThread reads_, swaps_, pulses_, deadlines_;
 };
 

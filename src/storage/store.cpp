@@ -42,10 +42,11 @@ struct PutBatch {
 class DiskStore final : public Store {
  public:
   DiskStore(const Path& dir, Post post)
-      : packs_(std::make_shared<PackSet>(dir)), outbox_(std::make_shared<Outbox>(std::move(post))) {
+      : packs_(std::make_shared<PackSet>(dir)),
+        guarded_post_(std::make_shared<GuardedPost>(std::move(post))) {
     thread_.run([packs = packs_] { packs->load(); });
   }
-  ~DiskStore() override { outbox_->shut(); }
+  ~DiskStore() override { guarded_post_->shut(); }
 
   void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
     if (batch_ && batch_->add(hash, blob, done)) return;
@@ -80,15 +81,15 @@ class DiskStore final : public Store {
   template <class Result>
   void call(auto work, std::function<void(Result)> done) {
     batch_.reset();  // no later put may overtake this call
-    thread_.run([packs = packs_, outbox = outbox_, work = std::move(work),
+    thread_.run([packs = packs_, guarded_post = guarded_post_, work = std::move(work),
                  done = std::move(done)]() mutable {
-      outbox->post(
+      guarded_post->post(
           [done = std::move(done), result = work(*packs)]() mutable { done(std::move(result)); });
     });
   }
 
   std::shared_ptr<PackSet> packs_;
-  std::shared_ptr<Outbox> outbox_;
+  std::shared_ptr<GuardedPost> guarded_post_;
   std::shared_ptr<PutBatch> batch_;  // the last call, if it was a put
   IoThread thread_;
 };

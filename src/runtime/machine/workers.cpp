@@ -71,7 +71,8 @@ void Workers::kill_all() {
     kill(process.pid, SIGKILL);
     dying_.push_back(process.pid);
   }
-  // In a fixed range of ports, the next life may need the very ones that these still hold.
+  // In a fixed range of ports, the next life may need the very ones that these still hold. The
+  // wait holds up heartbeats, which costs at worst a takeover: this life is lost already.
   if (machine_.network.first_port == 0) return;
   for (const pid_t pid : std::exchange(dying_, {})) waitpid(pid, nullptr, 0);
 }
