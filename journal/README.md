@@ -14,7 +14,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 - A *target* or an *allowance* is a goal that was set before the work began; [results](results.md)
   and [scale](scale.md) list them. *The design* or *the first plan* is the sketch that we started
   from. A *reviewer* is someone who had not written that code.
-- In a table of options, the one in bold was chosen. In a table of results, bold marks a miss or the worst run.
+- In a table of options, the one in bold was chosen. Beside a target, bold marks a miss or the worst run.
 - The [glossary](../docs/glossary.md) has our words, and [bench/](../bench/README.md#the-drills) the
   loads that are named HEAVY, FINE, PLAIN, hot fixed and hot moving.
 

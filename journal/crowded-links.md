@@ -13,7 +13,7 @@ merges. It is two failures, and the depth of the queue decides which.
   every retry for 3 s, and their workers report a cut.
 
 ## Options
-*Lag* is how long the packets that do arrive are taking. Only the last was built; the others failed on paper.
+Only the last was built; the others failed on paper. *Lag* is how long the packets that do arrive are taking.
 
 | option | why not |
 | --- | --- |

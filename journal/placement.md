@@ -5,7 +5,7 @@ A placement says which worker holds each block, as a list of *runs*: ranges of c
 ids. It has to keep links inside workers, spread a hot (costly) region that nobody announced, and be
 small, since it is in every ledger record. These pull against each other through one number: the
 runs that each worker gets. Machines always get one range each, by weight, whose runs are dealt to
-their workers in turn; one turn through all of them is a *lap*. HEAVY, FINE and the hot loads are
+their workers in turn; one pass through all of them is a *deal*. HEAVY, FINE and the hot loads are
 [drills](../bench/README.md#the-drills).
 
 ## Runs for each worker
@@ -22,7 +22,7 @@ machines of 4 workers; the sizes are for 65,536 blocks on 128 machines of 32.
 
 At first we gave each worker up to 4 runs, of at least 4 blocks. Two guesses were wrong:
 
-- We expected more runs always to cut more links. Here 4 runs cut fewer than 1, because a lap round
+- We expected more runs always to cut more links. Here 4 runs cut fewer than 1, because a deal to
   the workers is exactly one plane, so a block's neighbors above and below land on its own worker.
   That is luck of this shape: `place` did not know the links.
 - We expected 4 runs to spread the drill's hot blocks. They do not: its 64 hot blocks are exactly
@@ -52,7 +52,7 @@ a slot, with the machine and epoch only where they change. Gaps and overlaps can
 
 ## Runs that fit the grid
 With 8 runs, two workers held all of the drill's fixed hot blocks, and used 4.5 times the processor
-time of most others. With 64, a lap is one row of 16 blocks: each worker has a column of its machine's
+time of most others. With 64, a deal is one row of 16 blocks: each worker has a column of its machine's
 planes, only 13% of the links leave a worker, and any hot stretch of ids falls on all of a machine's
 workers alike. So a job that can afford 8 runs now gets 16, 32 or 64 if that cuts fewer links.
 Seconds, in turn on one idle host:
