@@ -21,6 +21,16 @@ Left as they were: a longitude that jumps at the date line is refused, as it nei
 A `missing_value` that an integer type cannot hold, such as NaN or 1e20, marks nothing. In the
 reference that cast is undefined, and making some valid number land would be the worse mistake.
 
+## A second reading, of the kernels
+Another reviewer read `analysis/` against the definition, and aimed 900 random cases at it: rows of 2 to 2,300 cells, uneven
+periodic grids, poles, up to 68 passes, blocks of one cell, and speeds from 1e-44 to infinity. The reference's check passed 899.
+In the other it stopped at a `min_w` of minus infinity, which both catalogs had and which it cannot compare.
+It also passed one snapshot of the full size, 42 x 2400 x 3600, with 34,541 eddies. As the last of 13, where ids pass 2^32,
+that snapshot gave the same rows.
+
+The wrong catalogs came from the command line instead. CLI11 read `--smooth 010` as 8, and an empty `--smooth` or `--sigma`,
+as from a script's unset variable, as 0. Every command now reads its numbers through `apps/arguments/`.
+
 ## Many daily files
 For 200 copies of a day of satellite data (deflated int32, default options, busy shared host),
 inflating is 29% of the processor time, and no other function is over 7%. What stood out was serial:
