@@ -27,8 +27,7 @@ struct NodeContext {
   Crowding crowding_here{};      // as this machine has measured it
   Crowding crowding_anywhere{};  // as the coordinator has gathered it
   Crowding crowding() const { return worse(crowding_here, crowding_anywhere); }
-  Duration stretched(Duration wait) const { return pace::stretched(wait, crowding().lag()); }
-  Duration longest_silence() const { return stretched(pace::silence); }
+  Duration longest_silence() const { return crowding().stretched(pace::silence); }
 
   void wind_clock() {
     const Time latest = host.now();

@@ -3,17 +3,14 @@
 // All that workers and nodes say to each other. Reports, directives and orders each carry the
 // sender's whole state rather than a change to it, so that a lost one is made good by the next.
 
-#include <chrono>
 #include <set>
 #include <variant>
 
 #include "protocol/letters.hpp"
+#include "protocol/pace.hpp"
 #include "protocol/record.hpp"
 
 namespace bw {
-
-using Duration = std::chrono::nanoseconds;
-using Time = std::chrono::nanoseconds;  // on one process's steady clock
 
 // ---- Between workers
 
@@ -157,19 +154,6 @@ struct Pieces {
   Hash manifest;
   std::uint64_t bytes = 0;
 };
-
-// What is known of full links: on one machine, or the worst of the whole job.
-struct Crowding {
-  std::uint32_t lag_ms = 0;  // how long packets take to arrive; 0 while that is tolerable
-  bool backed_up = false;    // bulk traffic is moving, but slower than it is sent
-
-  Duration lag() const { return std::chrono::milliseconds(lag_ms); }
-  friend bool operator==(const Crowding&, const Crowding&) = default;
-};
-
-inline Crowding worse(const Crowding& a, const Crowding& b) {
-  return {std::max(a.lag_ms, b.lag_ms), a.backed_up || b.backed_up};
-}
 
 // A node's heartbeat to the coordinator.
 struct Report {

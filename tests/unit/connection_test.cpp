@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
 
 #include <asio/post.hpp>
 
@@ -14,6 +16,27 @@ Secret new_secret() {
   const Secret secret = Secret::load(file, "test");
   fs::remove(file);
   return secret;
+}
+
+// 0 where the kernel has no such bound.
+int longest_timeout_ms(int socket) {
+  constexpr int option = 44;  // TCP_RTO_MAX_MS
+  int milliseconds = 0;
+  socklen_t size = sizeof milliseconds;
+  getsockopt(socket, IPPROTO_TCP, option, &milliseconds, &size);
+  return milliseconds;
+}
+
+int socket_connected_to(const Endpoint& wanted) {
+  for (const auto& open : fs::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(open.path().filename());
+    Endpoint peer;
+    socklen_t size = peer.capacity();
+    if (getpeername(socket, peer.data(), &size) != 0) continue;
+    peer.resize(size);
+    if (peer == wanted) return socket;
+  }
+  return -1;
 }
 
 // The two ends have an io_context each, so that either can be kept busy.
@@ -67,20 +90,41 @@ TEST_F(Connection, WaitsForABusyPeerBeforeTheGreetingAndWithAFullWindow) {
 }
 
 TEST_F(Connection, BacksOffForTwoSecondsAtMost) {
-  constexpr int longest_timeout_ms = 44;  // TCP_RTO_MAX_MS
-  const auto longest_of = [](int socket) {
-    int milliseconds = 0;
-    socklen_t size = sizeof milliseconds;
-    getsockopt(socket, IPPROTO_TCP, longest_timeout_ms, &milliseconds, &size);
-    return milliseconds;
-  };
-  if (longest_of(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
+  if (longest_timeout_ms(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
   dial(secret_, "worker");
   int bounded = 0;
   for (const auto& open : fs::directory_iterator("/proc/self/fd")) {
-    bounded += longest_of(std::stoi(open.path().filename())) == 2000 ? 1 : 0;
+    bounded += longest_timeout_ms(std::stoi(open.path().filename())) == 2000 ? 1 : 0;
   }
   EXPECT_EQ(bounded, 1);
+}
+
+// A lag makes a stream patient enough to outlive a cut. It must not then lie idle for as long
+// again.
+TEST_F(Connection, IsStillTryingOftenWhenALongCutHeals) {
+  if (longest_timeout_ms(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
+  gauge_.allow_for({.lag_ms = 20'000});
+  listen();
+  dial(secret_, "worker");
+  run_until_received(1);
+
+  const int sender = socket_connected_to(endpoint_);
+  const int receiver = socket_connected_to(bound_endpoint(sender));
+  sock_filter drop = BPF_STMT(BPF_RET, 0);
+  const sock_fprog drop_all{1, &drop};
+  ASSERT_EQ(setsockopt(receiver, SOL_SOCKET, SO_ATTACH_FILTER, &drop_all, sizeof drop_all), 0);
+  dialer_->send(make_frame(secret_.job(), Bytes::copy_of("second")));
+  tcp_info info{};
+  while (info.tcpi_backoff < 4) {  // doublings, which would make 200 ms into more than 3 s
+    our_io_.run_for(50ms);
+    socklen_t size = sizeof info;
+    ASSERT_EQ(getsockopt(sender, IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  }
+  EXPECT_LE(std::chrono::microseconds(info.tcpi_rto), 2s);
+
+  setsockopt(receiver, SOL_SOCKET, SO_DETACH_FILTER, &receiver, sizeof receiver);
+  run_until_received(2);
+  EXPECT_EQ(received_.size(), 2);
 }
 
 TEST_F(Connection, ALargeFrameKeepsItsPlaceAndLetsOtherWorkRunMeanwhile) {

@@ -149,7 +149,7 @@ void Coordinator::bring_up_to_date(Contact& contact, bool is_member) {
   const bool is_relayed = is_member && !record().ending;
   if (is_relayed && known >= contact.told.version) contact.record_sent_at = context_.now;
   const bool is_overdue = contact.broken || context_.now - contact.record_sent_at >
-                                                context_.stretched(resend_record_after);
+                                                context_.crowding().stretched(resend_record_after);
   if (!is_overdue && (is_relayed || !is_new_version)) return;
 
   contact.record_sent_at = context_.now;

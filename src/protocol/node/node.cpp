@@ -50,7 +50,7 @@ void Node::tick() {
   keeper_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
   std::erase_if(outages_, [&](auto& one) {
-    return context_.now - one.second.last > context_.stretched(outage_ends_after);
+    return context_.now - one.second.last > context_.crowding().stretched(outage_ends_after);
   });
   if (coordinator_) coordinator_->tick();
   report();
@@ -252,7 +252,7 @@ Report Node::make_report() const {
   report.needs = restorer_.needs();
   report.unreachable = std::exchange(report.progress.unreachable, {});
   for (const auto& [address, outage] : outages_) {
-    if (outage.last - outage.first < context_.stretched(outage_is_cut_after)) continue;
+    if (outage.last - outage.first < context_.crowding().stretched(outage_is_cut_after)) continue;
     for (const Member& member : record().view->members) {
       if (member.node.address == address) report.unreachable.insert(member.crew.life);
     }

@@ -76,7 +76,8 @@ void Succession::tick() {
   const Duration wait = turn * std::bit_width(rank());
   ledger_.refresh(pace::pulse / 2 + wait / 4);
   if (silence() > context_.longest_silence() - uneasy_after) give_support();
-  if (absence < context_.stretched(broken_ ? pace::silence_after_break : pace::silence) + wait)
+  if (absence <
+      context_.crowding().stretched(broken_ ? pace::silence_after_break : pace::silence) + wait)
     return;
 
   std::erase_if(supporters_, [&](auto& one) { return context_.now - one.second > support_lasts; });

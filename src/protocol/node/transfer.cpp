@@ -87,7 +87,7 @@ void Transfer::tick() {
 // Grows with each failure, so that a very slow source is not asked for the same thing for ever.
 Duration Transfer::patience() const {
   const Duration once =
-      context_.stretched(1s) +
+      context_.crowding().stretched(1s) +
       std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
   // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
   const Duration learned =

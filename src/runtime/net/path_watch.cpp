@@ -4,8 +4,6 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
-#include "protocol/settings.hpp"
-
 namespace bw {
 namespace {
 
@@ -59,8 +57,9 @@ PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
   if (is_unanswered(*info)) {
     unanswered_ += look_interval;
     hear_knocks();
-    if (unanswered_ >= stretched(patience)) return Path::cut;
-    knock(stretched(patience));
+    patience = gauge_.worst().stretched(patience);
+    if (unanswered_ >= patience) return Path::cut;
+    knock(patience);
     return Path::busy;
   }
   forgive();
@@ -89,11 +88,12 @@ void PathWatch::knock(Clock::duration patience) {
 }
 
 void PathWatch::hear_knocks() {
-  std::erase_if(knocks_, [this](const Knock& knock) {
+  const Clock::duration longest_gap = gauge_.worst().stretched(longest_gap_between_answers);
+  std::erase_if(knocks_, [&](const Knock& knock) {
     const std::optional<tcp_info> info = tcp_info_of(knock.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;
     const bool at_first_try = info->tcpi_total_retrans == 0;
-    if (at_first_try && knock.made_after - starved_ <= stretched(longest_gap_between_answers)) {
+    if (at_first_try && knock.made_after - starved_ <= longest_gap) {
       starved_ = std::max(starved_, knock.made_after);
     }
     return true;
@@ -101,10 +101,6 @@ void PathWatch::hear_knocks() {
   // With no crowd anywhere, something is dropping this one stream, or its large packets: a cut.
   if (starved_ == 0s || !gauge_.worst().backed_up) return;
   gauge_.measure(pace::tolerable_lag + starved_ / 2);  // lengthens `silence` by the time starved
-}
-
-Clock::duration PathWatch::stretched(Clock::duration wait) const {
-  return pace::stretched(wait, gauge_.worst().lag());
 }
 
 }  // namespace bw

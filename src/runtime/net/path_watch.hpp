@@ -3,7 +3,7 @@
 #include <atomic>
 #include <deque>
 
-#include "protocol/messages.hpp"
+#include "protocol/pace.hpp"
 #include "runtime/net/sockets.hpp"
 
 namespace bw {
@@ -54,7 +54,6 @@ class PathWatch {
 
   void knock(Clock::duration patience);
   void hear_knocks();
-  Clock::duration stretched(Clock::duration wait) const;
 
   Endpoint peer_;
   CrowdingGauge& gauge_;

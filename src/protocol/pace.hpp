@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+namespace bw {
+
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::nanoseconds;  // on one process's steady clock
+
+// The protocol's pace. None of these bears on safety.
+namespace pace {
+using namespace std::chrono_literals;
+
+inline constexpr Duration tick = 25ms;  // between calls of Node::tick
+inline constexpr Duration heartbeat = 200ms;
+inline constexpr Duration pulse = 100ms;
+inline constexpr Duration silence = 1500ms;             // a machine not heard for this long is dead
+inline constexpr Duration silence_after_break = 300ms;  // or this long, once its connection broke
+inline constexpr Duration wait_for_members = 10s;  // at the start, and after everything stopped
+inline constexpr Duration disk_silence =
+    30s;  // a disk that answers nothing for this long has failed
+inline constexpr Duration longest_without_commit = 10min;
+
+inline constexpr Duration tolerable_lag = 350ms;
+inline constexpr Duration longest_lag = 20s;
+
+}  // namespace pace
+
+// What is known of full links: on one machine, or the worst of the whole job. Heartbeats queue
+// there behind bulk traffic, so every wait for another machine grows with the lag.
+struct Crowding {
+  std::uint32_t lag_ms = 0;  // how long the packets that do arrive take; 0 while that is tolerable
+  bool backed_up = false;    // bulk traffic is moving, but slower than it is sent
+
+  Duration lag() const { return std::chrono::milliseconds(lag_ms); }
+
+  // `pace::silence` grows by twice the lag that is not tolerable, and other waits in proportion.
+  Duration stretched(Duration wait) const {
+    using namespace pace;
+    const Duration excess = std::clamp(lag(), tolerable_lag, longest_lag) - tolerable_lag;
+    return wait + wait * (2 * excess / 1ms) / (silence / 1ms);
+  }
+
+  friend bool operator==(const Crowding&, const Crowding&) = default;
+};
+
+inline Crowding worse(const Crowding& a, const Crowding& b) {
+  return {std::max(a.lag_ms, b.lag_ms), a.backed_up || b.backed_up};
+}
+
+}  // namespace bw
