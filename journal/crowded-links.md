@@ -80,11 +80,33 @@ We think that the longer patience let a stream outlive the cut, and that TCP, wh
 left it idle. So a connection's timeout is now bounded at 2 s (`TCP_RTO_MAX_MS`, Linux 6.15), and the kernel itself ends
 one that goes unanswered for about half a minute.
 
-**That cause is an inference.** Two tries to rebuild the stall on one host failed: the cut was found and a machine
-evicted, with and without the bound alike. The ten cases above took 16 to 30 s with it, much as before, and evicted nobody.
-The only test is that the bound is set.
+**The whole stall could not be rebuilt.** In three tries on one host the cut was found and a machine evicted, with and without
+the bound alike. The ten cases above took 16 to 30 s with it, much as before, and evicted nobody.
+
+**The mechanism could.** We told one connection of a long lag, so that it would outlive a cut, and dropped all its packets with a
+socket filter. Seconds from the end of the cut until the stream went on, one run each:
+
+| the cut lasts | 1 s | 2 s | 4 s | 8 s | 15 s | 22 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| BBR, unbounded | 0.6 | 1.3 | 2.8 | 5.6 | 12.2 | 5.3 |
+| BBR, bounded | 0.6 | 1.3 | 1.3 | 1.3 | 0.3 | 1.4 |
+| CUBIC, unbounded | 0.1 | 0.8 | 0.5 | 6.9 | 13.5 | 6.5 |
+| CUBIC, bounded | 0.1 | 0.8 | 0.5 | 0.6 | 1.6 | 0.7 |
+
+So a stream could lie idle for nearly as long again as the cut had lasted. `IsStillTryingOftenWhenALongCutHeals` is that experiment as a test.
+
+It showed something that we had not expected. We ask for linear timeouts on thin streams, and under CUBIC the first tries do come
+evenly; under BBR they double from the start. A cut of 2 s then keeps a stream idle until 3.3 s, just past a worker's patience of 3 s. That fits
+two evictions in the audit's records that came a second *after* such a cut had healed. More patience would delay every real cut by as much, so we left it.
+
+**What remains is mostly bytes.** The next audit's longest stall, 35 s, ended with a merge of 60 MiB that took 16 s, where the link needs 5. Another
+job was replaying a merge of the same size at that time. Before that, five faults had fallen in 16 s, and two of them had undone the merge.
 
 ## A slow disk, likewise
 A node wrote its log on the thread that sends heartbeats, so a disk that hung a write would have got it evicted. We found
 this by reading, and never saw it happen. The log now has a thread. A note waits up to 20 ms to be written, and not at
 all while an earlier one is still waiting.
+
+A transfer of copies keeps a second learned wait, for a sole source that has lately been slow. We asked whether the lag had made it
+needless. The simulator's 36,000 seeds pass without it, but the lag is measured by the kernel and cannot see a slow disk, which is what that wait
+was [measured against](scale.md). It stays, and no test guards it.

@@ -39,7 +39,9 @@ Every drill gave the answer of `reference/drill.py`.
 
 **The rack.** The drill had m16 to m31 cut off, and then m16 to m23 with m80 to m87. In the first series we worked out the second case's
 1,368 blocks by hand, and the names agreed; this time only the count was compared. It went on as the cut healed, and ended 13 s later.
-But **17 machines were evicted then, four of them outside the rack**, we think because the links did not all heal at once. All came back within 1.2 s.
+But **17 machines were evicted then, four of them outside the rack**. All came back within 1.2 s. We first guessed that the links had not all healed at once.
+A later record from 16 machines shows a simpler cause: a worker's complaint of a broken connection stands until one of the two machines is evicted, and it
+counts as soon as the coordinator hears both. So when a cut heals that had paused the job, one end of every broken connection goes. That costs a replay of their blocks.
 
 ## Why 256 machines take 2.7 times as long as 16
 | seconds, the median run | 16 | 256 | |
