@@ -43,24 +43,6 @@ Shares::iterator find_room(Shares& shares, MachineId near, double cost, double l
   });
 }
 
-Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,
-                     Epoch epoch) {
-  Placement moved;
-  for (const Placement::Run& run : placement.runs) {
-    for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
-      const auto move = moves.find(block);
-      const auto [worker, since] =
-          move == moves.end() ? std::pair(run.worker, run.since) : std::pair(move->second, epoch);
-      if (moved.runs.empty() || moved.runs.back().worker != worker ||
-          moved.runs.back().since != since) {
-        moved.runs.push_back({{block, block}, worker, since});
-      }
-      moved.runs.back().blocks.end = block + 1;
-    }
-  }
-  return moved;
-}
-
 }  // namespace
 
 Placement balance(const Placement& placement, std::span<const float> costs,

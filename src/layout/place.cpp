@@ -1,4 +1,5 @@
-// Chooses a worker for each block. See journal/placement.md.
+// Chooses a worker for each block. Each machine gets one stretch of blocks, which is dealt out to
+// its workers in laps: a lap gives every worker one run. See journal/placement.md.
 
 #include <fmt/format.h>
 
@@ -17,7 +18,8 @@ namespace {
 
 // More runs spread a hot region over more workers. Fewer keep more links and merges inside one.
 constexpr std::uint32_t most_runs_per_worker = 8;
-// A job that can afford those gets still more if they cut fewer links, as when a lap is one row.
+// A job that can afford that many gets still more if they cut fewer links. They do when each lap is
+// one row of the grid, so that a worker holds the same columns in every row.
 constexpr std::uint32_t most_runs_that_fit = 64;
 constexpr std::uint32_t runs_without_links = 4;
 constexpr std::uint32_t least_run_blocks = 4;
@@ -81,16 +83,6 @@ class Scale {
   std::vector<double> before_;  // the weight of all blocks before each
 };
 
-void append(Placement& placement, const Placement::Run& run) {
-  if (run.blocks.size() == 0) return;
-  Placement::Run* last = placement.runs.empty() ? nullptr : &placement.runs.back();
-  if (last != nullptr && last->worker == run.worker && last->since == run.since) {
-    last->blocks.end = run.blocks.end;
-  } else {
-    placement.runs.push_back(run);
-  }
-}
-
 // Blocks for one slot of a machine.
 struct Deal {
   BlockRange blocks;
@@ -150,7 +142,7 @@ Placement deal_out(const Scale& scale, std::uint32_t block_count, std::uint32_t 
     const auto [machine, workers] = machines[i];
     for (const Deal& deal : stripe > 0 ? deal_stripes(scale, pieces[i], workers, stripe)
                                        : deal_in_laps(scale, pieces[i], workers, laps)) {
-      append(placement, {deal.blocks, {machine, deal.slot}, epoch});
+      placement.append({deal.blocks, {machine, deal.slot}, epoch});
     }
   }
   return placement;
@@ -276,14 +268,12 @@ Placement spread(const Placement& placement, const BlockRanges& lost, const Plac
     for (std::uint16_t slot = 0; slot < workers; ++slot) kept[{machine, slot}] = 0;
   }
 
-  std::vector<Placement::Run> singles;  // a run for each block
   std::vector<BlockId> moving;
   std::vector<double> moving_weights;
   auto range = lost.begin();
   for (const Placement::Run& run : placement.runs) {
     const auto holder = kept.find(run.worker);
     for (BlockId block = run.blocks.first; block < run.blocks.end; ++block.value) {
-      singles.push_back({{block, block + 1}, run.worker, run.since});
       while (range != lost.end() && range->end <= block) ++range;
       if (range != lost.end() && range->contains(block)) {
         moving.push_back(block);
@@ -299,17 +289,15 @@ Placement spread(const Placement& placement, const BlockRanges& lost, const Plac
 
   // These pieces count places in `moving`, and not block ids.
   const BlockRange all{BlockId(0), BlockId(moving.size())};
+  std::map<BlockId, WorkerId> moves;
   auto taker = kept.begin();
   for (const BlockRange piece : Scale(moving_weights).cut(all, replay_shares(kept, all.size()))) {
     for (const BlockId block : std::span(moving).subspan(piece.first.value, piece.size())) {
-      singles[block.value] = {{block, block + 1}, taker->first, epoch};
+      moves.emplace_hint(moves.end(), block, taker->first);
     }
     ++taker;
   }
-
-  Placement after;
-  for (const Placement::Run& run : singles) append(after, run);
-  return after;
+  return with_moves(placement, moves, epoch);
 }
 
 }  // namespace bw

@@ -51,6 +51,15 @@ std::uint32_t count_blocks(const BlockRanges& ranges) {
   return count;
 }
 
+void Placement::append(const Run& run) {
+  if (run.blocks.size() == 0) return;
+  if (!runs.empty() && runs.back().worker == run.worker && runs.back().since == run.since) {
+    runs.back().blocks.end = run.blocks.end;
+  } else {
+    runs.push_back(run);
+  }
+}
+
 const Placement::Run& Placement::find(BlockId block) const {
   const auto run =
       std::ranges::upper_bound(runs, block, {}, [](const Run& each) { return each.blocks.end; });
@@ -90,6 +99,22 @@ void Placement::unpack(std::span<const std::uint8_t> bytes) {
     }
     run.worker.slot = static_cast<std::uint16_t>(take(bytes, UINT16_MAX));
   }
+}
+
+Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,
+                     Epoch epoch) {
+  Placement after;
+  auto move = moves.begin();
+  for (Placement::Run rest : placement.runs) {
+    for (; move != moves.end() && move->first < rest.blocks.end; ++move) {
+      const auto [block, worker] = *move;
+      after.append({{rest.blocks.first, block}, rest.worker, rest.since});
+      after.append({{block, block + 1}, worker, epoch});
+      rest.blocks.first = block + 1;
+    }
+    after.append(rest);
+  }
+  return after;
 }
 
 std::uint32_t count_moved(const Placement& before, const Placement& after) {

@@ -2,6 +2,7 @@
 
 #include <blockwork/detail/plan.hpp>
 #include <blockwork/ids.hpp>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -49,6 +50,9 @@ struct Placement {
 
   std::vector<Run> runs;  // rising, covering every block; empty before the job starts
 
+  // Adds the next blocks, if there are any, to the last run if they are like it.
+  void append(const Run& run);
+
   const Run& find(BlockId block) const;
   std::uint32_t block_count() const { return runs.empty() ? 0 : runs.back().blocks.end.value; }
 
@@ -83,6 +87,10 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 // path, so they are spread over as many workers as possible, while keeping the final loads even.
 Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
                  std::span<const Capacity> machines, Epoch epoch);
+
+// The same, but for the blocks in `moves`, which are with those workers since `epoch`.
+Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,
+                     Epoch epoch);
 
 // How many blocks have another worker in `after`.
 std::uint32_t count_moved(const Placement& before, const Placement& after);
