@@ -36,7 +36,7 @@ void describe(CLI::App& app, Question& question) {
                               fmt::format("a number from {} to {:g}", least, most), in_range));
   };
   const std::map<std::string, bw::MergeKind> kinds{{"plain", bw::MergeKind::plain},
-                                                   {"array", bw::MergeKind::gathered},
+                                                   {"array", bw::MergeKind::array},
                                                    {"spread", bw::MergeKind::spread},
                                                    {"scan", bw::MergeKind::scan}};
   const auto set_kind = [&question, kinds](const std::string& name) {

@@ -10,7 +10,8 @@ namespace {
 
 constexpr NetworkSpeed inside_machine;
 constexpr double block_round_seconds = 40e-9;  // every block passes through every round
-constexpr double sending_excess = 0.7;  // over the mean of sending a message and receiving one
+// Sending a message costs this share more than `message_seconds`, and receiving one this much less.
+constexpr double sending_excess = 0.7;
 constexpr double letter_seconds = 100e-9;
 constexpr double copy_seconds_per_byte = 0.1e-9;
 constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
@@ -22,13 +23,15 @@ constexpr double recycled_bytes = 32 << 20;
 constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
+// That multiplies the processor's time for bytes, and for messages.
 constexpr double byte_crowding = 1.5;
 constexpr double waiting_for_one_stream = 0.3;  // more streams fill each other's gaps
 constexpr double message_crowding = 5;
 constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
 // If several streams together are this much faster than one, the wire was not what held them back.
 constexpr double gain_with_room_to_spare = 2.5;
-// A wire carries both ways at once, and a processor does not. Anything slower than this is a wire.
+// A rate below this is the wire's limit, not the processor's. Only a wire carries both ways at
+// once.
 constexpr double slowest_processor_bytes_per_second = 300e6;
 
 // A few throttled streams leave the wire idle at times, and many overflow its queue all the same.
@@ -74,6 +77,8 @@ double contended(double seconds, double streams, double letter_bytes, const Netw
          loss_penalty * std::max(lost_bytes, 0.0) / network.intake_bytes_per_second;
 }
 
+// With only sources or only targets, the costs add up. With both, which is a split round, the wire
+// and the processor work at once, and the slower decides.
 double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
   const double peers = traffic.sources + traffic.targets;
   const double rate = std::min(std::max(peers, 1.0) * network.stream_bytes_per_second,
@@ -161,51 +166,85 @@ double CostModel::fold_seconds(double values, double bytes_each) const {
                                     (static_cast<double>(sample.value_bytes) + 1)
                               : guessed_combine_seconds_per_byte;
   // The sampled pair of plain values was also decoded and encoded, which a group does only once.
-  const bool is_array = facts_.kind == MergeKind::gathered || facts_.kind == MergeKind::spread;
-  const double pairs = is_array ? values - 1 : values / 2;
+  const double pairs = can_split(facts_.kind) ? values - 1 : values / 2;
   return pairs * (bytes_each + 1) * per_byte;
 }
 
-double CostModel::round_seconds(Stage from, Stage to) {
+// Which blocks write to which in one round, wherever they are placed.
+struct CostModel::Pairing {
+  Stage from;
+  Stage to;
+  double runs;          // that become one
+  double senders;       // the blocks that share the value of a run before the round
+  double receivers;     // and after it
+  double bytes;         // of the value of a run before it
+  double letters_in;    // to each receiver
+  double letters_out;   // from each sender
+  std::uint64_t reach;  // letters stay within runs of this many blocks
+  double parties;       // and among this many of those blocks
+};
+
+CostModel::Pairing CostModel::pairing_of(Stage from, Stage to) const {
   const auto count = [&](std::uint64_t span, std::uint64_t step) {
     return std::ceil(static_cast<double>(std::min<std::uint64_t>(span, block_count_)) / step);
   };
-  const double runs = count(to.span, from.span);  // that become one
-  const double senders = count(from.span, from.stride);
-  const double receivers = count(to.span, to.stride);
-  const double bytes = facts_.sample.bytes_of(count(from.span, 1));
-  const double letters_in = runs * std::max(1.0, senders / receivers);
-  const double letters_out = std::max(1.0, receivers / senders);
-  // Letters stay within runs of this many blocks, and among this many of those.
-  const std::uint64_t reach = runs > 1 ? to.span : std::max(from.stride, to.stride);
-  const double parties = runs > 1 ? runs * senders : std::max(letters_in, letters_out);
+  Pairing round{.from = from,
+                .to = to,
+                .runs = count(to.span, from.span),
+                .senders = count(from.span, from.stride),
+                .receivers = count(to.span, to.stride),
+                .bytes = facts_.sample.bytes_of(count(from.span, 1))};
+  round.letters_in = round.runs * std::max(1.0, round.senders / round.receivers);
+  round.letters_out = std::max(1.0, round.receivers / round.senders);
+  const bool folds = round.runs > 1;  // otherwise the pieces of one value only change hands
+  round.reach = folds ? to.span : std::max(from.stride, to.stride);
+  round.parties =
+      folds ? round.runs * round.senders : std::max(round.letters_in, round.letters_out);
+  return round;
+}
 
-  const auto crossing = [&](Scatter Shape::*side) {
-    const double homes = std::min((shape(reach).*side).per_run, parties);
-    const double most_peers = (shape(reach).*side).most_runs * (homes - 1);
-    const auto flow = [&](std::uint64_t stride, double letters, double bytes_each) {
-      const double away = (shape(stride).*side).most_runs * (1 - 1 / homes);
-      return std::pair(std::min(away * letters, most_peers), away * bytes_each);
-    };
-    const auto [sources, bytes_in] = flow(to.stride, letters_in, runs * bytes / receivers);
-    const auto [targets, bytes_out] = flow(from.stride, letters_out, bytes / senders);
-    if (runs > 1 && receivers > 1) return Traffic{sources, targets, std::max(bytes_in, bytes_out)};
-    return receivers > senders ? Traffic{0, targets, bytes_out} : Traffic{sources, 0, bytes_in};
+// For the letters that leave their home, at the home that has most of them.
+double CostModel::moving_seconds(const Pairing& round, Scatter Shape::*homes,
+                                 const NetworkSpeed& network) {
+  const Scatter& groups = shape(round.reach).*homes;
+  const double homes_in_group = std::min(groups.per_run, round.parties);
+  const double most_peers = groups.most_runs * (homes_in_group - 1);
+  const auto peers_and_bytes = [&](std::uint64_t stride, double letters, double bytes_each) {
+    const double away = (shape(stride).*homes).most_runs * (1 - 1 / homes_in_group);
+    return std::pair(std::min(away * letters, most_peers), away * bytes_each);
   };
-  const double moving = std::max(seconds_for(crossing(&Shape::machines), network_),
-                                 seconds_for(crossing(&Shape::workers), inside_machine));
+  const auto [sources, bytes_in] = peers_and_bytes(round.to.stride, round.letters_in,
+                                                   round.runs * round.bytes / round.receivers);
+  const auto [targets, bytes_out] =
+      peers_and_bytes(round.from.stride, round.letters_out, round.bytes / round.senders);
+  const bool is_split = round.runs > 1 && round.receivers > 1;
+  if (is_split) return seconds_for({sources, targets, std::max(bytes_in, bytes_out)}, network);
+  if (round.receivers > round.senders) return seconds_for({0, targets, bytes_out}, network);
+  return seconds_for({sources, 0, bytes_in}, network);
+}
+
+// What one receiver does once its letters are there.
+double CostModel::receiving_seconds(const Pairing& round) {
+  const double piece_bytes = round.bytes / round.receivers;
+  const double result_bytes = facts_.sample.bytes_of(std::min<double>(round.to.span, block_count_));
   // A worker's share of one group's values is all there before any of it is folded.
-  const double together = std::max(1.0, receivers / shape(reach).workers.per_run);
-  const double result_bytes = facts_.sample.bytes_of(count(to.span, 1));
-  const double holding = waiting_seconds(together * runs * bytes / receivers, result_bytes);
+  const double together = std::max(1.0, round.receivers / shape(round.reach).workers.per_run);
+  const double holding =
+      waiting_seconds(together * round.runs * round.bytes / round.receivers, result_bytes);
   // A value that grows cannot be folded in place: every level writes all of it anew.
   const double rewriting = facts_.sample.exponent() * result_bytes * fresh_seconds_per_byte;
-  const double receiving = letters_in * letter_seconds + fold_seconds(runs, bytes / receivers) +
-                           holding / together + rewriting +
-                           (receivers > 1 ? bytes / receivers * copy_seconds_per_byte : 0);
-  const double seconds = moving + shape(to.stride).workers.most_runs * receiving +
+  const double copying = round.receivers > 1 ? piece_bytes * copy_seconds_per_byte : 0;
+  return round.letters_in * letter_seconds + fold_seconds(round.runs, piece_bytes) +
+         holding / together + rewriting + copying;
+}
+
+double CostModel::round_seconds(Stage from, Stage to) {
+  const Pairing round = pairing_of(from, to);
+  const double moving = std::max(moving_seconds(round, &Shape::machines, network_),
+                                 moving_seconds(round, &Shape::workers, inside_machine));
+  const double seconds = moving + shape(to.stride).workers.most_runs * receiving_seconds(round) +
                          shape(1).workers.most_runs * block_round_seconds;
-  return facts_.kind == MergeKind::scan ? 2 * seconds : seconds;
+  return facts_.kind == MergeKind::scan ? 2 * seconds : seconds;  // up the tree, and down again
 }
 
 double CostModel::hand_back_seconds(std::uint32_t fan_out) {
@@ -214,8 +253,8 @@ double CostModel::hand_back_seconds(std::uint32_t fan_out) {
   const double bytes = facts_.result_bytes ? static_cast<double>(*facts_.result_bytes)
                                            : facts_.sample.bytes_of(block_count_);
   const double chunk = std::min<double>(bytes, hand_back_chunk_bytes);
-  const double neighbors = all.workers.per_run / all.machines.per_run - 1;
-  double seconds = seconds_for({0, neighbors, neighbors * bytes}, inside_machine);
+  const double other_workers = all.workers.per_run / all.machines.per_run - 1;
+  double seconds = seconds_for({0, other_workers, other_workers * bytes}, inside_machine);
 
   // The first chunk goes all the way down, and the rest follow at the pace of the top machine.
   double left = all.machines.per_run - 1;
@@ -270,9 +309,9 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
 }
 
 MergeChoice CostModel::choose(const MergeHints& hints) {
-  const bool can_split = facts_.kind == MergeKind::gathered || facts_.kind == MergeKind::spread;
-  const bool must_split = can_split && hints.split == Split::always;
-  const bool may_split = must_split || (can_split && hints.split == Split::when_it_pays &&
+  const Split split = can_split(facts_.kind) ? hints.split : Split::never;
+  const bool must_split = split == Split::always;
+  const bool may_split = must_split || (split == Split::when_it_pays &&
                                         facts_.sample.value_bytes >= least_split_bytes);
   std::vector<MergeChoice> choices;  // the first is not split
   if (!hints.schedule.empty()) {
@@ -283,7 +322,7 @@ MergeChoice CostModel::choose(const MergeHints& hints) {
     const std::vector<Path> whole = cheapest_paths({}, {}, false);
     choices.push_back(price(whole.back().schedule, 0));
     for (std::size_t doublings = 0; may_split && doublings + 1 < whole.size(); ++doublings) {
-      // Splitting inside a worker would only make more letters.
+      // Split after this many doublings. Splitting inside a worker would only make more letters.
       const bool is_last = doublings + 2 == whole.size();
       if (!is_last && shape(2ULL << doublings).workers.per_run <= 1) continue;
       const Stage start = after_level({}, 1U << doublings, false);

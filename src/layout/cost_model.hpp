@@ -35,7 +35,7 @@ struct MergeSample {
 };
 
 inline MergeKind kind_of(const detail::Merge& merge) {
-  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::gathered;
+  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::array;
   return merge.scan ? MergeKind::scan : MergeKind::plain;
 }
 
@@ -63,7 +63,7 @@ class CostModel {
   MergeChoice price(Schedule schedule, std::uint32_t split_levels);
 
  private:
-  // How the runs of some number of consecutive blocks lie on the workers, or on the machines.
+  // How the runs of some number of consecutive blocks lie on their homes: workers, or machines.
   struct Scatter {
     double most_runs = 0;  // that begin on any one
     double per_run = 0;    // how many a run touches, on average
@@ -73,12 +73,17 @@ class CostModel {
     Scatter machines;
   };
   struct Path {
-    Schedule schedule;
+    Schedule schedule;  // the first few levels
     double seconds = 0;
   };
 
+  struct Pairing;
+
   const Shape& shape(std::uint64_t span);
+  Pairing pairing_of(Stage from, Stage to) const;
   double round_seconds(Stage from, Stage to);
+  double moving_seconds(const Pairing& round, Scatter Shape::*homes, const NetworkSpeed& network);
+  double receiving_seconds(const Pairing& round);
   double fold_seconds(double values, double bytes_each) const;
   double hand_back_seconds(std::uint32_t fan_out);
   std::vector<Path> cheapest_paths(Stage start, const Path& so_far, bool split);

@@ -23,12 +23,12 @@ Schedule factor(std::uint32_t block_count) {
   return schedule;
 }
 
-// No block deals with more than this many others while a result is gathered or spread.
+// No block deals with more than this many others while an array is put together or spread.
 constexpr std::uint64_t widest_closing_round = 64;
 
 std::vector<Stage> closing_stages(Stage last, MergeKind kind, std::uint32_t block_count) {
   std::vector<Stage> stages;
-  while (kind == MergeKind::gathered && !last.is_whole()) {
+  while (kind == MergeKind::array && !last.is_whole()) {
     last.stride *= widest_closing_round;
     if (last.stride >= block_count) last.stride = last.span;
     stages.push_back(last);

@@ -16,11 +16,15 @@ void check_schedule(const Schedule& schedule, std::uint32_t block_count);
 std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count);
 
 enum class MergeKind : std::uint8_t {
-  plain,     // values that cannot be split
-  gathered,  // arrays, whose result ends up at the root
-  spread,    // arrays, whose result is shared out among the blocks
-  scan,      // plain values go up the tree, and prefixes come down
+  plain,   // values that cannot be split
+  array,   // arrays, whose result ends up at the root
+  spread,  // arrays, whose result is shared out among the blocks
+  scan,    // plain values go up the tree, and prefixes come down
 };
+
+inline bool can_split(MergeKind kind) {
+  return kind == MergeKind::array || kind == MergeKind::spread;
+}
 
 // All that workers must agree on before they run a merge.
 struct MergeChoice {
@@ -51,8 +55,8 @@ struct Stage {
 // The stage after a level with groups of `size`.
 Stage after_level(Stage stage, std::uint32_t size, bool split);
 
-// Every stage: each block with its own value, one for each level, and those that gather the result
-// or spread it.
+// Every stage: each block with its own value, one for each level, and those that bring the pieces
+// of an array to the root, or spread them.
 std::vector<Stage> stages_of(const MergeChoice& choice, MergeKind kind, std::uint32_t block_count);
 
 }  // namespace bw

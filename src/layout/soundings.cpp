@@ -10,9 +10,9 @@ constexpr std::size_t nodes_for_message_cost = 16;
 constexpr double most_message_share = 0.25;     // of the latency
 constexpr double most_message_seconds = 80e-6;  // it is work for a processor, however far it goes
 constexpr double loopback_message_seconds = 14e-6;
-constexpr double long_enough_seconds = 0.02;  // for a volley
-constexpr double small_merge_waits_seconds = 0.1;
-constexpr double least_straggling_share = 0.33;
+constexpr double long_enough_seconds = 0.02;       // a volley this slow is not worth enlarging
+constexpr double small_merge_waits_seconds = 0.1;  // at most, for more than two volleys
+constexpr double least_straggling_share = 0.33;    // of the extra time that many echoes take
 
 // Smaller values are not worth a probe, and a volley costs no more than a few of the merge's own.
 constexpr double least_bytes_worth_probing = 16 << 10;

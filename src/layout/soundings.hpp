@@ -12,6 +12,7 @@ namespace bw {
 
 class Soundings {
  public:
+  // Echoes that are asked of several nodes at once.
   struct Volley {
     std::size_t nodes;
     std::uint32_t bytes;  // of each echo
@@ -22,7 +23,7 @@ class Soundings {
   // When each echo arrived, in seconds after they were asked for, the earliest first.
   void record(std::span<const double> arrivals);
 
-  // Echoes there time the forking of workers, and not the loopback.
+  // Takes latency from constants: on one host, early echoes would time the forking of workers.
   void assume_one_host() { is_one_host_ = true; }
 
   // Nothing until enough is known to price values of this size. It may then want more volleys.

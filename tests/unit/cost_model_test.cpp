@@ -26,7 +26,7 @@ TEST(CostModel, PadsToTheNextPowerOfTwo) {
     for (const int machines : {1, 3, 128}) {
       for (const MergeFacts& facts :
            {MergeFacts{.sample = {0}}, MergeFacts{.sample = {1000, 2}},
-            MergeFacts{MergeKind::gathered, {4 << 20}}, MergeFacts{MergeKind::scan, {8}}}) {
+            MergeFacts{MergeKind::array, {4 << 20}}, MergeFacts{MergeKind::scan, {8}}}) {
         std::uint32_t product = 1;
         for (const auto size : choice(facts, narrow, placed(blocks, machines, 4)).schedule) {
           EXPECT_GT(size, 1U);
@@ -70,7 +70,7 @@ TEST(CostModel, NeverHasHundredsOfWorkersDialOne) {
 
 TEST(CostModel, ThrottlesOnlySplitMergesOnANearAndNarrowWire) {
   const auto throttled = [](const NetworkSpeed& network, Split split) {
-    return choice({MergeKind::gathered, {4 << 20}}, network, placed(32, 32), {.split = split})
+    return choice({MergeKind::array, {4 << 20}}, network, placed(32, 32), {.split = split})
         .throttled;
   };
   EXPECT_TRUE(throttled(narrow, Split::always));
@@ -91,20 +91,20 @@ TEST(CostModel, JudgesLocalityInTheMergeOrder) {
 }
 
 TEST(CostModel, SplitsLargeArraysOnceTheyLeaveTheirWorkers) {
-  const MergeChoice large = choice({MergeKind::gathered, {4 << 20}}, narrow, placed(512, 32));
+  const MergeChoice large = choice({MergeKind::array, {4 << 20}}, narrow, placed(512, 32));
   std::uint32_t whole = 1;
   for (std::size_t level = 0; level + large.split_levels < large.schedule.size(); ++level) {
     whole *= large.schedule[level];
   }
   EXPECT_EQ(whole, 16U);
-  EXPECT_EQ(choice({MergeKind::gathered, {4096}}, narrow, placed(512, 32)).split_levels, 0U);
+  EXPECT_EQ(choice({MergeKind::array, {4096}}, narrow, placed(512, 32)).split_levels, 0U);
   EXPECT_EQ(choice({MergeKind::plain, {4 << 20}}, narrow, placed(512, 32)).split_levels, 0U);
 }
 
 // The speeds are as 32 separate machines measured them, and the choices what was fastest there.
 TEST(CostModel, SplitsAsSeparateMachinesWant) {
   const auto chosen = [](std::uint64_t bytes, const NetworkSpeed& network) {
-    const MergeChoice best = choice({MergeKind::gathered, {bytes}, 8}, network, placed(32, 32));
+    const MergeChoice best = choice({MergeKind::array, {bytes}, 8}, network, placed(32, 32));
     return describe(best.schedule, best.split_levels);
   };
   EXPECT_EQ(chosen(64 << 10, {0.42e-3, 22e-6, 69e6, 257e6}), "4,8");
@@ -117,13 +117,13 @@ TEST(CostModel, SplitsAsSeparateMachinesWant) {
 }
 
 TEST(CostModel, KeepsToTheHints) {
-  const MergeFacts facts{MergeKind::gathered, {4 << 20}};
+  const MergeFacts facts{MergeKind::array, {4 << 20}};
   const MergeChoice fixed = choice(facts, narrow, placed(30, 30), {{5, 6}, Split::never});
   EXPECT_EQ(fixed.schedule, (Schedule{5, 6}));
   EXPECT_EQ(fixed.split_levels, 0U);
   EXPECT_FALSE(fixed.automatic);
   const MergeHints always{.split = Split::always};
-  EXPECT_GT(choice({MergeKind::gathered, {8}}, far, placed(30, 30), always).split_levels, 0U);
+  EXPECT_GT(choice({MergeKind::array, {8}}, far, placed(30, 30), always).split_levels, 0U);
 }
 
 }  // namespace

@@ -154,7 +154,7 @@ Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& d
   if (kind == MergeKind::scan) {
     merge.scan->receive(data.state.get(), is_root ? merge.scan->initial : carried, block);
   }
-  return kind == MergeKind::gathered && is_root ? merge.array->finish(carried) : carried;
+  return kind == MergeKind::array && is_root ? merge.array->finish(carried) : carried;
 }
 
 }  // namespace bw
