@@ -66,7 +66,8 @@ class Decomposition {
   const Grid& grid() const { return grid_; }  // with every default filled in
   std::uint32_t block_count() const { return block_count_; }
 
-  Coords position(BlockId block) const;  // in the grid of blocks
+  // In the grid of blocks. This and the bounds throw std::out_of_range if there is no such block.
+  Coords position(BlockId block) const;
   // These wrap along periodic axes, and throw std::out_of_range past the ends of the others.
   BlockId block_at(const Coords& position) const;
   BlockId owner(const Coords& cell) const;

@@ -5,7 +5,6 @@
 #include <blockwork/grid.hpp>
 #include <numeric>
 
-#include "core/require.hpp"
 #include "layout/axis.hpp"
 
 namespace bw {
@@ -156,7 +155,9 @@ Decomposition::Decomposition(Grid grid) : grid_(std::move(grid)) {
 }
 
 Coords Decomposition::position(BlockId block) const {
-  BW_REQUIRE(block.value < block_count_);
+  if (block.value >= block_count_) {
+    throw std::out_of_range(fmt::format("there is no block {}", block.value));
+  }
   Coords position = grid_.blocks;
   std::uint32_t rest = block.value;
   for (int axis = axes() - 1; axis >= 0; --axis) {

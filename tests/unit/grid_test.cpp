@@ -63,6 +63,10 @@ TEST(Decomposition, NoBlockOwnsACellPastAClosedEdge) {
   EXPECT_THROW(cut.block_at(-1), std::out_of_range);
 }
 
+TEST(Decomposition, ABlockPastTheLastIsTheCallersMistake) {
+  EXPECT_THROW(Decomposition({.blocks = 2}).bounds(BlockId(2)), std::out_of_range);
+}
+
 TEST(Box, AnIntersectionHoldsTheCellsThatAreInBoth) {
   const Box box{{0, 0}, {4, 4}};
   EXPECT_EQ(box.intersect({{2, -1}, {9, 1}}), (Box{{2, 0}, {4, 1}}));
