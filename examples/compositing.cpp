@@ -56,7 +56,7 @@ float error_of(const std::vector<Pixel>& image) {
   return error;
 }
 
-bool write_png(const std::string& path, const std::vector<Pixel>& image) {
+void write_png(const std::string& path, const std::vector<Pixel>& image) {
   std::vector<png_byte> bytes;
   for (const Pixel& pixel : image) {
     const Pixel seen = over(pixel, {1, 1, 1, 1});
@@ -66,7 +66,9 @@ bool write_png(const std::string& path, const std::vector<Pixel>& image) {
   }
   png_image png{
       .version = PNG_IMAGE_VERSION, .width = side, .height = side, .format = PNG_FORMAT_RGB};
-  return png_image_write_to_file(&png, path.c_str(), 0, bytes.data(), 0, nullptr) != 0;
+  if (png_image_write_to_file(&png, path.c_str(), 0, bytes.data(), 0, nullptr) == 0) {
+    throw std::runtime_error(png.message);
+  }
 }
 
 int main(int argc, char** argv) {
@@ -78,12 +80,12 @@ int main(int argc, char** argv) {
       side * side, [](const Layer& layer, std::span<Pixel> image) { layer.render(image); }, over,
       {}, {.split = bw::Split::always});
 
+  const std::vector<std::string>& words = job.options().arguments;
+  const std::string path = words.empty() ? "compositing.png" : words[0];
   job.run([&](bw::Result& result) {
-    const std::vector<std::string>& words = job.options().arguments;
-    const std::string path = words.empty() ? "compositing.png" : words[0];
     const float error = error_of(result.get(picture));
     if (error > 1e-5F) throw std::runtime_error("the picture differs from a serial fold");
-    if (!write_png(path, result.get(picture))) throw std::runtime_error("cannot write " + path);
+    bw::write_by_rename(path, [&](const auto& draft) { write_png(draft, result.get(picture)); });
     std::fprintf(stderr, "wrote %s, within %.1g of a serial fold\n", path.c_str(), error);
   });
 }
