@@ -146,9 +146,10 @@ class Job {
   template <class Message>
   void redistribute(auto send, auto receive, std::uint32_t ways = 8) {
     const auto collect = [send](void* held, const Block& block) {
-      Postbox<Message> postbox;
+      detail::ParcelDrafts parcels(block.decomposition().block_count());
+      Postbox<Message> postbox(parcels);
       detail::update(send, block, state(held), postbox);
-      return postbox.empty_out(block.id(), block.decomposition().block_count());
+      return parcels.take(block.id());
     };
     add(detail::Route{ways, collect, receiver<Message>(receive)});
   }
@@ -157,8 +158,8 @@ class Job {
   void repeat(std::int64_t count, const auto& declare) {
     const std::uint32_t loop = add(detail::Loop{});
     declare();
-    close(
-        loop, [count](const Moment& now) { return now.iteration() < count; }, count);
+    const auto again = [count](const Moment& now) { return now.iteration() < count; };
+    close(loop, again, count);
   }
 
   // The steps that `Merged<T> declare()` declares: once, and then while `bool again(const T&)`.
@@ -169,7 +170,8 @@ class Job {
   }
 
   // Exchanges until no block has anything to send. Every block may send in the first round; after
-  // that, only the blocks that have just received something are called.
+  // that, only the blocks that have just received something are called. Here Block::iteration
+  // means nothing: use Block::round.
   template <class Message>
   void exchange_until_quiet(const Links& links, auto send, auto receive) {
     const detail::Exchange step{
@@ -183,14 +185,14 @@ class Job {
         }};
     add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
     const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
-    const detail::Merge count{.value_of = is_awake,
-                              .fold = detail::folder<bool>(std::logical_or()),
-                              .internal = true,
-                              .dissect = detail::dissect_bytes<bool>};
+    const detail::Merge any_awake{.value_of = is_awake,
+                                  .fold = detail::fold_by<bool>(std::logical_or()),
+                                  .internal = true,
+                                  .dissect = detail::dissect_bytes<bool>};
     repeat_while(
         [&] {
           repeat(rounds_between_counts, [&] { add(step); });
-          return add_merge<bool>(count, {});
+          return add_merge<bool>(any_awake, {});
         },
         std::identity());
   }
@@ -219,7 +221,8 @@ class Job {
   static State& state(void* held) { return static_cast<Held*>(held)->state; }
 
  private:
-  // A quiet round is cheap and a count is a barrier, so a quiet loop counts only now and then.
+  // A quiet round is cheap, and counting who is awake is a barrier, so it is done only now and
+  // then.
   static constexpr std::int64_t rounds_between_counts = 4;
 
   struct Held {
@@ -267,7 +270,7 @@ class Job {
       return to_bytes(detail::call(value_of, block, state(held)));
     };
     return {.value_of = encode,
-            .fold = detail::folder<T>(combine),
+            .fold = detail::fold_by<T>(combine),
             .dissect = detail::dissect_bytes<T>};
   }
 

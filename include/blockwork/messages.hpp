@@ -58,7 +58,18 @@ class Drafts {
   std::size_t next_ = 0;
 };
 
-[[noreturn]] void throw_no_such_block(BlockId to);
+// Collects the parcels of one block in a redistribution.
+class ParcelDrafts {
+ public:
+  explicit ParcelDrafts(std::uint32_t block_count) : block_count_(block_count) {}
+
+  Bytes& body_for(BlockId to);  // throws if there is no such block
+  std::vector<Parcel> take(BlockId from);
+
+ private:
+  std::uint32_t block_count_;
+  std::map<BlockId, Bytes> bodies_;
+};
 
 template <class T>
 inline constexpr bool is_view = false;
@@ -99,23 +110,15 @@ class Outbox {
 template <class Message>
 class Postbox {
  public:
+  explicit Postbox(detail::ParcelDrafts& parcels) : parcels_(parcels) {}
+
   void send(BlockId to, const Message& message) {
-    detail::Drafts drafts({&to, 1}, {&bodies_[to], 1});
+    detail::Drafts drafts({&to, 1}, {&parcels_.body_for(to), 1});
     Outbox<Message>(drafts).send(to, message);
   }
 
-  // For the library. Throws if a message is for a block that does not exist.
-  std::vector<detail::Parcel> empty_out(BlockId from, std::uint32_t block_count) {
-    std::vector<detail::Parcel> parcels;
-    for (auto& [to, body] : std::exchange(bodies_, {})) {
-      if (to.value >= block_count) detail::throw_no_such_block(to);
-      parcels.push_back({from, to, std::move(body)});
-    }
-    return parcels;
-  }
-
  private:
-  std::map<BlockId, Bytes> bodies_;
+  detail::ParcelDrafts& parcels_;
 };
 
 // A round's messages for one block, by rising sender and then in the order of sending:

@@ -5,6 +5,8 @@
 //
 //   void serialize(auto& archive) { archive(first_, second_); }
 //
+// Two shared pointers to one object come back as pointers to two.
+//
 // Equal values give equal bytes (padding is never written), which replay relies on. Reading checks
 // every length against what is left before it allocates, and throws Malformed.
 
@@ -172,6 +174,10 @@ class Writer {
       packed(&value, 1);
     } else if constexpr (detail::Nullable<T>) {
       write(static_cast<bool>(value));
+      using Held = std::remove_cvref_t<decltype(*value)>;
+      static_assert(
+          detail::is_a<T, std::optional> || !std::is_polymorphic_v<Held> || std::is_final_v<Held>,
+          "a pointer to a base class would lose the derived part: use std::variant");
       if (value) write(*value);
     } else if constexpr (detail::is_a<T, std::variant>) {
       length(value.index());

@@ -13,9 +13,19 @@ std::size_t Drafts::find(BlockId to) const {
   return link - targets_.begin();
 }
 
-void throw_no_such_block(BlockId to) {
-  throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
-                              ", which does not exist");
+Bytes& ParcelDrafts::body_for(BlockId to) {
+  if (to.value >= block_count_) {
+    throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
+                                ", which does not exist");
+  }
+  return bodies_[to];
+}
+
+std::vector<Parcel> ParcelDrafts::take(BlockId from) {
+  std::vector<Parcel> parcels;
+  for (auto& [to, body] : std::exchange(bodies_, {}))
+    parcels.push_back({from, to, std::move(body)});
+  return parcels;
 }
 
 }  // namespace bw::detail

@@ -42,6 +42,9 @@ def first_error(compiled):
     ("job.merge([](Tile&) {}, std::plus())", "must return the value"),
     ("job.each([](const bw::Block&, Tile&) {})", "takes State&, then"),
     ("job.swap_ghosts(&Tile::list)", "bw::Array"),
+    ("job.each([](const Tile& tile) { return Tile{tile.heat}; })", "in place"),
+    ("job.merge([](Tile&) { return 1; }, [](int& a, int b) { return (a += b) > 0; })", "returns the merged type"),
+    ("struct Base { virtual ~Base() = default; }; bw::to_bytes(std::unique_ptr<Base>())", "derived part"),
 ])
 def test_the_first_error_names_the_remedy(steps, remedy):
     error = first_error(compile_with(steps, "-fsyntax-only"))

@@ -22,11 +22,13 @@ decltype(auto) call(const auto& callback, const Block& block, auto&... arguments
   }
 }
 
+// Never defined: a call compiles only if the function's first parameter is exactly `First`.
 template <class First, class Returned, class... Rest>
 void starts_with(const std::function<Returned(First, Rest...)>&);
 
+// Whether `Callback` returns nothing, and its parameters can be exactly these.
 template <class Callback, class... Parameters>
-concept Spells = requires {
+concept HasParameters = requires {
   static_cast<void (Callback::*)(Parameters...) const>(&Callback::operator());
 };
 
@@ -36,13 +38,17 @@ template <class Callback, class First, class... Rest>
 concept TakesCopy = requires(Callback callback) {
   starts_with<First>(std::function(callback));
 }
-|| Spells<Callback, First, Rest&...> || Spells<Callback, First, Rest&..., const Block&>;
+|| HasParameters<Callback, First, Rest&...> ||
+    HasParameters<Callback, First, Rest&..., const Block&>;
 
 // Calls a callback that may change the state.
 template <class Callback, class State, class... Rest>
 void update(const Callback& callback, const Block& block, State& state, Rest&... rest) {
   static_assert(!TakesCopy<Callback, State, Rest...>,
                 "take the state by reference (State&): changes to a copy would be lost");
+  using Returned = decltype(call(callback, block, state, rest...));
+  static_assert(!std::is_class_v<Returned> || !std::is_same_v<Returned, State>,
+                "change the state in place: a new one that is returned would be lost");
   call(callback, block, state, rest...);
 }
 
@@ -50,19 +56,26 @@ template <class Callback, class State>
 using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declval<Block&>(),
                                            std::declval<State&>()))>;
 
-// `earlier` then `later`, by a `combine` that either returns the result or updates `earlier`.
+// `earlier` then `later`, by a `combine` that either returns the result, or updates `earlier` and
+// returns nothing.
 template <class T, class Combine>
 void combine_into(T& earlier, T later, const Combine& combine) {
   if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
     earlier = combine(std::move(earlier), std::move(later));
-  } else if constexpr (TakesCopy<Combine, T, const T> || Spells<Combine, T, T>) {
+  } else if constexpr (TakesCopy<Combine, T, const T> || HasParameters<Combine, T, T>) {
     static_assert(sizeof(T) == 0, "combine must return the result, or take `earlier` as T&");
-  } else if constexpr (std::is_invocable_v<decltype(combine), T&, T>) {
-    combine(earlier, std::move(later));
   } else {
-    static_assert(std::is_invocable_v<decltype(combine), T&, T&>,
+    using Later = std::conditional_t<std::is_invocable_v<decltype(combine), T&, T>, T&&, T&>;
+    static_assert(std::is_invocable_v<decltype(combine), T&, Later>,
                   "combine takes two of the merged values: T combine(T earlier, T later)");
-    combine(earlier, later);
+    using Returned = std::decay_t<decltype(combine(earlier, static_cast<Later>(later)))>;
+    if constexpr (std::is_void_v<Returned>) {
+      combine(earlier, static_cast<Later>(later));
+    } else {
+      static_assert(std::is_same_v<Returned, T>,
+                    "combine returns the merged type, or updates `earlier` and returns nothing");
+      earlier = combine(earlier, static_cast<Later>(later));
+    }
   }
 }
 
@@ -80,7 +93,7 @@ T fold(std::span<const Bytes> values, const auto& combine) {
 }
 
 template <class T>
-auto folder(auto combine) {
+auto fold_by(auto combine) {
   return [combine](std::span<const Bytes> values) { return to_bytes(fold<T>(values, combine)); };
 }
 
