@@ -48,14 +48,14 @@ class Job {
 
   // void work(State&)
   void each(auto work) {
-    add(detail::Work{
+    plan_.add(detail::Work{
         [work](void* held, const Block& block) { detail::update(work, block, state(held)); }});
   }
 
   // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
   template <class Message>
   void exchange(const Links& links, auto send, auto receive) {
-    add(detail::Exchange{links, sender<Message>(send), receiver<Message>(receive)});
+    plan_.add(detail::Exchange{links, sender<Message>(send), receiver<Message>(receive)});
   }
 
   // One round that fills the ghost cells of an Array member, or of several in a tuple.
@@ -65,7 +65,7 @@ class Job {
       return std::apply(
           [&](auto... member) { return std::array{cells_of(state(held).*member)...}; }, all);
     };
-    add(detail::Exchange{
+    plan_.add(detail::Exchange{
         swap->links(),
         [=](void* held, detail::Drafts& drafts, const Block& block) {
           swap->send(block.id(), arrays(held), drafts);
@@ -81,7 +81,7 @@ class Job {
   template <class ValueOf>
   auto merge(ValueOf value_of, auto combine, MergeHints hints = {}) {
     using T = detail::ValueOf<ValueOf, State>;
-    return add_merge<T>(plain_merge<T>(value_of, combine), std::move(hints));
+    return Merged<T>{plan_.add_merge(plain_merge<T>(value_of, combine), std::move(hints))};
   }
 
   // A merge that also calls `void receive(State&, T before)` with `initial` and the values of all
@@ -94,7 +94,7 @@ class Job {
                    T before = from_bytes<T>(bytes);
                    detail::update(receive, block, state(held), before);
                  }};
-    return add_merge<T>(std::move(step), std::move(hints));
+    return Merged<T>{plan_.add_merge(std::move(step), std::move(hints))};
   }
 
   // A merge of arrays of `count` elements, such as images or histograms, which goes radix-k where
@@ -110,7 +110,7 @@ class Job {
       return to_bytes(finish(detail::elements_in<const Element>(whole)));
     };
     if (std::is_trivially_copyable_v<T>) step.array->result_bytes = sizeof(T);
-    return add_merge<T>(std::move(step), std::move(hints));
+    return Merged<T>{plan_.add_merge(std::move(step), std::move(hints))};
   }
 
   // The same, but the merged array is left spread over the blocks, evenly and in the declared
@@ -124,7 +124,7 @@ class Job {
       detail::update(keep, block, state(held), first, share);
     };
     step.array->result_bytes = 0;
-    add_merge<void>(std::move(step), std::move(hints));
+    plan_.add_merge(std::move(step), std::move(hints));
   }
 
   // For a long list that only main() reads, such as a catalog: joins `std::vector<T>
@@ -151,22 +151,23 @@ class Job {
       detail::update(send, block, state(held), postbox);
       return parcels.take(block.id());
     };
-    add(detail::Route{ways, collect, receiver<Message>(receive)});
+    plan_.add(detail::Route{ways, collect, receiver<Message>(receive)});
   }
 
   // The steps that `void declare()` declares, `count` times.
   void repeat(std::int64_t count, const auto& declare) {
-    const std::uint32_t loop = add(detail::Loop{});
+    const std::uint32_t loop = plan_.open_scope();
     declare();
     const auto again = [count](const Moment& now) { return now.iteration() < count; };
-    close(loop, again, count);
+    plan_.close_loop(loop, again, count);
   }
 
   // The steps that `Merged<T> declare()` declares: once, and then while `bool again(const T&)`.
   void repeat_while(const auto& declare, auto again) {
-    const std::uint32_t loop = add(detail::Loop{});
+    const std::uint32_t loop = plan_.open_scope();
     const auto merged = declare();
-    close(loop, [=](const Moment& now) { return now.iteration() == 0 || again(now.get(merged)); });
+    plan_.close_loop(
+        loop, [=](const Moment& now) { return now.iteration() == 0 || again(now.get(merged)); });
   }
 
   // Exchanges until no block has anything to send. Every block may send in the first round; after
@@ -183,7 +184,7 @@ class Job {
           awake(held) = !Inbox<Message>(letters).empty();
           if (awake(held)) receive(held, letters, block);
         }};
-    add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
+    plan_.add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
     const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
     const detail::Merge any_awake{.value_of = is_awake,
                                   .fold = detail::fold_by<bool>(std::logical_or()),
@@ -191,21 +192,22 @@ class Job {
                                   .dissect = detail::dissect_bytes<bool>};
     repeat_while(
         [&] {
-          repeat(rounds_between_counts, [&] { add(step); });
-          return add_merge<bool>(any_awake, {});
+          repeat(rounds_between_counts, [&] { plan_.add(step); });
+          return Merged<bool>{plan_.add_merge(any_awake, {})};
         },
         std::identity());
   }
 
   // The steps that `void declare()` declares, only when `bool holds(const Moment&)`.
   void when(detail::Condition holds, const auto& declare) {
-    const std::uint32_t step = add(detail::When{});
+    const std::uint32_t scope = plan_.open_scope();
     declare();
-    plan_.steps[step] = detail::When{std::move(holds), next_step()};
+    plan_.close_when(scope, std::move(holds));
   }
 
   // Runs the job, and returns only a complete answer: otherwise it says why and exits.
-  // `finish` may write output files and add notes before the outcome is printed.
+  // `finish` may write output files (output.hpp) and add notes before the outcome is printed.
+  // Under `blockwork node` it returns on one machine, and the program ends here on the others.
   Result run(const std::function<void(Result&)>& finish = nullptr) const {
     options_.exit_if_asked_for_help();
     return detail::or_exit<Result>([&] { return try_run(finish); });
@@ -287,26 +289,6 @@ class Job {
             .fold = fold,
             .array = {{count, sizeof(Element)}},
             .dissect = detail::dissect_array<Element>};
-  }
-
-  template <class T>
-  Merged<T> add_merge(detail::Merge step, MergeHints hints) {
-    step.index = plan_.merge_count;
-    step.hints = std::move(hints);
-    add(std::move(step));
-    return {plan_.merge_count++};
-  }
-
-  std::uint32_t next_step() const { return static_cast<std::uint32_t>(plan_.steps.size()); }
-
-  std::uint32_t add(auto step) {
-    plan_.steps.emplace_back(std::move(step));
-    return next_step() - 1;
-  }
-
-  void close(std::uint32_t loop, detail::Condition again, std::optional<std::int64_t> count = {}) {
-    const std::uint32_t end = add(detail::EndLoop{loop});
-    plan_.steps[loop] = detail::Loop{std::move(again), end, count};
   }
 
   RunOptions options_;

@@ -7,8 +7,9 @@
 //
 // Two shared pointers to one object come back as pointers to two.
 //
-// Equal values give equal bytes (padding is never written), which replay relies on. Reading checks
-// every length against what is left before it allocates, and throws Malformed.
+// Equal values give equal bytes (padding is never written), which replay relies on. Unordered
+// containers are the exception: in a message, they can turn a replay into a rollback. Reading
+// checks every length against what is left before it allocates, and throws Malformed.
 
 #include <algorithm>
 #include <array>

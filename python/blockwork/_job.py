@@ -297,10 +297,10 @@ class Job:
     @contextlib.contextmanager
     def _enter(self, close: Callable, *details: Any) -> Iterator[None]:
         self._unused_scopes -= 1
-        begin = self._plan.open_scope()
+        scope = self._plan.open_scope()
         self._open_scopes += 1
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
-        close(begin, *details)
+        close(scope, *details)
         self._open_scopes -= 1
 
 

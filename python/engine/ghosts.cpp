@@ -62,7 +62,7 @@ void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors) {
     for (const Letter& letter : letters) patches.push_back(arrays.without_signature(letter));
     swap->receive(block.id(), arrays.cells(), patches);
   };
-  job.plan().steps.emplace_back(bw::detail::Exchange{swap->links(), send, receive});
+  job.plan().add(bw::detail::Exchange{swap->links(), send, receive});
 }
 
 }  // namespace engine

@@ -46,6 +46,7 @@ nb::object fold_pieces(std::span<const bw::Bytes> pieces, nb::handle combine) {
 }
 
 // `end` is called with the whole array, or with each block's share if the array is `spread`.
+// `elements_in` views bytes as an array, for --check.
 std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_bytes,
                            Callback elements_in, Callback value_of, Callback combine, Callback end,
                            bool spread, const bw::MergeHints& hints) {
@@ -69,14 +70,8 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
   const auto dissect = [elements_in](const bw::Bytes& bytes) {
     return bw::detail::dissect(Value{call_back(elements_in, to_python(bytes))});
   };
-  const std::uint32_t index = job.plan().merge_count++;
-  job.plan().steps.emplace_back(bw::detail::Merge{.index = index,
-                                                  .value_of = make,
-                                                  .fold = fold,
-                                                  .hints = hints,
-                                                  .array = array,
-                                                  .dissect = dissect});
-  return index;
+  return job.plan().add_merge({.value_of = make, .fold = fold, .array = array, .dissect = dissect},
+                              hints);
 }
 
 }  // namespace

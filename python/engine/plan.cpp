@@ -85,27 +85,21 @@ void redistribute(Job& job, Callback send, Callback receive, std::uint32_t ways)
   job.redistribute<Parts>(sender<Postbox>(send), receiver(receive), ways);
 }
 
-// A `with` statement opens a loop or a condition, and closes it when its steps are declared.
-std::uint32_t next_step(Job& job) { return job.plan().steps.size(); }
-
-std::uint32_t open_scope(Job& job) {
-  job.plan().steps.emplace_back(bw::detail::When{});
-  return next_step(job) - 1;
-}
-
 bw::detail::Condition condition(Callback holds) {
   return [holds](const bw::Moment& now) {
     return nb::cast<bool>(call_back(holds, Loan(now).object()));
   };
 }
 
-void close_loop(Job& job, std::uint32_t begin, Callback again, std::optional<std::int64_t> count) {
-  job.plan().steps[begin] = bw::detail::Loop{condition(again), next_step(job), count};
-  job.plan().steps.emplace_back(bw::detail::EndLoop{begin});
+// A `with` statement opens a loop or a condition, and closes it when its steps are declared.
+std::uint32_t open_scope(Job& job) { return job.plan().open_scope(); }
+
+void close_loop(Job& job, std::uint32_t scope, Callback again, std::optional<std::int64_t> count) {
+  job.plan().close_loop(scope, condition(again), count);
 }
 
-void close_when(Job& job, std::uint32_t begin, Callback holds) {
-  job.plan().steps[begin] = bw::detail::When{condition(holds), next_step(job)};
+void close_when(Job& job, std::uint32_t scope, Callback holds) {
+  job.plan().close_when(scope, condition(holds));
 }
 
 }  // namespace
@@ -133,7 +127,7 @@ nb::class_<Job> bind_plan(nb::module_& module) {
       .def("swap_ghosts", swap_ghosts)
       .def("redistribute", redistribute)
       .def("open_scope", open_scope)
-      .def("close_loop", close_loop, "begin"_a, "again"_a, "count"_a.none())
+      .def("close_loop", close_loop, "scope"_a, "again"_a, "count"_a.none())
       .def("close_when", close_when);
 }
 

@@ -97,6 +97,14 @@ using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route>;
 struct Plan {
   explicit Plan(Grid grid) : decomposition(std::move(grid)) {}
 
+  void add(auto step) { steps.emplace_back(std::move(step)); }
+  std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
+
+  // A loop or a condition is opened before its steps are added, and closed after them.
+  std::uint32_t open_scope();
+  void close_loop(std::uint32_t scope, Condition again, std::optional<std::int64_t> count = {});
+  void close_when(std::uint32_t scope, Condition holds);
+
   Decomposition decomposition;
   std::vector<BlockId> order;  // of merging; empty for C order
   PlacementHints hints;
