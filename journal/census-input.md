@@ -49,6 +49,7 @@ a sample of its values. But only one block of each snapshot, its collector, hold
 byte. Fixing a schedule in the census would have thrown away what is measured of the network. So
 `MergeHints::list_bytes` replaces the sample, with a guess of a byte for 32 cells, and the cost model chooses. Between
 stand-ins it picks one level or two, by its timing of the network; we did not time it over a real network.
+The hint was removed once the catalog was [gathered](gather.md), since nothing else used it.
 
 ## Files like a model's output
 We made seven, all shuffled and deflated, with fill on land, noise, and sea that shrinks with depth. Each ran with the

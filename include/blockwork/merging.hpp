@@ -14,9 +14,6 @@ enum class Split : std::uint8_t { when_it_pays, never, always };
 struct MergeHints {
   std::vector<std::uint32_t> schedule{};  // group sizes; by default, what --schedule says
   Split split = Split::when_it_pays;
-  // Says that the values are lists to be joined, of about this size in all. For when they are too
-  // uneven for the library's sample, which is of one worker's blocks.
-  std::uint64_t list_bytes = 0;
 };
 
 // How one merge of the plan was run.

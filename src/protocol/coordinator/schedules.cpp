@@ -30,10 +30,7 @@ std::optional<Record> Coordinator::choose_schedules() {
   for (const detail::Step& step : plan.steps) {
     const auto* merge = std::get_if<detail::Merge>(&step);
     if (merge == nullptr || !asked.samples.contains(merge->index)) continue;
-    MergeSample sample = asked.samples.at(merge->index);
-    if (const std::uint64_t bytes = merge->hints.list_bytes; bytes > 0) {
-      sample = {.value_bytes = bytes / context_.block_count() + 1, .growth = 2};
-    }
+    const MergeSample& sample = asked.samples.at(merge->index);
     const std::optional<NetworkSpeed> network =
         probe_.network_for(sample.bytes_of(context_.block_count()), view());
     if (!network) continue;
