@@ -171,8 +171,8 @@ class Job {
   }
 
   // Exchanges until no block has anything to send. Every block may send in the first round; after
-  // that, only the blocks that have just received something are called. Here Block::iteration
-  // means nothing: use Block::round.
+  // that, only the blocks that have just received something are called. It is a loop, so
+  // Block::iteration counts its exchanges.
   template <class Message>
   void exchange_until_quiet(const Links& links, auto send, auto receive) {
     const detail::Exchange step{
@@ -190,12 +190,16 @@ class Job {
                                   .fold = detail::fold_by<bool>(std::logical_or()),
                                   .internal = true,
                                   .dissect = detail::dissect_bytes<bool>};
-    repeat_while(
-        [&] {
-          repeat(rounds_between_counts, [&] { plan_.add(step); });
-          return Merged<bool>{plan_.add_merge(any_awake, {})};
-        },
-        std::identity());
+    const std::uint32_t loop = plan_.open_scope();
+    plan_.add(step);
+    Merged<bool> counted;
+    when([](const Moment& now) { return (now.iteration() + 1) % rounds_between_counts == 0; },
+         [&] { counted = {plan_.add_merge(any_awake, {})}; });
+    plan_.close_loop(loop, [counted](const Moment& now) {
+      const bool has_just_counted =
+          now.iteration() > 0 && now.iteration() % rounds_between_counts == 0;
+      return !has_just_counted || now.get(counted);
+    });
   }
 
   // The steps that `void declare()` declares, only when `bool holds(const Moment&)`.

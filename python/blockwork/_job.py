@@ -131,7 +131,7 @@ class Job:
         """Exchanges until no block has anything to send.
 
         Every block may send in the first round; after that, only the blocks that have just
-        received something are called.
+        received something are called. It is a loop, so `block.iteration` counts its exchanges.
         """
         self._plan.exchange_until_quiet(links, self._sender(send, Outbox), self._receiver(receive))
 

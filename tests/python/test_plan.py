@@ -94,6 +94,20 @@ def test_a_quiet_loop_runs_until_the_news_has_reached_the_end(run):
     assert run(job).get(hops) == list(range(11))
 
 
+def test_a_quiet_loop_counts_its_own_iterations(run):
+    def send(seen, outbox, block):
+        seen.append(block.iteration)
+        if len(seen) % 10 != 0:
+            outbox.send(block.id, None)
+
+    job = bw.Job(blocks=2)
+    job.load(lambda block: [])
+    with job.repeat(2):
+        job.exchange_until_quiet(job.grid.links(lambda block: [block]), send, lambda seen, inbox: None)
+    seen = gather(job)
+    assert run(job).get(seen) == [2 * list(range(10))] * 2
+
+
 def test_a_redistribution_reaches_any_block(run):
     def send(state, postbox):
         for number in range(state, 100, 10):
