@@ -92,6 +92,14 @@ Equal tuples and bytes can still differ by identity, which costs a rollback and 
 A freshly loaded state is passed through the same pickling. It costs one copy, reports an unpicklable
 state at once, and stops `whole[block.bounds]` from being a view that changes the input of a replay.
 
+## Input that is no xarray variable
+
+`job.load(array)` declares its array re-readable, but a reviewer found that only xarray's and Zarr's files
+were watched. A resume after the script's input had changed was not refused. The files behind `netCDF4`
+variables and memory maps are now watched too, and an array in memory adds its CRC-32 to the fingerprint.
+The price is one pass over it at each launch, and that machines whose processors compute it differently in the
+last bit are refused. `rereadable=True` opts out.
+
 ## Zarr
 
 Zarr's chunks are equal and blocks are not. Letting neighbors update a shared chunk needs a lock, which

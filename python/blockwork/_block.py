@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 import numpy as np
 
-from . import _pickling
+from . import _fields, _pickling
 from ._grid import Grid, Slices
 
 T = TypeVar("T")
@@ -101,12 +101,11 @@ class Block(Moment):
         axes = len(self.grid.cells)
         if tuple(source.shape[:axes]) != self.grid.cells:
             raise ValueError(f"the input has shape {source.shape}, but the grid {self.grid.cells}")
-        own = source[self.bounds]
-        if isinstance(own, np.ma.MaskedArray):
-            own = np.ma.filled(own.astype(np.result_type(own.dtype, np.float32)), np.nan)
-        own = np.asarray(own)
-        if own.dtype.kind in "biu" and np.any(fill != fill):
-            raise ValueError(f"an array of {own.dtype} cannot hold NaN: give another fill")
+        own = _fields.unmasked(source[self.bounds])
+        if own.dtype.kind in "biu" and np.asarray(fill).dtype.kind == "f":
+            if not np.all(np.isfinite(fill) & (np.trunc(fill) == fill)):
+                name = "NaN" if np.isnan(fill).any() else fill
+                raise ValueError(f"an array of {own.dtype} cannot hold {name}: give another fill")
         array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
         array[self.interior] = own
         return array

@@ -25,7 +25,15 @@ def describe(error: BaseException, frames: TracebackType | None) -> str:
     report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
     summary = f"{type(error).__name__}: {error}".splitlines()[0][:500]
     details = "".join(report.format()).rstrip()[-_LONGEST_REPORT_CHARS:]
-    text = f"{summary}\n{details}" if report.stack else details
+    return _encodable(f"{summary}\n{details}" if report.stack else details)
+
+
+def message_of(error: BadInput) -> str:
+    return _encodable(str(error)[:_LONGEST_REPORT_CHARS])
+
+
+def _encodable(text: str) -> str:
+    """The name of a file may hold bytes that are not UTF-8."""
     return text.encode(errors="backslashreplace").decode()
 
 

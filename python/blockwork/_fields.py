@@ -27,6 +27,13 @@ def find(field: Field, state: Any) -> np.ndarray:
         raise
 
 
+def unmasked(cells: Any) -> np.ndarray:
+    """With NaN for masked cells, where `np.asarray` would lay bare whatever is under the mask."""
+    if isinstance(cells, np.ma.MaskedArray):
+        return np.ma.filled(cells.astype(np.result_type(cells.dtype, np.float32)), np.nan)
+    return np.asarray(cells)
+
+
 @functools.lru_cache(maxsize=256)
 def _hash_of(cell_types: tuple) -> int:
     return zlib.crc32(repr(cell_types).encode())

@@ -1,12 +1,15 @@
-"""What decides a Python job's answer besides its plan: its code, and the files that it reads."""
+"""What decides a Python job's answer besides its plan: its code, and its input."""
 
 import hashlib
 import os
 import sys
+import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
+
+import numpy as np
 
 from ._errors import BadInput
 
@@ -15,19 +18,19 @@ _MOST_ENTRIES_OF_A_STORE = 256
 
 
 def _code_files() -> Iterator[Path]:
-    """The script, the modules that it has imported from beside it, and this package."""
-    script = getattr(sys.modules["__main__"], "__file__", None)
-    homes = [Path(__file__).parent]
-    if script and os.path.isfile(script):
+    """The script, what it has imported from beside it or from its own package, and this package."""
+    main = sys.modules["__main__"]
+    packages = {__package__, (getattr(main, "__package__", None) or "").partition(".")[0]}
+    home = None
+    if os.path.isfile(script := getattr(main, "__file__", None) or ""):
         yield Path(script)
-        homes.append(Path(script).resolve().parent)
+        home = Path(script).resolve().parent
     for name, module in sorted(sys.modules.copy().items()):
         file = getattr(module, "__dict__", {}).get("__file__")
         if not isinstance(file, str):
             continue
         top = name.partition(".")[0]
-        beside = any(file.startswith((f"{home}/{top}/", f"{home}/{top}.")) for home in homes[1:])
-        if beside or top == __package__:
+        if top in packages or (home and file.startswith((f"{home}/{top}/", f"{home}/{top}."))):
             yield Path(file)
 
 
@@ -58,8 +61,14 @@ def _paths_under(lazy: Any) -> Iterator[str]:
         return
     while hasattr(lazy, "array"):
         lazy = lazy.array
+    while isinstance(getattr(lazy, "base", None), np.ndarray):
+        lazy = lazy.base
     zarr_array = getattr(lazy, "_array", lazy)
-    if root := getattr(getattr(zarr_array, "store", None), "root", None):
+    if isinstance(lazy, np.memmap) and lazy.filename:
+        yield os.fspath(lazy.filename)
+    elif type(lazy).__module__.startswith("netCDF4"):
+        yield from filter(os.path.exists, [lazy.group().filepath()])
+    elif root := getattr(getattr(zarr_array, "store", None), "root", None):
         yield os.path.join(root, zarr_array.path)
     elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str):
         yield file
@@ -79,6 +88,24 @@ def _paths_of(source: Any) -> set[str]:
 
 
 def input_files(sources: Iterable[Any]) -> list[str]:
-    """The files behind paths and xarray objects. An array in memory has none."""
+    """The files behind paths and arrays. An array in memory has none."""
     paths = {os.path.abspath(path) for source in sources for path in _paths_of(source)}
     return [entry for path in sorted(paths) for entry in _topmost_entries(path)]
+
+
+def checksum_in_memory(source: Any) -> int | None:
+    """Of an array of numbers with no file behind it, which each machine and resume makes anew."""
+    array = getattr(getattr(source, "variable", None), "_data", source)
+    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or _paths_of(source):
+        return None
+    checksum = 0
+    for part in np.nditer(np.ma.filled(array), ["external_loop", "buffered", "zerosize_ok"],
+                          order="C"):
+        checksum = zlib.crc32(part.tobytes(), checksum)
+    return checksum
+
+
+def stamps_of(files: Iterable[str]) -> list[tuple[int, int]]:
+    """The size and time of each file. The engine says what is wrong with any that is absent."""
+    found = map(os.stat, filter(os.path.exists, files))
+    return [(status.st_size, status.st_mtime_ns) for status in found]

@@ -2,6 +2,7 @@ import contextlib
 import operator
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import numpy as np
@@ -51,6 +52,8 @@ class Job:
         self.grid = Grid(cells, blocks, ghost, periodic, cuts)
         self._plan = _engine.Job(self.grid._decomposition)
         self._identity: list[str] = []
+        self._inputs: Sequence[Any] = []  # those that are re-readable
+        self._input_files: list[str] = []
         self._outputs: list[Any] = []
         self._open_scopes = 0
         self._unused_scopes = 0
@@ -79,7 +82,7 @@ class Job:
             source: `make(block)`, which returns the state. Or an array of the whole grid, such as
                 a lazily opened xarray variable: then the state is `block.read(source)`.
             rereadable: declares that `make` gives the same state again, so that the input is never
-                copied to another machine. True; or the paths or xarray objects that it reads,
+                copied to another machine. True; or the paths or arrays that it reads,
                 which are then checked to be unchanged. An array as `source` is re-readable.
         """
         if callable(source):
@@ -90,14 +93,15 @@ class Job:
         else:
             make = with_block(lambda block: block.read(source), self.grid, 0)
             rereadable = source if rereadable is None else rereadable
-        files: list[str] | None = None
-        if rereadable is True:
-            files = []
-        elif rereadable is not None and rereadable is not False:
+        if rereadable is None or isinstance(rereadable, bool):
+            self._inputs, is_rereadable = [], bool(rereadable)
+        else:
             several = isinstance(rereadable, (list, tuple))
-            files = _identity.input_files(rereadable if several else [rereadable])
+            self._inputs, is_rereadable = rereadable if several else [rereadable], True
+        self._input_files = _identity.input_files(self._inputs)
         # A state that is a view of the script's own array would change the input of a replay.
-        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), files)
+        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)),
+                        self._input_files if is_rereadable else None)
         return source
 
     def each(self, work: Callback) -> Callback:
@@ -175,8 +179,8 @@ class Job:
         """A merge of large arrays, such as maps or histograms, which goes radix-k where that pays.
 
         `value_of(state)` has the given shape. `combine` works element by element, as `np.add` does,
-        since it is given flat pieces. The result is `finish(merged array)`. `split` forces radix-k
-        on or off.
+        since it is given flat pieces. Masked elements count as NaN. The result is
+        `finish(merged array)`. `split` forces radix-k on or off.
         """
         elements = _merging.Elements(shape, dtype)
         return Merged(self.grid, self._merge_arrays(
@@ -228,12 +232,14 @@ class Job:
             path: on a file system that all machines share.
             like: an xarray variable on the same grid, whose dimensions and coordinates to use.
             fields: for each variable to write, its array as `swap_ghosts` names one, with or
-                without the ghost layer.
+                without the ghost layer. Masked cells become NaN.
         """
         from ._zarr import ZarrOutput
 
         if self._open_scopes > 0:
             raise BadInput("write_zarr runs once: declare it outside loops and conditions")
+        if any(output.path == Path(path).absolute() for output in self._outputs):
+            raise BadInput(f"{path} is written twice: give all of its fields in one call")
         self._outputs.append(ZarrOutput(self, path, like, fields))
 
     def run(self, finish: Callable[[Result], None] | None = None, **options: Any) -> Result:
@@ -251,9 +257,11 @@ class Job:
         if self._unused_scopes > 0:
             raise BadInput("repeat, repeat_while and when need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(options)
-        identity = repr((_identity.hash_of_code(), self._identity))
+        checksums = list(map(_identity.checksum_in_memory, self._inputs))
+        identity = repr((_identity.hash_of_code(), checksums, self._identity))
         for output in self._outputs:
-            output.prepare(repr((identity, run_options.arguments)))
+            stamps = _identity.stamps_of(self._input_files)
+            output.prepare(repr((identity, run_options.arguments, stamps)))
         results = []
 
         def deliver(raw: Any) -> dict[str, Any]:
@@ -263,7 +271,7 @@ class Job:
             if finish is not None:
                 finish(result)
             _forking.flush_streams()
-            return {name: np.asarray(note).item() for name, note in result.notes.items()}
+            return {name: _printable(note) for name, note in result.notes.items()}
 
         with _forking.ready_to_fork() as start_worker:
             self._plan.run(run_options, identity, start_worker, deliver)
@@ -306,3 +314,9 @@ class Job:
 
 def _new_or(state: Any, returned: Any) -> Any:
     return state if returned is None else returned
+
+
+def _printable(note: Any) -> str | int | float:
+    """The job's work is done by now, so no note is worth failing it."""
+    plain = note.item() if isinstance(note, (np.generic, np.ndarray)) and note.size == 1 else note
+    return plain if isinstance(plain, (int, float)) else str(plain)

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _engine
+from . import _engine, _fields
 from ._errors import BadInput
 from ._grid import whole_numbers
 
@@ -51,7 +51,8 @@ class Elements:
         shape = self.shape + self.dtype.shape if shape is None else shape
         if np.shape(array) != shape:
             raise ValueError(f"a merge of arrays needs shape {shape}, not {np.shape(array)}")
-        return np.asarray(array).astype(self.dtype.base, "C", "same_kind", copy=False)
+        array = _fields.unmasked(array) if np.ma.is_masked(array) else np.asarray(array)
+        return array.astype(self.dtype.base, "C", "same_kind", copy=False)
 
     def combiner(self, combine: Callable) -> Callable:
         def both(earlier: Any, later: Any) -> np.ndarray:

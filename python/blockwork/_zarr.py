@@ -80,51 +80,64 @@ class ZarrOutput:
     def __init__(self, job: "Job", path: str | os.PathLike, like: Any,
                  fields: Mapping[str, _fields.Field]) -> None:
         self._grid = grid = job.grid
-        self._path = Path(path).absolute()
+        self.path = Path(path).absolute()
         self._like = like
         self._fields = fields
         if not fields:
             raise BadInput("name a field to write, as in write_zarr(path, heat='heat')")
         if like is not None and like.shape != grid.cells:
             raise BadInput(f"`like` has shape {like.shape}, but the grid {grid.cells}")
+        for name in fields:
+            if like is not None and name in like.coords:
+                raise BadInput(f"{name} is a coordinate of `like`: give the field another name")
         # The block at each position writes the chunk at the same one. The last few may have none.
         self._chunk = tuple(math.ceil(c / b) for c, b in zip(grid.cells, grid.blocks))
         job.exchange(grid.links(self._other_writers), self._send, self._write)
         self._types = job.merge(self._types_of, _same_types)
 
     def prepare(self, identity: str) -> None:
-        """The folder of drafts is named for the job, so that a resume finds it and no other job."""
+        """The folder of drafts is named for the code and the input, so that a resume finds it."""
         self._job = hashlib.sha256(identity.encode()).hexdigest()[:16]
-        self._drafts = self._path.with_name(f"{self._path.name}.partial-{self._job}")
-        if not os.access(self._path.parent, os.W_OK):
-            raise BadInput(f"cannot write in {self._path.parent}")
+        self._drafts = self.path.with_name(f"{self.path.name}.partial-{self._job}")
+        if not os.access(self.path.parent, os.W_OK):
+            raise BadInput(f"cannot write in {self.path.parent}")
         self._job_of_existing_store()
 
     def publish(self, result: "Result") -> None:
-        if not self._drafts.exists() and self._job_of_existing_store() == self._job:
-            return  # a finished job was resumed
-        store = self._path.with_name(f"{self._drafts.name}-{uuid.uuid4().hex[:8]}")
+        """Does nothing if a finished job was resumed, or another machine gets there first."""
         try:
-            self._describe(store, result.get(self._types))
+            if not self._is_published():
+                self._make_store(result.get(self._types))
+        except (OSError, JobFailed):
+            if not self._is_published():
+                raise
+
+    def _is_published(self) -> bool:
+        return not self._drafts.exists() and self._job_of_existing_store() == self._job
+
+    def _make_store(self, types: dict[str, str]) -> None:
+        store = self.path.with_name(f"{self._drafts.name}-{uuid.uuid4().hex[:8]}")
+        try:
+            self._describe(store, types)
             self._link_chunks(store)
             zarr.open_group(store).attrs[_MARK] = self._job
             _sync_tree(store)
             if self._job_of_existing_store() is not None:
-                self._path.rename(self._drafts / f"replaced-{uuid.uuid4().hex}")
-            store.rename(self._path)
+                self.path.rename(self._drafts / f"replaced-{uuid.uuid4().hex}")
+            store.rename(self.path)
         finally:
             shutil.rmtree(store, ignore_errors=True)
-        _sync(self._path.parent)
+        _sync(self.path.parent)
         self._drafts.rename(store)  # at once, so that nobody finds half of the drafts
         shutil.rmtree(store, ignore_errors=True)
 
     def _job_of_existing_store(self) -> str | None:
-        if not self._path.exists():
+        if not self.path.exists():
             return None
         try:
-            return str(zarr.open_group(self._path, mode="r").attrs[_MARK])
+            return str(zarr.open_group(self.path, mode="r").attrs[_MARK])
         except (KeyError, OSError, ValueError):
-            raise BadInput(f"{self._path} exists and is not an earlier job's output; remove it, "
+            raise BadInput(f"{self.path} exists and is not an earlier job's output; remove it, "
                            "or choose another path") from None
 
     def _chunks_under(self, bounds: Slices) -> Iterator[tuple[int, ...]]:
@@ -140,7 +153,7 @@ class ZarrOutput:
     def _own_cells(self, state: Any, block: Block) -> dict[str, np.ndarray]:
         arrays = {}
         for name, field in self._fields.items():
-            array = np.asarray(_fields.find(field, state))
+            array = _fields.unmasked(_fields.find(field, state))
             if array.shape not in (block.shape, block.ghost_shape):
                 raise ValueError(f"the field {name} has shape {array.shape}, but its block "
                                  f"{block.shape}, or {block.ghost_shape} with ghosts")

@@ -6,7 +6,9 @@ namespace engine {
 
 void rethrow_for_engine(const nb::python_error& error) {
   const nb::module_ errors = nb::module_::import_("blockwork._errors");
-  if (error.matches(errors.attr("BadInput"))) throw bw::BadInput(nb::str(error.value()).c_str());
+  if (error.matches(errors.attr("BadInput"))) {
+    throw bw::BadInput(nb::cast<std::string>(errors.attr("message_of")(error.value())));
+  }
   nb::object frames = error.traceback();  // null if a built-in function was called directly
   if (!frames) frames = nb::none();
   throw std::runtime_error(nb::cast<std::string>(errors.attr("describe")(error.value(), frames)));

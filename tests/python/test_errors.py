@@ -1,6 +1,7 @@
 """A mistake is reported where the analyst made it."""
 
 import operator
+import os
 import sys
 
 import numpy as np
@@ -51,6 +52,16 @@ def test_bad_input_ends_a_script_with_status_2_and_one_line(jobs, script):
     assert "Traceback" not in job.stderr
 
 
+def test_bad_input_may_name_a_file_whose_name_is_not_text(run):
+    def load(block):
+        raise bw.BadInput(os.fsdecode(b"no \xff.nc"))
+
+    job = bw.Job(blocks=1)
+    job.load(load)
+    with pytest.raises(bw.BadInput, match=r"no \\udcff.nc"):
+        run(job)
+
+
 def keep_block(job):
     kept = []
     job.each(lambda state, block: kept.append(block))
@@ -76,6 +87,7 @@ def swap_after(change):
     (lambda job: (job.each(lambda tile: {"heat": tile}), job.swap_ghosts("Heat")), r"it has \['heat'\]"),
     (lambda job: (job.each(lambda tile: tile.mean()), job.swap_ghosts("heat")), "The state is a float64"),
     (lambda job: job.each(lambda tile, block: block.read(np.arange(8), np.nan)), "int64 cannot hold NaN"),
+    (lambda job: job.each(lambda tile, block: block.read(np.arange(8), -np.inf)), "int64 cannot hold -inf"),
     (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
     (lambda job: job.exchange(job.grid.adjacent(), lambda tile, outbox: outbox.send(7, 0), print),
      "block 7, which is not one of its links"),

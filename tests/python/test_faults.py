@@ -110,6 +110,44 @@ def test_a_resume_continues_the_same_code_and_refuses_other(jobs, diffusion, cha
     assert jobs.resume(job).outcome()["right_blocks"] == 16
 
 
+# Says that it is running, and stands still until the file "go" appears.
+WAITING = """
+    import os, time
+    import numpy as np
+    import blockwork as bw
+    from . import physics
+
+    def wait(tile):
+        open("standing", "w").close()
+        while not os.path.exists("go"):
+            time.sleep(0.01)
+
+    job = bw.Job(cells=4, blocks=2)
+    job.load(np.loadtxt("input.txt"))
+    job.each(wait)
+    job.run(processes=1)
+"""
+
+
+@pytest.mark.parametrize("changed, text", [("study/physics.py", "edited = True"), ("input.txt", "1 2 3 5")])
+def test_a_resume_notices_a_module_of_the_same_package_and_an_array_in_memory(jobs, script, tmp_path, changed, text):
+    (tmp_path / "study").mkdir()
+    script(WAITING, "study/job.py")
+    script("", "study/physics.py")
+    script("1 2 3 4", "input.txt")
+    job = jobs.start("-m study.job", program=sys.executable)
+    job.wait_for(lambda status: (tmp_path / "standing").exists())
+    job.kill()
+    script("", "go")
+
+    original = (tmp_path / changed).read_text()
+    script(text, changed)
+    refused = jobs.resume(job)
+    assert refused.wait() == 2 and "another program" in refused.stderr
+    script(original, changed)
+    assert jobs.resume(job).wait() == 0
+
+
 def test_ctrl_c_names_the_command_that_resumes(jobs, diffusion):
     job = jobs.start(diffusion, "--machines 2 --commit 8", program=sys.executable)
     job.wait_for_commit(8)

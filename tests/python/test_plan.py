@@ -1,10 +1,12 @@
 """Each kind of step, against the same work done on the whole array."""
 
 import functools
+import json
 import operator
 import os
 import threading
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -150,6 +152,19 @@ def test_arrays_are_merged_in_order_whether_split_or_not(run, split):
     assert sum(len(share) for _, share in result.get(shares)) == 35
     for first, share in result.get(shares):
         assert np.array_equal(share, expected.reshape(35, 2)[first:first + len(share)])
+
+
+def test_a_masked_element_is_merged_as_nan(run):
+    job = numbered(3)
+    total = job.merge_arrays(2, float, lambda state: np.ma.masked_equal([5, state], 1), np.add)
+    np.testing.assert_equal(run(job).get(total), [15, np.nan])
+
+
+def test_a_note_that_is_no_number_is_printed_as_text(run, capfd):
+    run(numbered(1), json=True,
+        finish=lambda result: result.notes.update(output=Path("a/b"), count=np.int32(3), shape=(1, 2)))
+    outcome = json.loads(capfd.readouterr().out)
+    assert (outcome["output"], outcome["count"], outcome["shape"]) == ("a/b", 3, "(1, 2)")
 
 
 def test_loops_and_conditions_nest_and_read_merged_values(run):

@@ -1,7 +1,9 @@
 """Lazily opened variables in, Zarr out."""
 
 import os
+import shutil
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -91,6 +93,42 @@ def test_a_lost_chunk_fails_the_job(run, tmp_path, ocean):
     assert not (tmp_path / "out.zarr").exists()
 
 
+def test_masked_cells_are_written_as_nan(run, tmp_path):
+    job = bw.Job(cells=4, blocks=2)
+    job.load(np.arange(4.))
+    job.write_zarr(tmp_path / "out.zarr", heat=lambda tile: np.ma.masked_equal(tile, 1))
+    run(job)
+    with xr.open_zarr(tmp_path / "out.zarr", consolidated=False) as written:
+        np.testing.assert_equal(written["heat"].values, [0, np.nan, 2, 3])
+
+
+def test_fields_that_could_not_all_be_written_are_refused_before_the_run(tmp_path, ocean):
+    job = doubling(ocean, tmp_path / "out.zarr")
+    with pytest.raises(bw.BadInput, match="in one call"):
+        job.write_zarr(tmp_path / "out.zarr", more=np.negative)
+    with pytest.raises(bw.BadInput, match="lat is a coordinate"):
+        job.write_zarr(tmp_path / "other.zarr", like=ocean, lat=np.negative)
+
+
+def test_the_output_of_other_input_is_not_taken_for_this_jobs(run, tmp_path):
+    def lose_the_drafts(tile):
+        for drafts in tmp_path.glob("out.zarr.partial*"):
+            shutil.rmtree(drafts)
+
+    def copying(cells):
+        np.save(tmp_path / "input.npy", np.arange(cells))
+        job = bw.Job(cells=4, blocks=1)
+        job.load(lambda block: np.load(tmp_path / "input.npy")[-4:], rereadable=tmp_path / "input.npy")
+        job.write_zarr(tmp_path / "out.zarr", heat=np.asarray)
+        return job
+
+    run(copying(4))
+    job = copying(5)
+    job.each(lose_the_drafts)
+    with pytest.raises(bw.JobFailed, match="is missing"):
+        run(job)
+
+
 def test_a_store_that_is_not_a_jobs_output_is_never_replaced(run, tmp_path, ocean):
     ocean.to_zarr(tmp_path / "precious.zarr", consolidated=False)
     with pytest.raises(bw.BadInput, match="not an earlier job's output"):
@@ -114,3 +152,18 @@ def test_input_that_changes_under_the_job_is_noticed(run, tmp_path, monkeypatch,
         job.load(lambda block: os.utime(changed, (0, 0)), rereadable=dataset["heat"][:, 1:])
         with pytest.raises((bw.BadInput, bw.JobFailed), match="changed"):
             run(job)
+
+
+@pytest.mark.parametrize("name, opening", [
+    ("heat.nc", lambda: netCDF4.Dataset("heat.nc")["heat"]),
+    ("heat.npy", lambda: np.load("heat.npy", mmap_mode="r")),
+    ("heat.npy", lambda: xr.DataArray(np.load("heat.npy", mmap_mode="r")[1:])),
+])
+def test_the_file_behind_other_kinds_of_array_is_watched(run, tmp_path, monkeypatch, ocean, name, opening):
+    monkeypatch.chdir(tmp_path)
+    ocean.to_netcdf("heat.nc")
+    np.save("heat.npy", ocean)
+    job = bw.Job(blocks=1)
+    job.load(lambda block: os.utime(name, (0, 0)), rereadable=opening())
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="changed"):
+        run(job)
