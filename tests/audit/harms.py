@@ -1,6 +1,7 @@
 """The faults that a machine of series.py does to itself. Each touches only the processes and ports of one lane.
 
 Time is cut into slots. All machines draw the same fault for a slot, and so know without a word whose turn it is.
+Few of those meet a move, so one machine spends the rest of each slot waiting for one, with an extra fault.
 """
 
 import contextlib
@@ -15,6 +16,7 @@ from harness import children, send_signal
 from record import Recorder, spans, whole_lines
 
 SLOTS_BETWEEN_RUINS = 3
+INTO_A_MOVE_SECONDS = 0.05  # any sooner, and the clocks' skew could hide that the move had begun
 LASTS_SECONDS = [0.3, 1, 1, 2, 2, 3, 4, 4, 15]
 RUINS = ["empty_disk", "old_disk", "old_disk", "corrupt_disk", "gone_for_good"]
 OTHERS = ["kill", "silent_death", "silent_death", "pause", "pause", "kill_worker", "stop_worker", "two_deaths"]
@@ -27,6 +29,7 @@ class Harms:
     def __init__(self, options):
         self.options, self.table = options, f"audit{options.port}"
         self.names = [f"m{index}" for index in range(len(options.hosts))]
+        self.kinds = OTHERS if options.without_cuts else OTHERS + CUTS
         self.recorder = Recorder(options.record / f"faults-{options.lane}")
         if not options.without_cuts:
             self.nft(f"add table ip {self.table}\ndelete table ip {self.table}")
@@ -38,6 +41,7 @@ class Harms:
     def befall(self, machine):
         self.machine, gap = machine, self.options.gap_seconds
         while (slot := int(time.time() // gap) + 1) * gap < self.options.until:
+            self.lie_in_wait(slot - 1, slot * gap)
             machine.wait(slot * gap)
             self.random = random.Random(f"{self.options.seed} {self.options.lane} {slot}")
             if slot % SLOTS_BETWEEN_RUINS == 0:
@@ -46,9 +50,20 @@ class Harms:
                 self.consider(slot, (slot + 0.9) * gap)
         machine.wait(float("inf"))
 
+    def lie_in_wait(self, slot, deadline):
+        """It draws by itself, so the slots' own faults are the same with it and without."""
+        self.random = random.Random(f"{self.options.seed} {self.options.lane} {slot} extra")
+        name = self.random.choice([name for name in self.kinds if name not in ["two_deaths", "partition"]])
+        self.side = [self.random.choice(self.names)]
+        if self.options.lane == "bulk" or self.options.machine not in self.side:
+            return
+        if self.machine.wait(deadline, self.blocks_move()):
+            time.sleep(INTO_A_MOVE_SECONDS)
+            self.strike(name, slot, label=f"extra {name}")
+
     def consider(self, slot, deadline):
         """The victim is drawn, or is the coordinator, or is whoever is given a hot block."""
-        name, me = self.random.choice(OTHERS + CUTS * (not self.options.without_cuts)), self.options.machine
+        name, me = self.random.choice(self.kinds), self.options.machine
         group = {"two_deaths": 2, "partition": self.random.randint(2, len(self.names) // 2)}.get(name)
         self.side = self.random.sample(self.names, group or 1)
         role = self.random.choice(["any", "coordinator", "receiver"])
@@ -107,7 +122,7 @@ class Harms:
 
         return arrives
 
-    def strike(self, name, slot):
+    def strike(self, name, slot, label=None):
         rest = [other for other in self.names if other not in self.side]
         some = self.random.sample(rest, self.random.choice([1, 3, len(rest) // 2, len(rest)]))
         self.others = rest if name == "partition" else some if name.startswith("cut") else []
@@ -116,14 +131,14 @@ class Harms:
         if self.workers == []:
             return
         machines = sorted(self.side + self.others)
-        self.recorder.note("fault", name=name, machines=machines, slot=slot)
+        self.recorder.note("fault", name=label or name, machines=machines, slot=slot)
         fault = getattr(self, name)()
         try:
             if next(fault, "is over") is None:
                 self.machine.wait(time.time() + lasts)
         finally:
             next(fault, None)
-            self.recorder.mended(name, *machines)
+            self.recorder.mended(label or name, *machines)
 
     def kill(self, harm=lambda store, random: None):
         self.share.kill()
@@ -163,7 +178,7 @@ class Harms:
         yield from self.empty_disk(self.random.choice([disks.corrupt, disks.truncate]))
 
     def gone_for_good(self):
-        """The job has to finish without this machine and its disk."""
+        """The job has to finish without this machine and its disk. It waits for that here, and so never yields."""
         self.share.kill()
         disks.wipe(self.share.store)
         while self.share.ask_from_outside().get("state") not in ["done", "failed"]:

@@ -65,7 +65,7 @@ def faults_met(record, lane, skew):
         # A fault from outside is noted a while before it is done, so it is never counted as in a move.
         in_move = "slot" in fault and any(begin + skew < fault["time"] < until - skew - STRIKE_SECONDS
                                           for begin, until in windows)
-        key = (lane, fault["slot"]) if "slot" in fault else fault["time"]
+        key = (lane, fault["slot"], fault["name"]) if "slot" in fault else fault["time"]
         met[key] = max(met.get(key, ()), (fault["name"], in_move))
     return met
 
