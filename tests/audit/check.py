@@ -14,10 +14,29 @@ from record import Record
 
 REFERENCE = Path(__file__).resolve().parents[2] / "reference"
 RUINS = ["destroy_one", "gone_for_good", "empty_disk", "old_disk", "corrupt_disk", "hide_every_disk"]
+RESULT_SAVED_WITHIN_SECONDS = 10  # before status last showed that the job had not ended
+KILLED = -9
 
 
 def committed(status):
     return -1 if status["committed_round"] is None else status["committed_round"]
+
+
+def machines_in(faults, names=None):
+    return {machine for fault in faults for machine in fault["machines"] if not names or fault["name"] in names}
+
+
+def faults_that_met_the_result(record):
+    running_at = max([record.job["time"]] + [one["asked"] for one in record.statuses() if one["state"] != "done"])
+    return [fault for fault in record.faults() if fault["until"] > running_at - RESULT_SAVED_WITHIN_SECONDS]
+
+
+def has_lost_the_result(run):
+    return "no longer in a store" in run["stderr"]
+
+
+def has_one_off_input(record):
+    return record.job["program"] == "audit" and record.job["arguments"][1] == "one-off"
 
 
 class Commits:
@@ -46,6 +65,12 @@ def check_commits_stand(record, skew):
             yield f"the job was done, and then status showed {status}"
 
 
+def check_rereadable_input_is_no_commit(record):
+    for status in record.statuses():
+        if committed(status) == 0 and not has_one_off_input(record):
+            yield f"input that can be read again was shown as committed: {status}"
+
+
 def check_nothing_saved_runs_again(record, skew):
     """A worker that was evicted may run on for a while. Its work is excused, unless status shows it alive again."""
     commits, last_alive = Commits(record), {}
@@ -69,11 +94,13 @@ def check_one_failure_never_pauses(record):
         # The copies of a commit were made after the one before it, which was not there yet at this time.
         earlier = [first for first in commits.firsts if committed(first) < committed(status)]
         since = earlier[-2]["asked"] if len(earlier) > 1 else 0
-        harmed = {machine for fault in faults if fault["time"] < status["time"] and fault["until"] > since
-                  for machine in fault["machines"]}
+        harmed = machines_in(fault for fault in faults if fault["time"] < status["time"] and fault["until"] > since)
         if len(harmed & set(status["missing_held_by"])) < 2:
             yield f"blocks were missing though only {sorted(harmed)} had been harmed: {status}"
-    for fault in (fault for fault in faults if fault["name"] == "destroy_one"):
+
+
+def check_job_outlives_a_machine(record):
+    for fault in (fault for fault in record.faults() if fault["name"] == "destroy_one"):
         during = [status for status in record.statuses() if fault["time"] < status["asked"] < fault["until"]]
         if any(status["missing_blocks"] for status in during):
             yield f"the job paused for want of one machine: {fault}"
@@ -86,12 +113,12 @@ def check_result_has_two_copies(record):
     again = record.of("asked-again")
     if not again:
         return
-    running_at = max([record.job["time"]] + [one["asked"] for one in record.statuses() if one["state"] != "done"])
-    harmed = {machine for fault in record.faults() for machine in fault["machines"]
-              if fault["until"] > running_at - 10 and fault["time"] < again[-1]["time"]}
+    faults = [fault for fault in faults_that_met_the_result(record) if fault["time"] < again[-1]["time"]]
+    harmed = machines_in(faults)
     holders = {note["machine"] for note in again
                if '"delivered_by"' not in note["stdout"] and '"done"' in note["stdout"]}
-    holders |= harmed & {run["machine"] for run in record.of("launcher") if "no longer in a store" in run["stderr"]}
+    ruined = machines_in(faults, RUINS)
+    holders |= ruined & {run["machine"] for run in record.of("launcher") if has_lost_the_result(run)}
     admitted = any("result has only one copy" in run["stderr"] for run in record.of("launcher"))
     if len(holders) < 2 and not (admitted and {note["machine"] for note in again} - holders <= harmed):
         yield f"only {sorted(holders)} could give the result again, and only {sorted(harmed)} had been harmed"
@@ -108,7 +135,7 @@ def check_output_stays(record):
 def check_input_is_saved_first(record, surviving, skew):
     began = min((entry["time"] for entry in record.entries if entry["round"] > 0), default=float("inf"))
     for history in surviving.values():
-        if record.job["arguments"][1] == "one-off" and history and history[0]["time"] > began + skew:
+        if has_one_off_input(record) and history and history[0]["time"] > began + skew:
             yield f"input that is not re-readable was loaded after round 1 had begun: {history[0]}"
 
 
@@ -126,11 +153,12 @@ def check_pauses(record):
 
 def check_launchers(record):
     succeeded = [run for run, _ in record.outcomes()]
-    ruined = {machine for fault in record.faults() if fault["name"] in RUINS for machine in fault["machines"]}
+    ruined = machines_in(faults_that_met_the_result(record), RUINS)
     for run in record.of("launcher"):
         if run["exit_status"] == 0 and run not in succeeded:
             yield f"exit status 0 without an outcome: {run}"
-        if run["exit_status"] > 0 and not (run["machine"] in ruined and "no longer in a store" in run["stderr"]):
+        is_excused = run["exit_status"] == 1 and run["machine"] in ruined and has_lost_the_result(run)
+        if run["exit_status"] > 0 and not is_excused:
             yield f"a fault made a launcher fail: {run}"
     if not any(status["state"] == "done" for status in record.statuses()):
         yield "the faults ended, but the job did not"
@@ -140,14 +168,20 @@ def check_launchers(record):
 
 def check_processes(record):
     """The job would recover from a bug that ends one of its processes, and so hide it."""
+    harmed = machines_in(record.faults())
     for run in record.of("launcher"):
         if run["survivors"]:
             yield f"processes outlived their launcher: {run}"
-        if run["exit_status"] not in [0, 1, -9] or re.search(r"terminate called|\.[ch]pp:\d+", run["stderr"]):
+        if run["exit_status"] == KILLED and run["machine"] not in harmed:
+            yield f"a launcher was killed, but by no fault: {run}"
+    for run in record.of("launcher") + record.of("no-status"):
+        if run["exit_status"] not in [0, 1, 2, KILLED] or re.search(r"terminate called|\.[ch]pp:\d+", run["stderr"]):
             yield f"a process crashed: {run}"
-    for event in record.events:
-        if event["event"] == "worker-ended" and not re.search("Killed|has stopped", event["detail"]):
+    for event in (event for event in record.events if event["event"] == "worker-ended"):
+        if not re.search("Killed|has stopped", event["detail"]):
             yield f"a worker crashed: {event}"
+        elif "Killed" in event["detail"] and event["by"] not in harmed:
+            yield f"a worker was killed, but by no fault: {event}"
 
 
 @functools.cache
@@ -177,7 +211,8 @@ def check(record, skew=0):
     """The first few breaches of each promise that was broken, by its number."""
     checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record), check_processes(record)],
               2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
-                  check_one_failure_never_pauses(record), check_result_has_two_copies(record),
+                  check_rereadable_input_is_no_commit(record), check_one_failure_never_pauses(record),
+                  check_job_outlives_a_machine(record), check_result_has_two_copies(record),
                   check_output_stays(record)]}
     if record.job["program"] == "census":
         checks[1].append(check_catalogs(record))
@@ -189,7 +224,8 @@ def check(record, skew=0):
                       [histories.check_merges, histories.check_spread_arrays, histories.check_sums_and_conditions,
                        histories.check_gathered]]
         checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
-        checks[3] += [histories.check_exchanges(record, surviving), histories.check_ghosts(record, surviving)]
+        checks[3] += [histories.check_exchanges(surviving), histories.check_discarded_exchanges(record),
+                      histories.check_quiet_loops(record), histories.check_ghosts(record, surviving)]
         checks[4].append(histories.check_complete(record, surviving))
     found = {promise: [breach for one in its for breach in itertools.islice(one, 2)] for promise, its in checks.items()}
     return {promise: breaches for promise, breaches in sorted(found.items()) if breaches}

@@ -30,7 +30,20 @@ def add_status(record, **changes):
                         {**shown, "asked": shown["time"] + 1e-4, "time": shown["time"] + 2e-4, **changes})
 
 
-@forgery(1, "once and in order")
+def add_fault(record, name, machines, since, until):
+    record.notes += [{"kind": kind, "time": time, "name": name, "machines": machines}
+                     for kind, time in [("fault", since), ("mended", until)]]
+
+
+def add_launcher(record, **changes):
+    record.notes.append({**record.of("launcher")[0], **changes})
+
+
+def add_launcher_without_the_result(record):
+    add_launcher(record, machine="m2", exit_status=1, stdout="", stderr="the result is no longer in a store")
+
+
+@forgery(1, "an answer is not each block's value once")
 def merge_out_of_order(record):
     change_answer(record, lambda rows: [rows[1], rows[0], *rows[2:]])
 
@@ -64,7 +77,7 @@ def committed_round_runs_again(record):
     record.entries.append({**entry, "time": shown["time"] + 1})
 
 
-@forgery(2, "had been harmed")
+@forgery(2, "blocks were missing though only")
 def one_failure_pauses_the_job(record):
     add_status(record, state="paused", missing_blocks=[[10, 19]], missing_held_by=["m1", "m2"])
 
@@ -103,7 +116,7 @@ def pause_names_no_blocks(record):
 
 @forgery(4, "without an outcome")
 def success_without_an_outcome(record):
-    record.notes.append({**record.of("launcher")[0], "stdout": ""})
+    add_launcher(record, stdout="")
 
 
 @forgery(1, "evenly and in order")
@@ -140,8 +153,7 @@ def end_taken_back(record):
 
 @forgery(2, "could give the result again")
 def result_has_one_copy(record):
-    run = record.of("launcher")[0]
-    record.notes.append({**run, "kind": "asked-again"})
+    add_launcher(record, kind="asked-again")
 
 
 @forgery(2, "loaded after round 1")
@@ -159,8 +171,7 @@ def ghosts_come_from_the_wrong_sides(record):
 def pause_names_too_few_blocks(record):
     add_status(record, state="paused", missing_blocks=[[0, 28]])
     shown = Commits(record).firsts[-1]["time"]
-    record.notes += [{"kind": kind, "time": shown + after, "name": "hide_every_disk", "machines": ["m0", "m1", "m2"]}
-                     for kind, after in [("fault", 0), ("mended", 3e-4)]]
+    add_fault(record, "hide_every_disk", ["m0", "m1", "m2"], shown, shown + 3e-4)
 
 
 @forgery(4, "outlived their launcher")
@@ -173,12 +184,100 @@ def worker_crashes_unnoticed(record):
     record.events.append({"event": "worker-ended", "detail": "worker 0: Segmentation fault"})
 
 
-@forgery(4, "the job did not")
+@forgery(4, "the faults ended, but the job did not")
 def job_never_ends(record):
     record.notes = [note for note in record.notes if note.get("state") != "done"]
 
 
-@forgery(1, "differs from the reference", "census")
+@forgery(1, "did not give each block once")
+def merge_out_of_order_in_work_thrown_away(record):
+    entry = first_entry(record, "take")
+    record.entries.append({**entry, "after": 0, "rows": entry["rows"][::-1]})
+
+
+@forgery(1, "for just as long")
+def loop_ends_too_soon(record):
+    """The last sum of a lap is made one that asks for another turn."""
+    turn = [[entry for entry in history if entry["step"] == "addend" and entry["lap"] == 1][-1]
+            for history in surviving(record).values()]
+    for entry in turn:
+        entry["rows"][0][1] = 0
+
+
+@forgery(2, "can be read again was shown")
+def rereadable_input_counts_as_a_commit(record):
+    add_status(record, committed_round=0)
+
+
+@forgery(2, "for want of one machine")
+def job_pauses_while_one_machine_is_gone(record):
+    add_status(record, state="paused", missing_blocks=[[10, 19]], missing_held_by=["m1", "m2"])
+    shown = Commits(record).firsts[-1]["time"]
+    add_fault(record, "destroy_one", ["m2"], shown, shown + 3e-4)
+
+
+@forgery(2, "did not go on without")
+def job_waits_for_a_machine_that_is_gone(record):
+    add_status(record, state="running")
+    shown = Commits(record).firsts[-1]["time"]
+    add_fault(record, "destroy_one", ["m2"], shown, shown + 3e-4)
+
+
+@forgery(2, "could give the result again")
+def holder_loses_the_result_in_a_mere_pause(record):
+    add_fault(record, "pause", ["m2"], record.job["time"], float("inf"))
+    add_launcher_without_the_result(record)
+    add_launcher(record, kind="asked-again")
+
+
+@forgery(3, "had received nothing")
+def quiet_loop_calls_an_idle_block(record):
+    record.entries.append({**first_entry(record, "overhear", 1), "after": 0, "rows": []})
+
+
+@forgery(4, "was not paused")
+def job_runs_without_some_blocks(record):
+    add_status(record, state="running", missing_blocks=[[10, 19]])
+
+
+@forgery(4, "made a launcher fail")
+def launcher_gives_up(record):
+    add_launcher(record, machine="m1", exit_status=1, stdout="")
+
+
+@forgery(4, "made a launcher fail")
+def result_is_lost_long_after_the_disk_was(record):
+    record.job["time"] -= 60
+    add_fault(record, "empty_disk", ["m2"], record.job["time"], record.job["time"] + 1)
+    add_launcher_without_the_result(record)
+
+
+@forgery(4, "nobody gave the answer")
+def each_leaves_the_answer_to_another(record):
+    record.of("launcher")[0]["stdout"] = '{"state": "done", "delivered_by": "m0"}\n'
+
+
+@forgery(4, "a process crashed")
+def launcher_crashes(record):
+    add_launcher(record, exit_status=-11)
+
+
+@forgery(4, "a process crashed")
+def status_crashes(record):
+    add_launcher(record, kind="no-status", exit_status=-6)
+
+
+@forgery(4, "a launcher was killed")
+def launcher_runs_out_of_memory(record):
+    add_launcher(record, machine="m2", exit_status=-9)
+
+
+@forgery(4, "a worker was killed")
+def worker_runs_out_of_memory(record):
+    record.events.append({"event": "worker-ended", "by": "m2", "detail": "worker 0 died: Killed"})
+
+
+@forgery(1, "a catalog differs", "census")
 def eddy_is_left_out(record):
     path = record.catalogs[name := record.of("launcher")[0]["catalog"]]
     record.catalogs[name] = path.with_name("doctored")
@@ -192,9 +291,9 @@ def catalog_is_never_written(record):
 
 @forgery(2, "was left with", "census")
 def catalog_is_lost_with_the_power(record):
-    record.notes.append({**record.of("launcher")[0], "kind": "left", "catalog": None})
+    add_launcher(record, kind="left", catalog=None)
 
 
-@forgery(1, "differs from the reference", "drill")
+@forgery(1, "a drill's answer differs", "drill")
 def answer_of_another_drill(record):
     record.job["arguments"] += ["--seed", "2"]

@@ -153,7 +153,7 @@ def occasion(entry):
     return step, entry["lap"] if step == "scatter" else entry["round"]
 
 
-def check_exchanges(record, histories):
+def check_exchanges(histories):
     sent, received = collections.defaultdict(list), collections.defaultdict(list)
     for block, history in histories.items():
         for entry in history:
@@ -166,7 +166,15 @@ def check_exchanges(record, histories):
         if sent[key] != received[key]:
             yield f"in {key[0]}, block {key[1]} was sent {sent[key]} and received {received[key]}"
 
-    # Even in work that was thrown away later, what came from a block is all that one run of it sent for that round.
+
+def check_quiet_loops(record):
+    for entry in record.entries:
+        if entry["step"] == "overhear" and not entry["rows"]:
+            yield f"a quiet loop called a block that had received nothing: {entry}"
+
+
+def check_discarded_exchanges(record):
+    """Even in work that was thrown away later, what came from a block is all that one run of it sent for that round."""
     letters = {(occasion(entry), *((entry["block"], *row) for row in entry["rows"] if row[0] == to))
                for entry in record.entries if entry["step"] in SENDER_OF.values() for to, *_ in entry["rows"]}
     for entry in (entry for entry in record.entries if entry["step"] in SENDER_OF):

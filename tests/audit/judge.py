@@ -20,6 +20,7 @@ EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
 ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
 LONGEST_STALL_SECONDS = 45
+LONGEST_STATUS_SECONDS = 2
 LEAST = {"faults": 100, "struck while: blocks were moving": 10, "paths: replay": 1, "paths: rollback": 1}
 
 
@@ -77,6 +78,21 @@ def use_ocean_file(record, folder):
         subprocess.run([BLOCKWORK, "synth", size, "-o", ocean], check=True, capture_output=True)
 
 
+def longest_wait_for_status(record):
+    return max((one["time"] - one["asked"] for one in record.of("status") + record.of("no-status")), default=0)
+
+
+def check_series_job(record):
+    """What only a job of a series is held to: times, and the notes without which some checks pass unseen."""
+    if (seconds := longest_stall(record)) > LONGEST_STALL_SECONDS:
+        yield f"it stood still for {seconds:.0f} s"
+    if (seconds := longest_wait_for_status(record)) > LONGEST_STATUS_SECONDS:
+        yield f"status took {seconds:.1f} s"
+    for kind in ["asked-again", "left"]:
+        if not record.of(kind):
+            yield f"no machine noted '{kind}'"
+
+
 def judge(names, gathered, skew):
     """The tally of some jobs, the faults that they met, their slowest figures, and their breaches."""
     tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
@@ -87,11 +103,9 @@ def judge(names, gathered, skew):
                 use_ocean_file(record, scratch)
             trouble += [f"{name}: promise {promise}: {breach[:1500]}"
                         for promise, breaches in check(record, skew).items() for breach in breaches]
-            if (stall := longest_stall(record)) > LONGEST_STALL_SECONDS:
-                trouble.append(f"{name}: it stood still for {stall:.0f} s")
+            trouble += [f"{name}: {breach}" for breach in check_series_job(record)]
             met |= faults_met(record, lane, skew)
-            worst |= {f"stall of {name}": stall, "wait for status": max((one["time"] - one["asked"]
-                                                                         for one in record.of("status")), default=0)}
+            worst |= {f"stall of {name}": longest_stall(record), "wait for status": longest_wait_for_status(record)}
             tally.update(f"paths: {event['event']}" for event in record.events if event["event"] in [*EPOCHS, "pause"])
             tally.update({f"jobs: {record.job['program']}": 1, "recorded: callbacks": len(record.entries),
                           "recorded: statuses": len(record.of("status")), "recorded: restores": len(record.restores),
@@ -101,7 +115,7 @@ def judge(names, gathered, skew):
 
 def report(gathered, skew, processes, least=LEAST):
     """Prints the verdict, and returns whether every promise was kept under enough faults."""
-    names = sorted({path.parent.name for path in gathered.glob("*/*-[0-9][0-9][0-9]/*.notes")})
+    names = sorted({path.parent.name for path in gathered.glob("*/*-[0-9]*/*.notes")})
     # The censuses go together, so that the reference sees each distinct catalog once.
     batches = [[name for name in names if name.startswith("bulk")]]
     batches += [[name] for name in names if name not in batches[0]]
@@ -112,6 +126,7 @@ def report(gathered, skew, processes, least=LEAST):
     for name, in_move in met.values():
         tally.update(["faults", f"faults: {name}"])
         tally.update(["struck while: blocks were moving", f"struck while blocks moved: {name}"] * in_move)
+    trouble += ["no job was recorded"] * (not names)
     trouble += [f"too few of '{name}' to judge by" for name in least if tally[name] < least[name]]
     print(*(f"{count:8} {name}" for name, count in sorted(tally.items())),
           f"{worst.pop('wait for status', 0):8.1f} s, the longest wait for status",

@@ -36,10 +36,11 @@ class Recorder:
         """None if there is no job there."""
         asked = time.time()
         done = subprocess.run(command, capture_output=True, text=True)
-        if done.returncode == 0:
-            status = json.loads(done.stdout)
-            self.note("status", asked=asked, **status)
-            return status
+        if done.returncode != 0:
+            return self.note("no-status", asked=asked, exit_status=done.returncode, stderr=done.stderr[-2000:])
+        status = json.loads(done.stdout)
+        self.note("status", asked=asked, **status)
+        return status
 
     def fault(self, name, *machines):
         """Before it is done. `machines` are all that it may take away or damage."""

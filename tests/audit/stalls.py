@@ -9,7 +9,7 @@ import itertools
 
 from check import committed
 
-NOTICED_WITHIN_SECONDS = 1.5  # of a fault's end: the silence for which a machine is evicted
+NOTICED_WITHIN_SECONDS = 1.5  # the silence for which a machine is evicted
 LONGEST_ROUND_SECONDS = 1
 
 
@@ -23,16 +23,27 @@ def distinct_faults(record):
     return faults
 
 
+def last_advance(statuses):
+    """When the first was asked that showed their furthest round."""
+    running = [status for status in statuses if status["state"] == "running"]
+    return max(running, key=lambda status: status["round"])["asked"] if running else 0
+
+
 def attempts_undone_by_faults(record):
-    """(from, until) of each: from one rollback until the next. A fault explains one rollback, however long it lasts."""
+    """(from, until, its statuses) of each: from one rollback until the next.
+
+    A fault explains one rollback, however long it lasts, and none if the job went on to new rounds after it.
+    """
     rollbacks = [event["time"] for event in record.events if event["event"] == "rollback"]
     unblamed = sorted(distinct_faults(record), key=lambda fault: fault["until"])
     for start, end in itertools.pairwise([None, *rollbacks]):
         causes = [fault for fault in unblamed if fault["time"] < end < fault["until"] + NOTICED_WITHIN_SECONDS]
         if causes:
             unblamed.remove(causes[0])
-            if start is not None:
-                yield start, end
+        if causes and start is not None:
+            shown = [status for status in record.statuses() if start < status["asked"] and status["time"] < end]
+            if any(last_advance(shown) < fault["time"] + NOTICED_WITHIN_SECONDS for fault in causes):
+                yield start, end, shown
 
 
 def seconds_by_round(statuses):
@@ -52,8 +63,7 @@ def wasted_work(record):
     if not every:
         return  # it may commit whenever it likes
     at_first = seconds_by_round(statuses)
-    for start, end in attempts_undone_by_faults(record):
-        shown = [status for status in statuses if start < status["asked"] and status["time"] < end]
+    for start, end, shown in attempts_undone_by_faults(record):
         if all(status["round"] // every <= max(committed(status), 0) // every for status in shown
                if status["state"] == "running"):
             again = seconds_by_round(shown)

@@ -1,5 +1,6 @@
 """Short recorded jobs keep every promise, and the checker rejects each forgery of their records."""
 
+import ast
 import copy
 import sys
 from pathlib import Path
@@ -74,3 +75,13 @@ def test_the_record_of_a_census_is_accepted_unless_it_is_doctored(jobs):
 
 def test_the_record_of_a_drill_is_accepted_unless_it_is_doctored(jobs):
     check_forgeries(record_of_command(jobs, ["drill --blocks 1,2,4"], "drill", 8, "--blocks", "1,2,4"))
+
+
+@pytest.mark.parametrize("name", ["check.py", "histories.py"])
+def test_every_breach_that_the_checker_can_name_has_a_forgery_of_its_own(name):
+    tree = ast.parse(Path(__file__).with_name(name).read_text())
+    breaches = ["".join(part.value for part in ast.walk(node) if isinstance(part, ast.Constant)
+                        and isinstance(part.value, str)) for node in ast.walk(tree) if isinstance(node, ast.Yield)]
+    forged = {words for forgeries in FORGERIES.values() for *_, words in forgeries}
+    unique = {words for words in forged if sum(words in breach for breach in breaches) == 1}
+    assert breaches and [breach for breach in breaches if not any(words in breach for words in unique)] == []

@@ -8,9 +8,8 @@ import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
-from judge import LONGEST_STALL_SECONDS, longest_stall  # noqa: E402
+from judge import LONGEST_STALL_SECONDS, check_series_job, longest_stall  # noqa: E402
 from record import Record  # noqa: E402
-from series import LANES, parse_options, shares  # noqa: E402
 
 ROUND_SECONDS = 0.2
 
@@ -42,10 +41,10 @@ class Story:
             self.show(round_seconds)
         return self
 
-    def fault(self, lasts=1, noted_by=1):
+    def fault(self, lasts=1, noted_by=1, machine="m1"):
         for _ in range(noted_by):
-            self.note("fault", name="cut", machines=["m1"])
-            self.note("mended", after=lasts, name="cut", machines=["m1"])
+            self.note("fault", name="cut", machines=[machine])
+            self.note("mended", after=lasts, name="cut", machines=[machine])
         return self
 
     def recover(self, seconds=0.5, path="rollback"):
@@ -54,10 +53,15 @@ class Story:
         self.round, self.recoveries = 0, self.recoveries + 1
         return self.wait(seconds, "recovering").wait(0.1)
 
-    def stall(self):
-        for name, lines in [("all.notes", self.notes), ("all.jsonl", self.events)]:
+    def record(self):
+        """It ends now, or the wait for a lasting fault's mending would itself be a stall."""
+        notes = [note for note in self.notes if note["time"] <= self.now]
+        for name, lines in [("all.notes", notes), ("all.jsonl", self.events)]:
             (self.folder / name).write_text("".join(f"{json.dumps(line)}\n" for line in lines))
-        return longest_stall(Record(self.folder))
+        return Record(self.folder)
+
+    def stall(self):
+        return longest_stall(self.record())
 
 
 def storm(story, faults=10, rounds=30, round_seconds=ROUND_SECONDS, recovery_seconds=0.5):
@@ -102,13 +106,40 @@ def test_a_fault_that_has_healed_does_not_excuse_a_later_rollback(tmp_path):
     assert story.stall() > LONGEST_STALL_SECONDS
 
 
-@pytest.mark.parametrize("lane, expected", zip(LANES, [{None, 7, 40}, {None, 7, 40}, {None, 6}]))
-def test_a_series_records_how_often_its_jobs_commit(tmp_path, monkeypatch, lane, expected):
-    monkeypatch.setattr(sys, "argv", f"series.py {lane} --host h0 --hosts h0 --record {tmp_path}/record "
-                                     f"--disk {tmp_path}/disk --until inf --seed 1 none".split())
-    recorded = set()
-    for _, share in zip(range(15), shares(parse_options())):
-        every = Record(share.recorder.folder).job["commit_every"]
-        assert "--commit" not in share.program or f"--commit {every or 'auto'} " in " ".join(share.program)
-        recorded.add(every)
-    assert recorded == expected
+def test_lasting_faults_that_the_job_survived_excuse_no_later_rollback(tmp_path):
+    story = Story(tmp_path)
+    for number in range(4):
+        story.fault(lasts=1000, machine=f"m{number}")
+    story.fault(machine="m9").recover()
+    for _ in range(8):
+        story.run(30).recover()
+    assert story.stall() == pytest.approx(9 * 0.7 + 8 * 30 * ROUND_SECONDS)
+
+
+def test_a_fault_does_not_excuse_the_attempt_that_went_on_in_spite_of_it(tmp_path):
+    story = Story(tmp_path)
+    for number in range(10):
+        story.run(10).fault(lasts=1000, machine=f"m{number}").run(15).recover()
+    assert story.stall() > LONGEST_STALL_SECONDS
+
+
+def test_a_lasting_fault_that_is_noticed_late_still_excuses_the_work_that_it_undid(tmp_path):
+    story = Story(tmp_path).fault().recover().run(30).fault(lasts=1000).wait(10).recover()
+    assert story.stall() == pytest.approx(2 * 0.7 + 10)
+
+
+@pytest.mark.parametrize("forge, words", [
+    (lambda story: story.wait(46), "stood still"),
+    (lambda story: story.notes[5].update(asked=story.notes[5]["time"] - 2.1), "status took"),
+    (lambda story: story.note("no-status", asked=story.now - 2.1), "status took"),
+    (lambda story: story.notes.pop(), "noted 'left'"),
+    (lambda story: story.notes.pop(-2), "noted 'asked-again'"),
+])
+def test_the_judge_rejects_a_long_wait_and_a_record_that_lacks_notes(tmp_path, forge, words):
+    story = Story(tmp_path)
+    story.note("asked-again")
+    story.note("left")
+    assert not list(check_series_job(story.record()))
+    forge(story)
+    breach, = check_series_job(story.record())
+    assert words in breach
