@@ -26,6 +26,7 @@ PORTS_IN_A_LANE = 10
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
 LATECOMER_SECONDS = 4
+DESK_WAITS_SECONDS = 15
 
 
 def describe_job(options, number, folder):
@@ -125,7 +126,8 @@ class Share:
 
 def shares(options):
     """From where it left off, until the time is up and nobody has begun another."""
-    begun = sorted(int(path.parent.name[-3:]) for path in options.record.glob(f"{options.lane}-*/*.notes"))
+    begun = sorted(int(path.parent.name.rpartition("-")[2])
+                   for path in options.record.glob(f"{options.lane}-*/*.notes"))
     for number in itertools.count(begun[-1] if begun else 0):
         share = Share(options, number)
         if time.time() > options.until and not share.notes("job") and not share.has_begun_elsewhere():
@@ -171,8 +173,11 @@ def take_part(options):
 
 
 def watch(options):
+    """The desk sees a job's end before the machines do, so it may turn to one more that none of them will begin."""
     for share in shares(options):
-        while share.ask_from_outside().get("state") not in ["done", "failed"]:
+        while (status := share.ask_from_outside()).get("state") not in ["done", "failed"]:
+            if status and status["coordinator"] is None and time.time() > options.until + DESK_WAITS_SECONDS:
+                return shutil.rmtree(share.recorder.folder)
             time.sleep(0.1)
 
 

@@ -1,0 +1,40 @@
+"""What series.py puts in the record, without any job being run."""
+
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+
+from record import Record  # noqa: E402
+from series import LANES, Share, parse_options, shares, watch  # noqa: E402
+
+
+@pytest.mark.parametrize("lane, expected", zip(LANES, [{None, 7, 40}, {None, 7, 40}, {None, 6}]))
+def test_a_series_records_how_often_its_jobs_commit(tmp_path, monkeypatch, lane, expected):
+    monkeypatch.setattr(sys, "argv", f"series.py {lane} --host h0 --hosts h0 --record {tmp_path}/record "
+                                     f"--disk {tmp_path}/disk --until inf --seed 1 none".split())
+    recorded = set()
+    for _, share in zip(range(15), shares(parse_options())):
+        every = Record(share.recorder.folder).job["commit_every"]
+        assert "--commit" not in share.program or f"--commit {every or 'auto'} " in " ".join(share.program)
+        recorded.add(every)
+    assert recorded == expected
+
+
+@pytest.mark.parametrize("coordinator, recorded", [(None, []), ("m0", ["bulk-000"])])
+def test_the_desk_drops_a_last_job_only_if_no_machine_began_it(tmp_path, monkeypatch, coordinator, recorded):
+    monkeypatch.setattr(sys, "argv", f"series.py bulk --host desk --hosts h0 --record {tmp_path}/record "
+                                     f"--disk {tmp_path}/disk --until inf --seed 1 none".split())
+    options = parse_options()
+    statuses = iter([{"state": "paused", "coordinator": coordinator}, {"state": "done"}, {"coordinator": None}])
+
+    def ask_when_the_time_is_up(share):
+        options.until = time.time() - 60
+        return next(statuses)
+
+    monkeypatch.setattr(Share, "ask_from_outside", ask_when_the_time_is_up)
+    watch(options)
+    assert [folder.name for folder in options.record.iterdir()] == recorded
