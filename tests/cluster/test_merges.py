@@ -78,6 +78,15 @@ def test_every_power_of_two_schedule_gives_the_same_bits(jobs, schedule, layout)
     check(jobs, SHAPE, layout, "--schedule", schedule)
 
 
+def test_any_other_schedule_gives_the_same_bits_on_every_run(jobs):
+    layouts = ["--processes 1", "--machines 2 --processes 5", "--machines 3 --processes 2 --kill m1@2"]
+    outcomes = [jobs.start(60, 100, 7, "--schedule 3,4,5", layout, program=BLOCKWORK.parent / "merge_job").outcome()
+                for layout in layouts]
+    for name in expected(60, 100, 7):
+        assert len({outcome[name] for outcome in outcomes}) == 1, name
+    assert outcomes[0]["split"] != expected(60, 100, 7)["split"]  # the schedule does show in the bits
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("shape", [(1, 5, 1), (1, 0, 1), (2, 1, 1), (13, 0, 5), (13, 3, 5),
                                    (33, 5000, 7), (257, 40, 100), (4093, 70, 1)], ids=str)

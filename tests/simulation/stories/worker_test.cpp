@@ -9,7 +9,7 @@
 namespace bw {
 namespace {
 
-// Keeps only the worker's last word on its progress.
+// Keeps only the worker's last word on its progress, and how much it has saved.
 struct Listener : WorkerHost {
   Time now() override { return {}; }
   void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
@@ -21,9 +21,11 @@ struct Listener : WorkerHost {
   bool has_room_for_log(std::uint64_t) override { return true; }
   void tell_node(FromWorker message) override {
     if (const auto* told = std::get_if<Progress>(&message)) progress = *told;
+    if (const auto* saved = std::get_if<Saved>(&message)) saved_bytes += saved->state.size();
   }
 
   Progress progress;
+  std::size_t saved_bytes = 0;
 };
 
 TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
@@ -54,6 +56,26 @@ TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
   worker.on_node_message(orders);
   worker.flush();
   EXPECT_EQ(host.progress.limit, Round(5));
+}
+
+TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
+  constexpr std::size_t megabyte = 1 << 20;
+  Job<std::string> job(RunOptions{}, Grid{.blocks = 32});
+  job.load([](const Block&) { return std::string(megabyte, 'x'); }, Rereadable{});
+  job.repeat(10, [] {});
+  const Life life(1);
+  const auto view = std::make_shared<View>();
+  view->epoch = Epoch(1);
+  view->members.emplace_back().crew = {life, {1}, {1}};
+  view->placement.runs = {{{BlockId(0), BlockId(32)}, {MachineId(0), 0}, view->epoch}};
+
+  Listener host;
+  Worker worker(job.plan(), Settings{}, life, 0, host);
+  worker.on_node_message(Orders{
+      view, Generation(1), std::nullopt, {}, Cut{.stage = Cut::Stage::saving, .round = Round(5)}});
+  while (worker.step()) continue;
+  EXPECT_GE(host.saved_bytes, megabyte);
+  EXPECT_LE(host.saved_bytes, 10 * megabyte);
 }
 
 }  // namespace

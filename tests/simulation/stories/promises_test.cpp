@@ -1,0 +1,221 @@
+// Promises of the documents about times and choices, which no checker holds a random run to.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+constexpr std::uint32_t laps = 200;
+
+auto loader(const JobShape& shape) {
+  return [bytes = shape.ballast_bytes](const Block& block) {
+    return Tile{.loud = block.id().value, .ballast = std::vector<std::byte>(bytes)};
+  };
+}
+
+// A row of blocks that keep each other in step.
+DeclaredJob long_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load(loader(shape), Rereadable{});
+  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
+    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
+  };
+  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
+    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
+  };
+  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
+  job.repeat(laps, [&] { job.exchange<std::uint64_t>(links, send, receive); });
+  return {job.plan()};
+}
+
+Scenario one_block_each(std::size_t machines, Declare declare, Duration job_time) {
+  Scenario scenario{.seed = 1,
+                    .job = {.grid = {.blocks = static_cast<std::int64_t>(machines)}},
+                    .declare = std::move(declare),
+                    .job_time = job_time};
+  scenario.hardware.crews.assign(machines, 1);
+  scenario.settings.machines = machines;
+  return scenario;
+}
+
+// For a story that does its own harm: the checkers then excuse evictions, and set no time limit.
+constexpr Duration long_after = 2h;
+const Fault excuse{.kind = "clock-jump", .lasts = long_after};
+
+const Record& finish(sim::Run& run) {
+  const Outcome outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_LT(outcome.took, Time() + long_after);
+  return *run.world().ledger.record();
+}
+
+struct CommitGaps : Observer {
+  explicit CommitGaps(World& world) : world(world) { world.add_observer(*this); }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after))
+      gaps.push_back(world.now() - std::exchange(last, world.now()));
+  }
+
+  World& world;
+  Time last{};
+  std::vector<Duration> gaps;
+};
+
+std::vector<Duration> gaps_between_commits(double seconds_to_save, Duration job_time) {
+  Scenario scenario = one_block_each(3, long_job, job_time);
+  scenario.job.ballast_bytes = 10'000;
+  scenario.settings.save_bytes_per_second = 10'000 / seconds_to_save;
+  sim::Run run(scenario, false);
+  CommitGaps commits(run.world());
+  finish(run);
+  return commits.gaps;
+}
+
+TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
+  for (const int seconds_to_save : {1, 4}) {
+    const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 20min);
+    ASSERT_GE(gaps.size(), 3);
+    EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 50s);
+    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 15s);  // and two laps for the cut
+  }
+}
+
+TEST(Promise, AutoCommitsEveryTenMinutesWhateverItCosts) {
+  const std::vector<Duration> gaps = gaps_between_commits(1000, 1h);
+  ASSERT_GE(gaps.size(), 3);
+  EXPECT_LE(std::ranges::max(gaps), 10min + 40s);  // and two laps for the cut
+}
+
+DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load(loader(shape), Rereadable{});
+  job.repeat(laps, [&] { job.each([](Tile&) {}); });
+  return {job.plan()};
+}
+
+// For each commit, on average.
+std::uint64_t bytes_between_nodes(Declare declare, std::size_t state_bytes) {
+  Scenario scenario = one_block_each(3, std::move(declare), 2s);
+  scenario.hardware.weigh = true;
+  scenario.job.ballast_bytes = state_bytes;
+  scenario.settings.commit_every = 10;
+  sim::Run run(scenario, false);
+  const std::uint64_t commits = finish(run).tally.commits;
+  std::uint64_t bytes = 0;
+  for (Machine& machine : run.world().machines) bytes += machine.node()->traffic.bytes;
+  return bytes / commits;
+}
+
+TEST(Promise, StateThatHasNotChangedIsNotSentAgain) {
+  constexpr std::size_t state_bytes = 100'000;
+  EXPECT_GT(bytes_between_nodes(long_job, state_bytes), 3 * state_bytes);
+  EXPECT_LT(bytes_between_nodes(unchanging_job, state_bytes), state_bytes);
+}
+
+TEST(Promise, ThereIsNoBarrier) {
+  struct Spread : Observer {
+    void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
+      furthest = std::max(furthest, call.block.round().value);
+      widest = std::max(widest, furthest - call.block.round().value);
+    }
+    std::uint64_t furthest = 0;
+    std::uint64_t widest = 0;
+  } spread;
+
+  sim::Run run(one_block_each(16, long_job, 2s), false);
+  run.world().add_observer(spread);
+  EXPECT_EQ(finish(run).tally.recoveries, 0);
+  EXPECT_GT(spread.widest, 1);
+}
+
+// Once every connection is made, each machine's link holds what comes in for 9.9 s.
+TEST(Promise, AJobFinishesWithRoundTripsOfNearly20Seconds) {
+  Scenario scenario = one_block_each(4, long_job, 20s);
+  scenario.faults = {excuse};
+  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
+    scenario.settings.commit_every = scenario.seed % 2 * 10;
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    world.timeline.at(Time() + 3s, nullptr, [&] {
+      for (Machine& machine : world.machines) machine.queue = 9900ms;
+    });
+    const Record& record = finish(run);
+    ASSERT_TRUE(record.ending) << "seed " << scenario.seed;
+    EXPECT_EQ(record.ending->verdict, Verdict::done);
+    EXPECT_GT(record.view->count_alive(), 1) << "seed " << scenario.seed;
+  }
+}
+
+TEST(Promise, OfTwoHalvesTheCoordinatorsGoesOn) {
+  Scenario scenario = one_block_each(4, long_job, 20s);
+  scenario.faults = {excuse};
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    std::string first;
+    Action heal;
+    world.timeline.at(Time() + 3s, nullptr, [&] {
+      first = world.ledger.record()->view->coordinator.name;
+      heal = world.network.cut([](const Process& from, const Machine& to, const Process*) {
+        return from.machine.index / 2 != to.index / 2;
+      });
+    });
+    const View& view = *finish(run).view;
+    EXPECT_EQ(view.coordinator.name, first) << "seed " << scenario.seed;
+    EXPECT_EQ(view.count_alive(), 2);
+  }
+}
+
+// In the order of their names, so that a rack's copies are outside it.
+TEST(Promise, AMachinesCopiesGoToAFewMachinesFarFromIt) {
+  constexpr int machines = 32;
+  struct Partners : Observer {
+    void on_record(const Record* before, const Record& after) override {
+      if (!is_new_commit(before, after)) return;
+      for (const Part& part : after.commit->parts) {
+        for (const MachineId one : part.holders) {
+          for (const MachineId other : part.holders) {
+            if (one != other) of[one.value].insert(other.value);
+          }
+        }
+      }
+    }
+    std::map<int, std::set<int>> of;
+  } partners;
+
+  Scenario scenario = one_block_each(machines, exchange_and_merge, 1s);
+  scenario.job.grid.blocks = 8 * machines;
+  scenario.settings.commit_every = 1;
+  sim::Run run(scenario, false);
+  run.world().add_observer(partners);
+  finish(run);
+  ASSERT_EQ(partners.of.size(), machines);
+  for (const auto& [one, others] : partners.of) {
+    EXPECT_LE(others.size(), 8);
+    for (const int other : others) {
+      EXPECT_GE(std::min(std::abs(one - other), machines - std::abs(one - other)), machines / 8);
+    }
+  }
+}
+
+TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
+  Scenario scenario = one_block_each(3, long_job, 20s);
+  scenario.faults = {excuse};
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.at(Time() + 3s, nullptr, [&] {
+    for (Machine& machine : world.machines) {
+      machine.lose_power();
+      world.timeline.after(machine.index == 2 ? 8s : 1s, [&machine] { machine.boot(); });
+    }
+  });
+  world.timeline.at(Time() + 10s, nullptr,
+                    [&] { EXPECT_EQ(world.ledger.record()->tally.recoveries, 0); });
+  EXPECT_EQ(finish(run).tally.recoveries, 1);
+}
+
+}  // namespace
+}  // namespace bw::sim
