@@ -102,6 +102,7 @@ struct Ending {
   double read_seconds = 0;
   MergeTimes merge_times{};
   std::vector<Hash> pieces{};  // manifests of a gathered list; each holder of `result` has them all
+  Round round{};               // if done: the last
 };
 
 // A worker process that died inside a callback.

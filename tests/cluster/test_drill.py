@@ -67,6 +67,14 @@ def test_death_in_round_3_of_a_merge_of_4_rounds(jobs, fault):
     assert outcome["recoveries"] >= 1 and outcome["blocks_moved"] >= 256 // 4
 
 
+@pytest.mark.parametrize("ledger", ["dir", "etcd"])
+def test_a_job_that_is_done_shows_its_last_round(jobs, ledger):
+    job = jobs.start("drill", SHORT_LOAD, SHORT_LAYOUT, "--ledger", ledger)
+    job.outcome()
+    last = SHORT_ROUNDS + 1  # the way back from the last merge
+    assert job.status()["round"] == last and f"done, round {last}," in job.stderr
+
+
 def test_states_and_letters_of_several_segments_are_copied_and_restored(jobs):
     load = "--blocks 1,1,3 --rounds 3 --state-bytes 20000000 --ghost-bytes 10000000"
     job = jobs.start("drill", load, "--machines 3 --processes 1 --commit every --kill m1@3")

@@ -49,9 +49,13 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
   if (holders.size() > 2) holders.resize(2);
   result.holders = std::move(holders);
   Record next = record();
-  next.ending =
-      Ending{Verdict::done,    "", std::move(result), total->read_seconds, total->merge_times,
-             std::move(pieces)};
+  next.ending = Ending{Verdict::done,
+                       "",
+                       std::move(result),
+                       total->read_seconds,
+                       total->merge_times,
+                       std::move(pieces),
+                       total->slowest.value_or(Round())};
   return next;
 }
 

@@ -89,6 +89,7 @@ Status status_of(const LedgerReading& reading) {
     status.state = record.ending->verdict == Verdict::done ? JobState::done : JobState::failed;
     status.progress = status.state == JobState::done ? 1 : 0;
     status.reason = record.ending->reason;
+    status.round = std::max(status.round, record.ending->round);  // the last pulse lags
   }
   if (reading.pulse) add_pulse(status, *reading.pulse, record);
   return status;

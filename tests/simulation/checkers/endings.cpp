@@ -16,6 +16,9 @@ class Endings : public Checker {
       expect(to_bytes(before->ending) == to_bytes(after.ending), "the ending was changed");
     } else if (after.ending) {
       judge(*after.ending);
+      expect(after.ending->verdict != Verdict::done || !after.commit ||
+                 after.ending->round >= after.commit->round,
+             "the job ends before its last commit");
     }
   }
 
