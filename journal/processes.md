@@ -40,3 +40,8 @@ in each round in turn.
 allocator around a fork, but the address sanitizer of GCC 12 does not: about 2% of sanitized jobs hung, with a worker
 waiting for a lock that a thread of its parent had held. Waiting for those threads to sleep before forking only narrowed
 the race. The sanitized tree is now built with Clang 19, whose runtime does lock around a fork.
+
+**Files that the program has open.** Workers keep them, since callbacks may use them, and forked processes share a file's
+offset. A reviewer saw that only Python jobs were guarded against this. In a C++ job of 6 workers that sought and then read,
+4,067 of 6,464 reads gave wrong bytes, with no error (one run). Each worker now opens every read-only file again under the same
+descriptor. A file that is open for writing too is still shared: that is what a log needs.
