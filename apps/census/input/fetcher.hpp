@@ -2,6 +2,7 @@
 
 #include <blockwork/block.hpp>
 #include <map>
+#include <optional>
 
 #include "census/input/source.hpp"
 
@@ -13,14 +14,19 @@ class Fetcher {
  public:
   Fetcher(Source& source, const bw::Decomposition& decomposition);
 
-  // For bw::PlacementHints: how many consecutive blocks are best kept on one worker.
-  std::uint32_t stripe() const { return sharers_ > 1 ? sharers_ : 0; }
+  // For bw::PlacementHints. Workers inflate the same chunks wherever their runs of blocks meet, so
+  // a cut through chunks asks for one run on each.
+  std::uint32_t stripe() const { return split_axis_ ? decomposition_.block_count() : 0; }
 
   std::vector<Velocities> fetch(const bw::Block& block);
 
  private:
+  // How many blocks, from this one on, are best fetched together.
+  std::uint32_t sharers(const bw::Block& block) const;
+
   Source& source_;
-  std::uint32_t sharers_ = 1;
+  const bw::Decomposition& decomposition_;
+  std::optional<Axis> split_axis_;  // the slowest along which a cut splits a grain
   std::map<bw::BlockId, std::vector<Velocities>> ahead_;
 };
 
