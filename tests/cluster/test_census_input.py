@@ -6,7 +6,7 @@ import netCDF4
 import numpy as np
 import pytest
 from harness import blockwork
-from oceans import swirls
+from oceans import census, check, swirls
 
 pytestmark = pytest.mark.sanitized
 
@@ -121,9 +121,37 @@ def assign(name, index, value):
     return lambda file: file[name].__setitem__(index, value)
 
 
+def add_latitudes(file):
+    """As MOM does: the axes are only nominal, and the velocities name their true positions."""
+    latitudes = file.createVariable("geolat", "f4", ("y", "x"))
+    latitudes.units = "degrees_N"
+    latitudes[:] = file["y"][:][:, None]
+    file["u"].coordinates = "time geolon geolat"
+    return latitudes
+
+
+def make_tripolar(file):
+    add_latitudes(file)[-1] += np.linspace(0, 20, len(file["x"]))
+
+
+def put_depth_first(file):
+    for name in "uv":
+        file.renameVariable(name, f"old_{name}")
+        file.createVariable(name, "f4", ("depth", "time", "y", "x"))
+
+
+def test_latitudes_that_agree_with_the_axis_are_no_reason_to_refuse(jobs):
+    path = swirls(SHAPE).write(jobs.folder / "regular.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        add_latitudes(file)[0, :3] = np.ma.masked  # a tile of land, which the model left out
+    check(census(jobs, path), path)
+
+
 @pytest.mark.parametrize("spoil, says", [
     (stagger, "staggered"),
     (bend, "curvilinear"),
+    (make_tripolar, "curvilinear"),
+    (put_depth_first, "time comes second"),
     (transpose, "swap them"),
     (lambda file: file.renameVariable("depth", "level"), "'depth' has no 1-D coordinate"),
     (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
