@@ -80,6 +80,31 @@ Those blocks also took half a second for one callback, in which their worker nei
 for over a third of the run. A block of many snapshots now takes them in batches of 4 million cells. Only the first batch
 counts in `read_seconds`.
 
+## We kept those logs, after a second look
+The logs hold the ghosts that crossed machines: 8 bytes for each pass and each cell along a border. No choice of layer changes that.
+We tried what could bound them on a quarter of desk size (1.07 GB, which is allowed about 2.1 GB), with `--smooth 292` and 8 machines
+of 1 worker. These are single runs on a **busy shared host**; `--commit 54` cuts between batches, where the state is least.
+
+| cut | option | s | processor, s | peak MB | written, MB |
+| --- | --- | --- | --- | --- | --- |
+| 1,1,8,8 | | 11.0 | 25.7 | 6,033 | 3 |
+| | the same, when the host's noise drew a move and its commit | 14.4, 19.7 | 26.9, 28.3 | 4,765, 4,343 | 506, 338 |
+| | `--replay-log 256`, so a late death rolls back | 6.6 | 23.8 | 2,645 | 3 |
+| | `--commit 54` | 12.9, 19.0, 26.2 | 28.7, 29.7, 28.9 | 2,398, 2,377, 2,198 | 1,500 |
+| | `--commit 18` | 36.8 | 34.8 | 1,685 | 4,485 |
+| 4,2,8,8 | | 3.7, 5.7 | 17.2, 16.6 | 596 | 3 |
+| default | | 3.9 | 16.1 | 597 | 3 |
+
+We also ran `auto` and `--commit 54` at the same moment, three times, on 4 machines with moves turned off. The host gave each job under
+one core, so the disk kept up and `auto` committed too. Medians: 28.7 s, 21.6 processor seconds and 2,152 MB against 27.0, 23.0 and 1,229.
+
+- **Committing when the log fills** would work, and is cheap where the disk keeps up. But five commits wrote more than the input, since
+  each copies all candidates so far. That is far beyond the 2% that `auto` may spend, and every run would pay for it.
+- **A fixed limit** makes a late death cost most of the run again, and that is the number that matters.
+- **Smoothing whole slices on other blocks** would remove the traffic. It is the default cut in disguise, and a third way to find candidates.
+
+So the logs still use memory that is spare, and are dropped when it is not. The cure is the cut, as [cluster.md](../docs/cluster.md#cutting-the-census) now says.
+
 ## Land made the load uneven
 With one snapshot, the busiest machine had twice the work of the idlest, and a replay was shared out by count. The census
 now gives weights (0700967), from up to 128 rows of the first snapshot. For a deflated file it uses the chunks' sizes, and

@@ -77,3 +77,42 @@ What we could mend was the uneven load: see [census-death](census-death.md). The
 - **A cold cache** costs what the disk takes: 2.6 s for desk size against 0.6, at about 2 GB/s.
 - **One snapshot of 2.8 million eddies** (the noisy file, unsmoothed) took 3.3 s, of which 1.5 went to the one block
   that joins a snapshot's eddies.
+
+## A trial from outside
+A reviewer who had not read the code ran about 2,300 more random cases against the reference: files as above, cuts down to
+one cell, 1 to 5 machines, and in two cases of five a kill or a stop. No catalog was wrong. Fifteen differed, each with an int64
+variable and NetCDF's default fill: the reference rounds that fill through float64 and then misses it, while we follow the
+definition. With that one line mended they agreed. Of 41 odd files made by hand, two kinds gave a catalog that they should not have:
+
+| found | now |
+| --- | --- |
+| A tripolar or rotated grid whose 1-D axes are only nominal degrees, as MOM writes them | refused, if u's `coordinates` name a 2-D latitude that varies along the first or last row |
+| Axes in the order (depth, time, y, x) | refused, if only the second says that it is time |
+
+Without such a latitude in the file, a curvilinear grid is still taken at its word.
+
+## Chunks that one worker inflated twice
+A worker fetched as many blocks together as one chunk is long, and placement dealt out stripes of that many. That suits a cut that
+lines up with the chunks, but the library's default chunks (342 x 683, say) line up with none. Stripes also began at a machine's first
+block and fetches at block 0, so on three machines most stripes held parts of two snapshots. Now a fetch goes on to the next cut that
+falls between chunks, or for 8 chunks, and each worker gets one run. Counted on two workers at desk size, chunks of 1,3,342,683 with
+cut 16,1,8,8 were inflated 1.77 times each, and now once.
+
+Below are medians of three runs in turn, on a **busy shared host** whose wall times mean little, for 8 x 8 x 1024 x 2048 cells and
+`--smooth 8`. Memory is the peak sum of resident sizes. Each file's catalogs were the same to the byte.
+
+| chunks | cut | machines x workers | before: s, processor s, MB | now |
+| --- | --- | --- | --- | --- |
+| 1,3,342,683 | 8,1,8,8 | 4 x 2 | 1.28, 5.7, 1,066 | 1.00, 3.7, 1,476 |
+| the same | the same | 1 x 2 | 2.74, 4.3, 414 | 1.88, 3.1, 550 |
+| the same | default | 4 x 2 | 1.05, 3.2, 832 | 1.18, 3.3, 830 |
+| the same | 1,1,8,8 | 1 x 8 | 2.61, 7.6, 1,597 | 2.55, 7.3, 1,594 |
+| a slice, packed | 8,1,8,8 | 3 x 2 | 1.35, 2.8, 648 | 1.27, 2.5, 701 |
+| the same | the same | 4 x 2 | 0.97, 2.3, 864 | 0.97, 2.2, 864 |
+
+The price is memory, as more is fetched at once: at most a worker's own share of the input.
+
+**Left alone:** the fourth row, where several workers need the same chunk. With a chunk for each snapshot and cut 1,8,3,7, all 8 workers
+inflate everything: 17.9 processor seconds against 4.4 for the default cut. We built neither cure. Sending the cells is slower than
+inflating them on a real network, and would put the input into the replay logs. A cache that a machine's workers share needs shared
+memory and waiting inside a callback, which the public API does not have. The default cut splits no chunk.
