@@ -60,6 +60,7 @@ only the last was built.
 Forked processes share the offset of an open file, so readers that seek and then read would get each
 other's bytes, and no error. Clearing xarray's cache of files would mend xarray alone. Instead each
 worker opens every read-only file again under the same descriptor, which serves any library.
+C++ jobs had the same trouble, so the runtime now does this for both (`unshare_file_offsets`).
 
 BLAS is limited to one thread in the launcher, and the workers inherit that. The limit was first lifted
 right after the forks. The job then used 1 to 2 s more processor time than wall time, probably from

@@ -44,6 +44,10 @@ the public steps: four exchanges, then an ordinary merge of "was anyone woken". 
 barrier in every fifth round and up to three empty rounds at the end. Blocks that received nothing
 are not called in either design.
 
+The four exchanges were at first an inner loop, so callbacks saw the iterations 0, 1, 2, 3 over and over,
+which a reviewer noticed. Now there is one loop, and the merge is under a condition. A counter in each
+block's state would also have served, but then every commit would send the sleeping blocks again.
+
 ## Agreeing on an `auto` schedule
 
 The number of rounds in a merge depends on its schedule (its group sizes), and the schedule on
