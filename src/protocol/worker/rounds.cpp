@@ -9,6 +9,23 @@
 #include "protocol/worker.hpp"
 
 namespace bw {
+namespace {
+
+// A failure's reason goes into reports and the ledger's record, which must stay small. A traceback
+// says most at its end.
+std::string abridged(std::string_view text) {
+  constexpr std::size_t bytes_at_each_end = 8 << 10;
+  if (text.size() <= 2 * bytes_at_each_end) return std::string(text);
+  const auto start_of_character = [&](std::size_t at) {  // in UTF-8
+    for (int left = 3; left > 0 && (text[at] & 0xC0) == 0x80; --left) --at;
+    return at;
+  };
+  const std::string_view head = text.substr(0, start_of_character(bytes_at_each_end));
+  return fmt::format("{} [...] {}", head,
+                     text.substr(start_of_character(text.size() - bytes_at_each_end)));
+}
+
+}  // namespace
 
 using Phase = Resident::Phase;
 
@@ -35,10 +52,11 @@ void Worker::guard(BlockId block, Round round, const std::function<void()>& call
   const auto fail = [&](Verdict verdict, std::string_view why) {
     const Resident* resident = residents_.find(block);
     if (resident != nullptr) round = resident->loaded() ? resident->round : resident->round - 1;
-    journey_->failure = {verdict, verdict == Verdict::bad_input
-                                      ? std::string(why)
-                                      : fmt::format("block {} failed in round {}: {}", block.value,
-                                                    round.value, why)};
+    const std::string place =
+        verdict == Verdict::bad_input
+            ? ""
+            : fmt::format("block {} failed in round {}: ", block.value, round.value);
+    journey_->failure = {verdict, place + abridged(why)};
   };
   host_.enter_callback(block, round);
   try {

@@ -78,5 +78,32 @@ TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   EXPECT_LE(host.saved_bytes, 10 * megabyte);
 }
 
+// The reason goes into the ledger's record. If that outgrows what etcd takes, the job never ends.
+TEST(Story, AFailureThatSaysTooMuchKeepsItsBeginningAndItsEnd) {
+  Job<int> job(RunOptions{}, Grid{.blocks = 1});
+  job.load([](const Block&) { return 0; }, Rereadable{});
+  job.each([](int&) {
+    std::string text = "first";
+    while (text.size() < 2 << 20) text += "€";
+    throw std::runtime_error(text + "last");
+  });
+  const Life life(1);
+  const auto view = std::make_shared<View>();
+  view->epoch = Epoch(2);
+  view->members.emplace_back().crew = {life, {1}, {1}};
+  view->placement.runs = {{{BlockId(0), BlockId(1)}, WorkerId(), view->epoch}};
+
+  Listener host;
+  Worker worker(job.plan(), Settings(), life, 0, host);
+  worker.on_node_message(Orders{view, Generation(2)});
+  worker.step();
+  worker.flush();
+  const std::string reason = host.progress.failure.value().reason;
+  ASSERT_LT(reason.size(), 64 << 10);
+  EXPECT_TRUE(reason.starts_with("block 0 failed in round 1: first€"));
+  EXPECT_TRUE(reason.ends_with("€last"));
+  EXPECT_NE(reason.find("€ [...] €"), std::string::npos) << "it is cut inside a character";
+}
+
 }  // namespace
 }  // namespace bw
