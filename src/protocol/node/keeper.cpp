@@ -14,6 +14,7 @@ void Keeper::on_record(const Record& record) {
   const bool is_new_generation = record.generation != record_.generation;
   const bool is_rollback = record_.view && record_.view->rolled_back != record.view->rolled_back;
   record_ = record;
+  list_parts();
   if (!is_new_generation) return;
   loose_.clear();
   spoiled_ = false;
@@ -36,15 +37,22 @@ void Keeper::on_record(const Record& record) {
   admitted_ = admitted_ || (self && record.view->member(*self).node.boot == context_.self.boot);
 }
 
+void Keeper::list_parts() {
+  listed_.clear();
+  const std::optional<MachineId> self = record_.view->find(context_.self.name);
+  if (self && record_.commit) {
+    for (const Part& part : record_.commit->parts) {
+      if (std::ranges::count(part.holders, *self) > 0) listed_.insert(part.manifest);
+    }
+  }
+  std::erase_if(gaps_, [&](const auto& entry) { return !listed_.contains(entry.first); });
+}
+
 // Whatever an earlier process left on this disk is worth something only if the commit names it.
 void Keeper::look_for_copies() {
-  listed_.clear();
   if (!record_.commit) return;
-  const std::optional<MachineId> self = record_.view->find(context_.self.name);
   for (const Part& part : record_.commit->parts) {
-    const bool listed = self && std::ranges::count(part.holders, *self) > 0;
-    if (listed) listed_.push_back(part.manifest);
-    if ((listed || !admitted_) && !holdings_.contains(part.manifest)) {
+    if ((listed_.contains(part.manifest) || !admitted_) && !holdings_.contains(part.manifest)) {
       begin(part.manifest, Holding::Origin::found);
     }
   }
@@ -52,10 +60,26 @@ void Keeper::look_for_copies() {
 
 void Keeper::put(Hash hash, Bytes blob, std::function<void()> done) {
   loose_.push_back(hash);
-  store_.put(hash, std::move(blob), [this, done = std::move(done)](bool ok) {
-    if (!ok) on_write_failed();
+  write(hash, std::move(blob), std::move(done));
+}
+
+void Keeper::write(Hash hash, Bytes blob, std::function<void()> done) {
+  store_.put(hash, std::move(blob), [this, hash, done = std::move(done)](bool ok) {
+    ok ? fill_gaps(hash) : on_write_failed();
     done();
   });
+}
+
+// A state that has not changed is the same blob, so a later cut can make a damaged copy whole. An
+// errand for that copy may still be asking for the blob, of machines that lack it too.
+void Keeper::fill_gaps(Hash blob) {
+  for (auto& [manifest, gap] : gaps_) {
+    if (gap.erase(blob) == 0 || !gap.empty()) continue;
+    const auto holding = holdings_.find(manifest);
+    if (holding == holdings_.end() || holding->second.fetching > 0) {
+      begin(manifest, Holding::Origin::found);
+    }
+  }
 }
 
 Hash Keeper::hold_own(const Manifest& manifest) {
@@ -67,7 +91,6 @@ Hash Keeper::hold_own(const Manifest& manifest) {
   } else {
     put(hash, blob, [] {});
     begin(hash, Holding::Origin::own).manifest = manifest;
-    look_for_copies();  // a state that has not changed may have replaced a damaged blob
   }
   return hash;
 }
@@ -130,7 +153,6 @@ void Keeper::sync(Hash manifest) {
         // One that failed since the check may have taken these blobs with it.
         if (failed_syncs_ != failures) return check(manifest);
         holding.held = true;
-        if (holding.origin == Holding::Origin::errand) look_for_copies();  // as in hold_own
         changed_();
       });
   store_.sync([this, on_synced](bool ok) {
@@ -142,8 +164,9 @@ void Keeper::sync(Hash manifest) {
 
 void Keeper::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
   Holding& holding = holdings_.at(manifest);
-  if (!holding.transfer) return give_up(manifest);
   const std::set<Hash> wanted(lacking.begin(), lacking.end());
+  if (listed_.contains(manifest)) gaps_[manifest] = wanted;
+  if (!holding.transfer) return give_up(manifest);
   holding.fetching = wanted.size();
   if (wanted.contains(manifest)) holding.transfer->want(manifest, 0);
   for (const ManifestEntry& entry : holding.manifest.value_or(Manifest())) {
@@ -153,7 +176,7 @@ void Keeper::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
 }
 
 void Keeper::on_fetched(Hash manifest, Hash hash, Bytes blob, const std::function<void()>& done) {
-  store_.put(hash, std::move(blob), [this, done](bool ok) { ok ? done() : on_write_failed(); });
+  write(hash, std::move(blob), done);
   if (--holdings_.at(manifest).fetching == 0) read_manifest(manifest);
 }
 
@@ -198,7 +221,10 @@ void Keeper::distrust(Hash blob) {
       damaged.push_back(manifest);
     }
   }
-  for (const Hash manifest : damaged) give_up(manifest);
+  for (const Hash manifest : damaged) {
+    if (listed_.contains(manifest)) gaps_[manifest] = {blob};
+    give_up(manifest);
+  }
 }
 
 void Keeper::for_each_transfer(const std::function<void(Transfer&)>& visit) {

@@ -51,7 +51,10 @@ class Keeper {
     Lifeline lifeline;
   };
 
+  void list_parts();
   void look_for_copies();
+  void write(Hash hash, Bytes blob, std::function<void()> done);
+  void fill_gaps(Hash blob);
   Holding& begin(Hash manifest, Holding::Origin origin);
   void read_manifest(Hash manifest);
   void check(Hash manifest);
@@ -69,9 +72,10 @@ class Keeper {
   WatchedStore store_;
   std::function<void()> changed_;
   Record record_;
-  std::map<Hash, Holding> holdings_;  // by manifest
-  std::vector<Hash> listed_;          // the commit's parts that name this machine as a holder
-  std::vector<Hash> loose_;           // put in this generation
+  std::map<Hash, Holding> holdings_;     // by manifest
+  std::set<Hash> listed_;                // the commit's parts that name this machine as a holder
+  std::map<Hash, std::set<Hash>> gaps_;  // the blobs that such a part is known to lack
+  std::vector<Hash> loose_;              // put in this generation
   // The ledger has admitted this process. Until then, a commit that counts on what an earlier
   // process stored here may still land, so nothing is deleted and every part is looked for.
   bool admitted_ = false;

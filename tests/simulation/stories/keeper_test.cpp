@@ -1,0 +1,159 @@
+// Stories that need only one machine's keeper. Its copy of the commit lacks a state. A block that
+// has not changed is saved as the same blob, so a later cut brings that state back.
+
+#include "protocol/node/keeper.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace bw {
+namespace {
+
+using Blobs = std::map<Hash, Bytes>;
+
+// A disk that never fails, and other nodes that give what is in `elsewhere`. Nothing answers until
+// the test runs `pending`.
+struct Surroundings : NodeHost, Store {
+  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
+    pending.emplace_back([=, this] {
+      disk.emplace(hash, blob);
+      done(true);
+    });
+  }
+  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+    pending.emplace_back([=, this] { done(find(disk, hash)); });
+  }
+  void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
+    pending.emplace_back([=, this]() mutable {
+      std::erase_if(hashes, [&](Hash hash) { return disk.contains(hash); });
+      done(hashes);
+    });
+  }
+  void sync(std::function<void(bool)> done) override {
+    pending.emplace_back([=] { done(true); });
+  }
+  void keep_only(std::vector<Hash> /*hashes*/) override {}
+
+  void send(const Address& /*node*/, Lane /*lane*/, NodeMessage message) override {
+    for (const Hash hash : std::get<BlobsWanted>(message).hashes) {
+      pending.emplace_back([=, this] { on_blob({hash, find(elsewhere, hash)}); });
+    }
+  }
+  Store& store() override { return *this; }
+  Time now() override { return {}; }
+  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+
+  // A keeper has no use for the rest.
+  std::uint64_t random() override { std::abort(); }
+  Ledger& ledger() override { std::abort(); }
+  Crowding take_measured_crowding() override { std::abort(); }
+  void allow_for(Crowding /*crowding*/) override { std::abort(); }
+  Crew start_workers(Life /*life*/) override { std::abort(); }
+  void tell_worker(std::uint16_t /*slot*/, ToWorker /*message*/) override { std::abort(); }
+  void ended(const Record& /*record*/) override { std::abort(); }
+  void refuse(Failure /*why*/) override { std::abort(); }
+
+  static std::optional<Bytes> find(const Blobs& blobs, Hash hash) {
+    return blobs.contains(hash) ? std::optional(blobs.at(hash)) : std::nullopt;
+  }
+
+  Blobs disk;
+  Blobs elsewhere;
+  std::deque<std::function<void()>> pending;
+  std::function<void(const BlobGiven&)> on_blob;
+};
+
+// Of blocks 0, 1 and so on.
+Manifest manifest_of(const std::vector<Bytes>& states) {
+  Manifest manifest;
+  for (const Bytes& state : states) {
+    manifest.push_back({BlockId(manifest.size()), hash_of(state), state.size()});
+  }
+  return manifest;
+}
+
+// Returns the part's manifest.
+Hash add_part(Blobs& blobs, const std::vector<Bytes>& states) {
+  for (const Bytes& state : states) blobs.emplace(hash_of(state), state);
+  const Bytes manifest = to_bytes(manifest_of(states));
+  return blobs.emplace(hash_of(manifest), manifest).first->first;
+}
+
+class DamagedCopy : public testing::Test {
+ protected:
+  DamagedCopy() {
+    host.on_blob = [this](const BlobGiven& given) {
+      keeper.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+    };
+    host.disk.erase(hash_of(unchanged));
+    const auto view = std::make_shared<View>();
+    view->members.push_back({context.self});
+    Record record{.generation = Generation(2), .view = view};
+    record.commit = std::make_shared<Commit>(
+        Commit{.parts = {{committed, {{BlockId(0), BlockId(2)}}, {MachineId(0)}}}});
+    keeper.on_record(record);
+  }
+
+  void answer_one() {
+    const std::function<void()> answer = std::move(host.pending.front());
+    host.pending.pop_front();
+    answer();
+  }
+
+  bool is_held_in_the_end() {
+    while (!host.pending.empty()) answer_one();
+    return keeper.holds().contains(committed);
+  }
+
+  void save_later_cut() {
+    for (const Bytes& state : later) keeper.put(hash_of(state), state, [] {});
+    keeper.hold_own(manifest_of(later));
+  }
+
+  const Bytes unchanged = to_bytes(1);
+  const std::vector<Bytes> later{unchanged, to_bytes(3)};
+  const Address other{"m1"};
+  const detail::Plan plan{Grid{.blocks = 2}};
+  Surroundings host;
+  const Hash committed = add_part(host.disk, {unchanged, to_bytes(2)});
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  Keeper keeper{context, [] {}};
+};
+
+TEST_F(DamagedCopy, IsMendedByACutThatItsOwnWorkersSave) {
+  ASSERT_FALSE(is_held_in_the_end());
+  save_later_cut();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsFetched) {
+  ASSERT_FALSE(is_held_in_the_end());
+  keeper.on_errands({{add_part(host.elsewhere, later), {other}}});
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsSavedWhileItIsBeingChecked) {
+  answer_one();  // its manifest
+  save_later_cut();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsOnlyPartlyFetched) {
+  ASSERT_FALSE(is_held_in_the_end());
+  keeper.on_errands({{add_part(host.elsewhere, later), {other}}});
+  host.elsewhere.erase(hash_of(later.back()));
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+// As when the other holder has come back with an empty disk.
+TEST_F(DamagedCopy, IsMendedWhileAnErrandAsksForItInVain) {
+  ASSERT_FALSE(is_held_in_the_end());
+  keeper.on_errands({{committed, {other}}});
+  ASSERT_FALSE(is_held_in_the_end());
+  save_later_cut();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+}  // namespace
+}  // namespace bw
