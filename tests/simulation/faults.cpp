@@ -72,6 +72,15 @@ void Faults::on_letter(const Letter& letter, Machine& to) {
   if (armed_ && plan_[next_].round == letter.round) triggered(&to);
 }
 
+// The trigger "call:again" is a callback of a block that had been further, before a recovery.
+void Faults::on_call(const WorkerProcess& worker, const Call& call) {
+  Round& furthest = furthest_[call.block.id()];
+  furthest = std::max(furthest, call.block.round());
+  if (armed_ && plan_[next_].trigger == "call:again" && call.block.round() < furthest) {
+    triggered(&worker.machine);
+  }
+}
+
 void Faults::triggered(Machine* actor) {
   if (matches_++ < plan_[next_].skip) return;
   armed_ = false;

@@ -55,6 +55,7 @@ class Faults : public Observer {
  private:
   void on_event(std::string_view event, Machine* machine) override;
   void on_letter(const Letter& letter, Machine& to) override;
+  void on_call(const WorkerProcess& worker, const Call& call) override;
   void arm();
   void triggered(Machine* actor);
   void strike(Machine* actor);
@@ -72,6 +73,7 @@ class Faults : public Observer {
   std::vector<Action> repairs_;
   std::vector<std::string> struck_;
   std::set<std::size_t> victims_;
+  std::map<BlockId, Round> furthest_;
 };
 
 }  // namespace bw::sim

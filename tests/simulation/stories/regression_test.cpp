@@ -164,6 +164,9 @@ TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
 Scenario as_first_found(std::uint64_t seed) {
   Scenario scenario = draw_scenario(seed, /*may_gather=*/false);
   scenario.settings.slow_round = Duration::max();
+  for (Fault& fault : scenario.faults) {
+    if (fault.trigger == "call:again") fault.trigger.reset();
+  }
   return scenario;
 }
 
