@@ -39,6 +39,11 @@ inline MergeKind kind_of(const detail::Merge& merge) {
   return merge.scan ? MergeKind::scan : MergeKind::plain;
 }
 
+// The result of the last step stays with the root, since no callback is left to read it.
+inline bool is_handed_back(const detail::Plan& plan, const detail::Merge& merge) {
+  return &merge != std::get_if<detail::Merge>(&plan.steps.back());
+}
+
 struct MergeFacts {
   MergeKind kind = MergeKind::plain;
   MergeSample sample;

@@ -6,7 +6,8 @@
 
 namespace bw {
 
-// The same on every machine of a job.
+// Taken to be the same on every machine of a job, though only the fingerprint is compared. A
+// machine with another `commit_every` can hold the job up until the coordinator's next cut.
 struct Settings {
   Hash fingerprint;
   std::uint32_t machines = 1;      // how many to wait for before starting

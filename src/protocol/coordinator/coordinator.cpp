@@ -28,7 +28,7 @@ Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, Deposed depos
 
 void Coordinator::on_record(const Record& before) {
   // A record that was read from the ledger has new pointers even to what has not changed. Taking
-  // its commit for a new one only makes an update larger.
+  // its commit for a new one does no harm.
   if (!before.view || before.view->epoch != view().epoch) view_version_ = record().version;
   if (before.commit != record().commit) commit_version_ = record().version;
   if (before.generation != record().generation) {

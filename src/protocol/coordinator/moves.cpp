@@ -13,8 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Equal work can cost this much more on one worker than on the average, as when two share a core
-// for a while. A greater gap counts only once it has lasted, since the first laps touch fresh
-// pages.
+// for a while. A greater gap counts only once it has lasted, since first laps touch fresh pages.
 constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
 constexpr Duration lasting = 2s;

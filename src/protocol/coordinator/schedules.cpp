@@ -13,7 +13,7 @@ MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
   return {.kind = kind_of(merge),
           .sample = sample,
           .result_bytes = merge.array ? merge.array->result_bytes : std::nullopt,
-          .hands_back = &merge != std::get_if<detail::Merge>(&plan.steps.back())};
+          .hands_back = is_handed_back(plan, merge)};
 }
 
 }  // namespace

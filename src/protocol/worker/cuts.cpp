@@ -102,8 +102,8 @@ void Worker::forget_through(Round round) {
   if (journey_->itinerary) journey_->itinerary->forget_before(round + 1);
 }
 
-// Gives up the replay log if it has outgrown its budget. Without one, only the rounds that blocks
-// here are still in need be remembered.
+// Gives up the replay log if it has outgrown its budget. Without a log, it forgets the rounds that
+// every block here has passed.
 void Worker::trim_history() {
   if (!journey_->itinerary) return;
   ReplayLog& log = journey_->log;

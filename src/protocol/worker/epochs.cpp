@@ -39,8 +39,7 @@ void Worker::on_orders(Orders orders) {
   if (is_new_generation) begin_generation();
   if (!has_answered) {
     limit_ = find_limit();
-    // Nobody passes the cut before all have answered, so a log begun now will cover what follows
-    // it.
+    // Nobody passes the cut before all have answered, so a log begun now covers what follows it.
     if (journey_ && cut_.stage == Cut::Stage::asking) journey_->log.resume();
   }
   residents_.wake_parked();

@@ -143,7 +143,7 @@ void Itinerary::classify(Leg& leg) {
     leg.ends_step = leg.merge == nullptr && cursor.level + 1 == rounds->size();
   } else {
     leg.ends_step = true;
-    leg.kind = cursor.step + 1 == plan_.steps.size() ? Leg::Kind::end : Leg::Kind::hand_back;
+    leg.kind = is_handed_back(plan_, *leg.merge) ? Leg::Kind::hand_back : Leg::Kind::end;
   }
 }
 

@@ -17,8 +17,7 @@ constexpr std::uint64_t least_ordered_bytes = 16 << 10;
 // The first round of the merge that the block is in.
 Round opening_of(const Resident& block, const Leg& leg) { return block.round - leg.cursor.level; }
 
-// Folds two values, leaving them as they are, to see how long that takes and how large it comes
-// out.
+// Measures the time and the growth of folding two values, and leaves them as they are.
 void try_fold(const detail::Merge& merge, const Bytes& earlier, const Bytes& later, Host& host,
               MergeSample& sample) {
   std::size_t combined = 0;

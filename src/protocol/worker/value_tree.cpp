@@ -26,8 +26,7 @@ void ValueTree::on_epoch(const Placement& placement, WorkerId self, BlockId root
   for (const Round round : unconfirmed_) need({round, fan_out_to_confirm});
 }
 
-// A relay's parent is always an earlier relay, so even workers that differ about the fan-out form a
-// tree.
+// A relay's parent is an earlier relay, so even workers that differ about the fan-out form a tree.
 std::optional<WorkerId> ValueTree::parent(std::uint32_t fan_out) const {
   if (self_ != relays_.at(own_relay_)) return relays_[own_relay_];
   if (own_relay_ == 0) return std::nullopt;
