@@ -107,3 +107,20 @@ counted only time awake. It now counts all time, and a result with one copy wait
 **And one in the next million (135200), where the checker was wrong.** A result with one copy was proposed while the other
 disk really was full, and that swap landed 5.7 s late, when it no longer was. The checker now judges the whole excuse when
 the swap is sent. Our first change moved only one comparison there, and a reviewer showed that this excused more than before.
+
+## Found by reading
+**A damaged copy that had become whole again was still overlooked.** A block that has not changed is saved as the same blob, so a later cut
+can mend the commit's copy. Since seed 167108, a machine looked again after saving its own part or fetching another's. No seed in 400,000 needed
+the second, so `stories/keeper_test.cpp` drives one keeper by hand. It is needed, and three more orders of events defeated both: the copy is still being checked
+as the cut is saved; an errand is asking for the blob, of a holder that lacks it too; or the later part is only partly fetched.
+
+| option | outcome |
+| --- | --- |
+| look again once the later part is synced, and restart such an errand | seed 167108 failed: there the later part is damaged too, and is never synced |
+| **remember which blobs a copy lacks, and look again when the last has been written** | chosen: one rule, however the blobs come |
+
+**A failure that said too much never ended the job.** What a callback throws goes into the record. With 12 MB of it, a job on etcd was still
+"running" after 15 s, since the record was too large to swap. Now 8 KiB are kept from each end. The simulator's ledger takes any size.
+
+**One trigger in nine never fired.** No event was called `call:again`, so the faults that were meant for a block's second run struck when their
+wait was over. It fires now, except in the stories that are pinned to older seeds.
