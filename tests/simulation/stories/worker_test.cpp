@@ -58,16 +58,21 @@ TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
   EXPECT_EQ(host.progress.limit, Round(5));
 }
 
+std::shared_ptr<View> view_of_one_worker(Life life, std::uint32_t blocks) {
+  auto view = std::make_shared<View>();
+  view->epoch = Epoch(1);
+  view->members.emplace_back().crew = {life, {1}, {1}};
+  view->placement.runs = {{{BlockId(0), BlockId(blocks)}, {MachineId(0), 0}, view->epoch}};
+  return view;
+}
+
 TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   constexpr std::size_t megabyte = 1 << 20;
   Job<std::string> job(RunOptions{}, Grid{.blocks = 32});
   job.load([](const Block&) { return std::string(megabyte, 'x'); }, Rereadable{});
   job.repeat(10, [] {});
   const Life life(1);
-  const auto view = std::make_shared<View>();
-  view->epoch = Epoch(1);
-  view->members.emplace_back().crew = {life, {1}, {1}};
-  view->placement.runs = {{{BlockId(0), BlockId(32)}, {MachineId(0), 0}, view->epoch}};
+  const auto view = view_of_one_worker(life, 32);
 
   Listener host;
   Worker worker(job.plan(), Settings{}, life, 0, host);
@@ -88,14 +93,10 @@ TEST(Story, AFailureThatSaysTooMuchKeepsItsBeginningAndItsEnd) {
     throw std::runtime_error(text + "last");
   });
   const Life life(1);
-  const auto view = std::make_shared<View>();
-  view->epoch = Epoch(2);
-  view->members.emplace_back().crew = {life, {1}, {1}};
-  view->placement.runs = {{{BlockId(0), BlockId(1)}, WorkerId(), view->epoch}};
 
   Listener host;
   Worker worker(job.plan(), Settings(), life, 0, host);
-  worker.on_node_message(Orders{view, Generation(2)});
+  worker.on_node_message(Orders{view_of_one_worker(life, 1), Generation(1)});
   worker.step();
   worker.flush();
   const std::string reason = host.progress.failure.value().reason;
