@@ -18,6 +18,7 @@ struct MergeHints {
 
 // How one merge of the plan was run.
 struct MergeReport {
+  std::uint32_t number = 0;  // among the merges that the job declared, from 1
   std::vector<std::uint32_t> schedule;
   bool automatic = false;           // the group sizes were the library's choice
   std::uint32_t split_levels = 0;   // the last so many levels went radix-k

@@ -7,10 +7,12 @@
 namespace bw {
 namespace {
 
-MergeReport report_of(const detail::Merge& merge, const Record& record, std::uint32_t block_count) {
+MergeReport report_of(const detail::Merge& merge, std::uint32_t number, const Record& record,
+                      std::uint32_t block_count) {
   const MergeChoice& choice = record.schedules.at(merge.index);
   const MergeTimes& times = record.ending->merge_times;
-  return {.schedule = choice.schedule,
+  return {.number = number,
+          .schedule = choice.schedule,
           .automatic = choice.automatic,
           .split_levels = choice.split_levels,
           .absent_blocks = count_absent(choice.schedule, block_count),
@@ -56,11 +58,13 @@ std::optional<Result> result_of(const detail::Plan& plan, const Record& record,
   result.commits = record.tally.commits;
   result.recoveries = record.tally.recoveries;
   result.blocks_moved = record.tally.blocks_moved;
+  std::uint32_t number = 0;
   for (const detail::Step& step : plan.steps) {
     const auto* merge = std::get_if<detail::Merge>(&step);
     if (merge == nullptr || merge->internal) continue;
+    ++number;
     if (!record.schedules.contains(merge->index)) continue;
-    result.merges.push_back(report_of(*merge, record, plan.decomposition.block_count()));
+    result.merges.push_back(report_of(*merge, number, record, plan.decomposition.block_count()));
     result.schedules.push_back(result.merges.back().schedule);
   }
   return result;

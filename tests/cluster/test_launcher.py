@@ -47,7 +47,7 @@ def test_status_follows_a_job_through_a_death(probe, ledger):
     job.destroy_machine(first)
     status = job.wait_for(lambda s: s["coordinator"] != first and s["state"] == "running")
     assert [m["name"] for m in status["machines"] if not m["alive"]] == [first]
-    assert first in blockwork("status", job.dir).stdout
+    assert re.search(f"^{first} +dead", blockwork("status", job.dir).stdout, re.MULTILINE)
     assert finish(probe, job)["recoveries"] >= 1
     assert (job.status()["state"], job.status()["running"]) == ("done", False)
     lines = re.findall(r"^(m\d) +(\w+)", blockwork("status", job.dir).stdout, re.MULTILINE)

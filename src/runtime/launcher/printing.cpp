@@ -34,12 +34,11 @@ Json json_of(const MergeReport& merge) {
 }  // namespace
 
 void say_what_auto_chose(const Result& result) {
-  for (std::size_t index = 0; index < result.merges.size(); ++index) {
-    const MergeReport& merge = result.merges[index];
+  for (const MergeReport& merge : result.merges) {
     if (!merge.automatic || merge.schedule.empty()) continue;
     const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
     const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
-    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", index + 1,
+    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", merge.number,
                     describe(merge.schedule, merge.split_levels),
                     merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
                     merge.measured_seconds > 0 ? measured : ""));

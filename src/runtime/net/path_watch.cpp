@@ -22,29 +22,13 @@ std::optional<tcp_info> tcp_info_of(int socket) {
 
 bool is_unanswered(const tcp_info& info) {
   if (info.tcpi_state == TCP_SYN_SENT) return true;
+  const bool sent_since_last_ack = info.tcpi_last_data_sent <= info.tcpi_last_ack_recv;  // ages
   // One probe may go unanswered: Linux answers those of a full window at most twice a second.
-  const bool asked = info.tcpi_probes > 1 ||
-                     (info.tcpi_unacked > 0 && info.tcpi_last_data_sent <= info.tcpi_last_ack_recv);
+  const bool asked = info.tcpi_probes > 1 || (info.tcpi_unacked > 0 && sent_since_last_ack);
   return asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= PathWatch::look_interval;
 }
 
 }  // namespace
-
-void CrowdingGauge::measure(Clock::duration lag) {
-  const auto lag_ms = static_cast<std::uint32_t>(std::min(lag, pace::longest_lag) / 1ms);
-  std::uint32_t worst_ms = lag_here_ms_;
-  while (lag_ms > worst_ms && !lag_here_ms_.compare_exchange_weak(worst_ms, lag_ms)) {
-  }
-}
-
-void CrowdingGauge::allow_for(Crowding crowding) {
-  lag_anywhere_ms_ = crowding.lag_ms;
-  backed_up_anywhere_ = crowding.backed_up;
-}
-
-Crowding CrowdingGauge::worst() const {
-  return worse({lag_here_ms_, backed_up_here_}, {lag_anywhere_ms_, backed_up_anywhere_});
-}
 
 PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
@@ -74,6 +58,7 @@ void PathWatch::forgive() {
   knocks_.clear();
 }
 
+// At every look while knocks are answered. Those that are not are spaced out, and only a few kept.
 void PathWatch::knock(Clock::duration patience) {
   const bool is_due = knocks_.empty() || unanswered_ - knocks_.back().made_after >=
                                              patience / knocks_for_each_patience;

@@ -1,29 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 
-#include "protocol/pace.hpp"
+#include "runtime/net/crowding_gauge.hpp"
 #include "runtime/net/sockets.hpp"
 
 namespace bw {
-
-// One for each machine, in memory that its processes share.
-class CrowdingGauge {
- public:
-  void measure(Clock::duration lag);
-  void measure_backlog() { backed_up_here_ = true; }
-  Crowding take_measured() { return {lag_here_ms_.exchange(0), backed_up_here_.exchange(false)}; }
-
-  void allow_for(Crowding crowding);
-  Crowding worst() const;
-
- private:
-  std::atomic<std::uint32_t> lag_here_ms_;  // since the node last took it
-  std::atomic<bool> backed_up_here_;
-  std::atomic<std::uint32_t> lag_anywhere_ms_;
-  std::atomic<bool> backed_up_anywhere_;
-};
 
 // Tells a cut from a busy peer and from a crowded link, by what the kernel knows of one connection.
 // A peer that is busy or stopped still acknowledges, if only to say that it has no room. A crowded

@@ -10,6 +10,10 @@
 namespace bw {
 namespace {
 
+// TCP_RTO_MAX_MS and TCP_RTO_MIN_US came with Linux 6.15, and older headers lack them.
+constexpr int option_rto_max_ms = 44;
+constexpr int option_rto_min_us = 45;
+
 void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);  // each is only an improvement
 }
@@ -86,14 +90,12 @@ void widen_send_buffer(int socket) { set_option(socket, SOL_SOCKET, SO_SNDBUF, 2
 
 void retry_steadily(Socket& socket) {
   set_option(socket.native_handle(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  constexpr int longest_timeout_ms = 44;  // TCP_RTO_MAX_MS, since Linux 6.15
-  set_option(socket.native_handle(), IPPROTO_TCP, longest_timeout_ms, 2000);
+  set_option(socket.native_handle(), IPPROTO_TCP, option_rto_max_ms, 2000);
 }
 
 void set_throttle(Socket& socket, bool on) {
-  constexpr int least_timeout_us = 45;  // TCP_RTO_MIN_US, since Linux 6.15
   const int handle = socket.native_handle();
-  set_option(handle, IPPROTO_TCP, least_timeout_us, on ? 20'000 : 200'000);
+  set_option(handle, IPPROTO_TCP, option_rto_min_us, on ? 20'000 : 200'000);
   set_option(handle, SOL_SOCKET, SO_SNDBUF, on ? 32 << 10 : 2 << 20);
   if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);  // the kernel sizes it again
 }
