@@ -46,3 +46,28 @@ loop inside each lap hid it. That is so for analysts' jobs too.
 second or two, a loss of power has a fair chance of coming just after one ends. Faults of a kind that nobody had listed, such as
 dropping only large packets, found the other. Packet loss, flapping links, two nodes with one name, a ledger half a second away,
 and 180 faults aimed between a census's last round and its output found only that status gives up on a ledger 350 ms away.
+
+## A fault for each move
+**Problem.** Four runs had 18, 12, 7 and 17 faults in a move, and the judge demands 10. They had 17 to 32 moves, so most moves met none:
+a slot's one fault had been spent, or waited for a disk to be safe to ruin, or came within the 50 ms by which the clocks may differ, and so did not count.
+
+**Choice.** In each slot one more machine is drawn, which strikes only if blocks move, 50 ms after it sees that. The slots' own faults are
+drawn as before. Delaying those instead would have lost the faults in a move's first moments, and counting them would have loosened the judge.
+
+Rehearsals of 360 s on a busy host, each pair side by side, judged with 50 ms of skew:
+
+| machines, seed | faults, before and after | of those, in a move | moves that met a fault |
+| --- | --- | --- | --- |
+| 16 (without the bulk lane), 1 | 86, 104 | 11, 21 | 9 of 32, 21 of 27 |
+| 16 (without the bulk lane), 2 | 81, 108 | 5, 28 | 5 of 34, 26 of 32 |
+| 8, 1 | 111, 123 | 16, 24 | 14 of 31, 21 of 37 |
+| 8, 2 | 111, 120 | 18, 20 | 16 of 32, 16 of 29 |
+
+Among 8 machines the gain is small, and the slots' own faults fell by 6 and 7; among 16 they did not fall. We suppose that among few machines
+the one that is drawn is often busy with another fault. No stall grew beyond 24 s.
+
+## Promises that no test held the system to
+Listing the promises afresh showed some with no test: the pace of `--commit auto`, long round trips, which half of a cut goes on, where copies go,
+real memory, a read-only disk, and several waits. They are now in `promises_test.cpp` and `test_limits.py`. None found a fault. In a copy of the system with
+ten constants or comparisons changed, the eleven cases that bear on those failed. Two of our own guesses were wrong: after a signal the
+launcher waits 18 s of the 20; and ten minutes bound when a commit *begins*, since blocks that exchange nothing drift apart, and the last must reach the cut.

@@ -69,7 +69,7 @@ the record. That record is older than the field `commit_every`, so the 40 was su
 - In 1,500 random made-up records, with faults of up to 1 s, it never excused more than the rounds that a fault undid before a commit was due,
   at the pace of their first time. Under `--commit auto` it excused nothing.
 - The two real stalls measure 62.1 and 87.8 s by the old measure, and 32.2 and 87.5 s by this one, with `--commit 40` supplied by hand.
-- **The gap, which is still open:** it blames a rollback on any fault that is in force and not yet blamed, and a machine that is gone for good is in force
+- **The gap, [since closed](#the-last-changes-to-the-audit):** it blames a rollback on any fault that is in force and not yet blamed, and a machine that is gone for good is in force
   until the end. So each such fault that the job survived without a rollback can excuse one later attempt that it did not undo. With four of them
   at the start, nine rollbacks without a cause measure 36.3 s, and pass; the old measure gives 54.3 s. The audit of 29d42fe was therefore measured both ways: its longest stall is 35.0 s by each.
 
@@ -83,3 +83,17 @@ the record. That record is older than the field `commit_every`, so the 40 was su
 | `AnEndingLandsLate` | stricter: it asserts the late landing and the one copy |
 | `ACutHealsBeforeTheLastTryForASecondCopy` | it fails without the call of `ask_the_hopeless`, and no other story does |
 | `ALaterCutMendsADamagedCopy` | it fails with 3a004fc undone, and without the new line in `Keeper::hold_own` alone. No story, and none of the 36,000 seeds, fails without the one in `Keeper::sync` |
+
+## The last changes to the audit
+
+A reviewer who had written none of the system made these. They are yet to be checked by another. No limit, seed or workload was changed, and by
+the new checker and judge the records of four runs on separate machines have the verdicts and the longest stalls that they had.
+
+| change | what was wrong, and why the new one is as strict |
+| --- | --- |
+| a stall: an attempt is excused only if it reached no new round later than 1.5 s after a fault began (83d9265) | A lasting fault excused a rollback that it had not caused. This is one more condition on top of the old ones, so it can only excuse less. Of 1,500 random made-up records none measures less, and 64 measure more. A livelock of 54.3 s behind four lasting faults measures 54.3 s |
+| made-up records end with their last status (83d9265) | The wait for a lasting fault's mending counted as a stall, which helped two cases to pass |
+| a launcher may lack the result only if its disk was ruined near the end, and only such a holder counts as a copy (83d9265) | Any ruin during the job excused the launcher, and `hide_every_disk` ruins all. Any late fault, even a pause, made it count as a holder |
+| new checks (83d9265) | A crash of `status` was dropped unseen, and its time was printed but had no limit. A killed launcher or worker was excused without a fault. Two checks passed if their notes were missing, and eight breaches had no forgery |
+| the watcher drops a last job that no machine has begun, 15 s after the time is up (8bf780d) | It sees a job end before the machines do. In a rehearsal it turned to a next job in the last moment, and waited for it for ever; the judge called that a hang. A job that any machine began is still judged |
+| an extra fault at each move (97c7987) | It only adds faults: [the figures](audit.md#a-fault-for-each-move) |
