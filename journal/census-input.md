@@ -110,7 +110,8 @@ Below are medians of three runs in turn, on a **busy shared host** whose wall ti
 | a slice, packed | 8,1,8,8 | 3 x 2 | 1.35, 2.8, 648 | 1.27, 2.5, 701 |
 | the same | the same | 4 x 2 | 0.97, 2.3, 864 | 0.97, 2.2, 864 |
 
-The price is memory, as more is fetched at once: at most a worker's own share of the input.
+The price is memory, as more is fetched at once: at most a worker's own share of the input. Those single runs were first cut by count,
+which ignored the land and gave 9 blocks to only 5 of 8 workers. They are now cut by weight; the table was not measured again.
 
 **Left alone:** the fourth row, where several workers need the same chunk. With a chunk for each snapshot and cut 1,8,3,7, all 8 workers
 inflate everything: 17.9 processor seconds against 4.4 for the default cut. We built neither cure. Sending the cells is slower than

@@ -115,8 +115,8 @@ std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint1
 // Each stripe goes to the worker that has least so far, which is round-robin for equal weights.
 std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
                                std::uint32_t stripe) {
-  stripe =
-      std::min<std::uint32_t>(stripe, (blocks.size() + workers - 1) / workers);  // none is idle
+  const bool go_round = stripe <= blocks.size() / workers;
+  if (!go_round) return deal_in_laps(scale, blocks, workers, 1);
   std::vector<Deal> deals;
   std::vector<double> loads(workers);
   for (BlockId first = blocks.first; first < blocks.end; first = deals.back().blocks.end) {

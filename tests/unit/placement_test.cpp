@@ -130,6 +130,15 @@ TEST(Place, ShortensStripesThatWouldLeaveWorkersIdle) {
   EXPECT_EQ(placement.runs.size(), 6);
 }
 
+TEST(Place, StripesTooLongToGoRoundLeaveNoWorkerIdleAndHeedWeights) {
+  EXPECT_EQ(place(9, {.stripe = 9}, cluster(1, 8), Epoch(1)).runs.size(), 8);
+
+  const PlacementHints hints{.weights = {1, 1, 1, 1, 1, 1, 3, 3}, .stripe = 8};
+  const Placement placement = place(8, hints, cluster(1, 2), Epoch(1));
+  ASSERT_EQ(placement.runs.size(), 2);
+  EXPECT_EQ(placement.runs.front().blocks.size(), 6);
+}
+
 TEST(Spread, MovesOnlyTheLostBlocksToAsManyWorkersAsItCan) {
   std::mt19937 random(8);
   for (int trial = 0; trial < 500; ++trial) {
