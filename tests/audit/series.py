@@ -20,6 +20,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 import harms  # noqa: E402
 from harness import BLOCKWORK, Job, wait_until, words  # noqa: E402
 from record import Recorder, whole_lines  # noqa: E402
+from stalls import LONGEST_STALL_SECONDS  # noqa: E402
 
 LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each other's load
 PORTS_IN_A_LANE = 10
@@ -173,11 +174,18 @@ def take_part(options):
 
 
 def watch(options):
-    """The desk sees a job's end before the machines do, so it may turn to one more that none of them will begin."""
+    """The desk sees a job's end before the machines do, so it may turn to one more that none of them will begin.
+
+    It drops that one, unless it has waited for so long that the machines must have hung in the job before.
+    """
     for share in shares(options):
+        turned_at, has_begun = time.time(), False
         while (status := share.ask_from_outside()).get("state") not in ["done", "failed"]:
-            if status and status["coordinator"] is None and time.time() > options.until + DESK_WAITS_SECONDS:
-                return shutil.rmtree(share.recorder.folder)
+            has_begun = has_begun or status.get("coordinator") is not None
+            if status and not has_begun and time.time() > options.until + DESK_WAITS_SECONDS:
+                if time.time() - turned_at <= LONGEST_STALL_SECONDS:
+                    shutil.rmtree(share.recorder.folder)
+                return
             time.sleep(0.1)
 
 

@@ -9,6 +9,7 @@ import itertools
 
 from check import committed
 
+LONGEST_STALL_SECONDS = 45
 NOTICED_WITHIN_SECONDS = 1.5  # the silence for which a machine is evicted
 LONGEST_ROUND_SECONDS = 1
 

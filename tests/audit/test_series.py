@@ -24,15 +24,24 @@ def test_a_series_records_how_often_its_jobs_commit(tmp_path, monkeypatch, lane,
     assert recorded == expected
 
 
-@pytest.mark.parametrize("coordinator, recorded", [(None, []), ("m0", ["bulk-000"])])
-def test_the_desk_drops_a_last_job_only_if_no_machine_began_it(tmp_path, monkeypatch, coordinator, recorded):
+@pytest.mark.parametrize("coordinators, waited_seconds, recorded", [
+    ([None], 20, []),
+    (["m0"], 20, ["bulk-000"]),
+    ([None], 50, ["bulk-000"]),  # the machines hang in the job before
+    (["m0", None], 20, ["bulk-000"]),  # the ledger has lost the job
+])
+def test_the_desk_drops_a_last_job_only_if_no_machine_began_it(tmp_path, monkeypatch, coordinators, waited_seconds,
+                                                               recorded):
     monkeypatch.setattr(sys, "argv", f"series.py bulk --host desk --hosts h0 --record {tmp_path}/record "
                                      f"--disk {tmp_path}/disk --until inf --seed 1 none".split())
     options = parse_options()
-    statuses = iter([{"state": "paused", "coordinator": coordinator}, {"state": "done"}, {"coordinator": None}])
+    statuses = iter([*({"state": "paused", "coordinator": coordinator} for coordinator in coordinators),
+                     {"state": "done"}, {"coordinator": None}])
+    later = time.time() + waited_seconds
 
     def ask_when_the_time_is_up(share):
-        options.until = time.time() - 60
+        options.until = later - 60
+        monkeypatch.setattr(time, "time", lambda: later)
         return next(statuses)
 
     monkeypatch.setattr(Share, "ask_from_outside", ask_when_the_time_is_up)
