@@ -211,6 +211,7 @@ TEST(CensusFetcher, FetchesSharersTogetherButNoneOfAnotherWorker) {
   Chunked source({2, 4, 64, 64}, {1, 1, 64, 64});
   const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{2, 1, 4, 4}));
   Fetcher fetcher(source, decomposition);
+  EXPECT_EQ(fetcher.stripe(), decomposition.block_count());
   const bw::MergedValues none;
   for (std::uint32_t id = 10; id <= 20; ++id) {
     fetcher.fetch({decomposition, bw::BlockId(id), bw::Round(0), {none, 0}, 20 - id});
