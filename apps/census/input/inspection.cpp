@@ -24,11 +24,14 @@ std::size_t count_processes(std::size_t files) {
                                1);
 }
 
-Inspection inspect_file(const std::string& path, const Components<std::string>& names) {
+Inspection inspect_file(const std::string& path, const Components<std::string>& names,
+                        bool is_first) {
   const FileStamp stamp = FileStamp::of(path);
   const std::optional<ClassicHeader> classic = ClassicHeader::read(path);
   const NetcdfFile file(path);
-  FileAxes grid = read_axes(file, {find_variable(file, names[0]), find_variable(file, names[1])});
+  const int u = find_variable(file, names[0]);
+  FileAxes grid = read_axes(file, {u, find_variable(file, names[1])});
+  if (is_first) refuse_if_curvilinear(file, u, grid.axes);
   const Components<Variable> variables{inspect_variable(file, classic, names[0], grid),
                                        inspect_variable(file, classic, names[1], grid)};
   InputFile found{path, stamp, 0, grid.axes.shape(), grid.stored, variables};
@@ -45,7 +48,7 @@ void append(Inspection& whole, Inspection later, const std::string& first_path) 
 }  // namespace
 
 Inspection inspect_files(std::span<const std::string> paths, const Components<std::string>& names) {
-  Inspection whole = inspect_file(paths[0], names);
+  Inspection whole = inspect_file(paths[0], names, /*is_first=*/true);
   Inspection bare_grid{.axes = whole.axes};
   bare_grid.axes.snapshots = 0;
   bare_grid.axes.time.values.clear();
@@ -56,7 +59,7 @@ Inspection inspect_files(std::span<const std::string> paths, const Components<st
     Inspection part = bare_grid;
     for (std::size_t i = rest.size() * share / shares; i < rest.size() * (share + 1) / shares;
          ++i) {
-      append(part, inspect_file(rest[i], names), paths[0]);
+      append(part, inspect_file(rest[i], names, /*is_first=*/false), paths[0]);
     }
     return part;
   };

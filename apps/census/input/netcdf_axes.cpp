@@ -140,27 +140,6 @@ double latitude_span(const NetcdfFile& file, int variable, std::size_t row, std:
   return values.empty() ? 0 : std::ranges::max(values) - std::ranges::min(values);
 }
 
-// A tripolar or rotated grid may have 1-D axes in degrees all the same, but those are only nominal.
-// The velocities then name a 2-D latitude, which varies along the first row or the last.
-void refuse_if_curvilinear(const NetcdfFile& file, int u, const std::vector<int>& horizontal,
-                           const Axes& axes) {
-  const std::vector<double>& y = axes.y.values;
-  const double mean_step = std::abs(y.back() - y.front()) / static_cast<double>(y.size());
-  std::istringstream names(file.text(u, "coordinates"));
-  for (std::string name; names >> name;) {
-    const std::optional<int> variable = file.find(name);
-    if (!variable || file.dimensions(*variable) != horizontal) continue;
-    if (!points({.units = file.text(*variable, "units")}, 'n')) continue;
-    for (const std::size_t row : {std::size_t{0}, y.size() - 1}) {
-      if (latitude_span(file, *variable, row, axes.x.values.size()) <= mean_step) continue;
-      file.refuse(fmt::format(
-          "the grid is curvilinear, as its latitude '{}' varies along a row; regrid it to "
-          "longitude and latitude (cdo remapbil), or keep only the regular rows (ncks -d)",
-          name));
-    }
-  }
-}
-
 // To the precision of float32, which one of two files may have used.
 bool same(const Coordinate& a, const Coordinate& b) {
   return a.metres == b.metres && std::ranges::equal(a.values, b.values, [](double p, double q) {
@@ -190,9 +169,6 @@ FileAxes read_axes(const NetcdfFile& file, const Components<int>& variables) {
   if (points(axes.y, 'e') && points(axes.x, 'n')) {
     file.refuse("the last two axes are longitude and then latitude; swap them (ncpdq -a)");
   }
-  if (axes.spherical) {
-    refuse_if_curvilinear(file, variables[0], {dimensions[leading], dimensions[leading + 1]}, axes);
-  }
   if (leading == 2 && !is_time(file, dimensions[0]) && is_time(file, dimensions[1])) {
     file.refuse("time comes second among the axes; order them as (time, depth, y, x) (ncpdq -a)");
   }
@@ -211,6 +187,29 @@ FileAxes read_axes(const NetcdfFile& file, const Components<int>& variables) {
   stored.push_back(y_axis);
   stored.push_back(x_axis);
   return {std::move(axes), std::move(stored)};
+}
+
+// A tripolar or rotated grid may have 1-D axes in degrees all the same, but those are only nominal.
+// The velocities then name a 2-D latitude, which varies along the first row or the last.
+void refuse_if_curvilinear(const NetcdfFile& file, int u, const Axes& axes) {
+  if (!axes.spherical) return;
+  const std::vector<int> dimensions = file.dimensions(u);
+  const std::vector<int> horizontal(dimensions.end() - 2, dimensions.end());
+  const std::vector<double>& y = axes.y.values;
+  const double mean_step = std::abs(y.back() - y.front()) / static_cast<double>(y.size());
+  std::istringstream names(file.text(u, "coordinates"));
+  for (std::string name; names >> name;) {
+    const std::optional<int> variable = file.find(name);
+    if (!variable || file.dimensions(*variable) != horizontal) continue;
+    if (!points({.units = file.text(*variable, "units")}, 'n')) continue;
+    for (const std::size_t row : {std::size_t{0}, y.size() - 1}) {
+      if (latitude_span(file, *variable, row, axes.x.values.size()) <= mean_step) continue;
+      file.refuse(fmt::format(
+          "the grid is curvilinear, as its latitude '{}' varies along a row; regrid it to "
+          "longitude and latitude (cdo remapbil), or keep only the regular rows (ncks -d)",
+          name));
+    }
+  }
 }
 
 void join_axes(Axes& joined, const Axes& later, const std::string& first_path,
