@@ -86,7 +86,7 @@ the record. That record is older than the field `commit_every`, so the 40 was su
 
 ## The last changes to the audit
 
-A reviewer who had written none of the system made these. They are yet to be checked by another. No limit, seed or workload was changed, and by
+A reviewer who had written none of the system made these, and [another checked them](#every-change-from-92a6c01-to-f28a740). No limit, seed or workload was changed, and by
 the new checker and judge the records of four runs on separate machines have the verdicts and the longest stalls that they had.
 
 | change | what was wrong, and why the new one is as strict |
@@ -96,4 +96,24 @@ the new checker and judge the records of four runs on separate machines have the
 | a launcher may lack the result only if its disk was ruined near the end, and only such a holder counts as a copy (83d9265) | Any ruin during the job excused the launcher, and `hide_every_disk` ruins all. Any late fault, even a pause, made it count as a holder |
 | new checks (83d9265) | A crash of `status` was dropped unseen, and its time was printed but had no limit. A killed launcher or worker was excused without a fault. Two checks passed if their notes were missing, and eight breaches had no forgery |
 | the watcher drops a last job that no machine has begun, 15 s after the time is up (8bf780d) | It sees a job end before the machines do. In a rehearsal it turned to a next job in the last moment, and waited for it for ever; the judge called that a hang. A job that any machine began is still judged |
-| an extra fault at each move (97c7987) | It only adds faults: [the figures](audit.md#a-fault-for-each-move) |
+| an extra fault at each move (97c7987) | It adds faults: [the figures](audit.md#a-fault-for-each-move) |
+
+## Every change from 92a6c01 to f28a740
+
+A reviewer who had made none of them read every change to an existing test, and tried to break those that matter. **Two had grown lax, and are strict again.**
+
+| change | was the test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| the watcher drops a last job (8bf780d) | yes, it waited for ever for a job that nobody was to begin | **no.** If the machines hung in the job before until the time was up, it deleted the only record of that wait. It also deleted its notes of a job that the ledger had shown and then lost. Now it drops a job only if it never saw a coordinator, and waited for no longer than a stall may last. `test_series.py` has both cases, which fail with 8bf780d's watcher |
+| `stripe() == 16` was removed from a test of the fetcher (d2d675d) | yes, the stripe is now all blocks | **not quite:** nothing asserted its value, though a new test fails if it is 0. It is asserted again |
+| the trigger `call:again` fires (703ebfa) | yes, it never had: its faults struck when their wait ran out | yes. It changes the runs of 13 of the first 600 seeds, and no draw. All 36,000 pass with the trigger and without it, and reach the same paths; each that more than 5 seeds reach, within 7% as often. Every planted bug is still caught |
+| `as_first_found` clears that trigger (703ebfa) | no | yes, it keeps those three runs as they were. Seed 167108 has the same digest either way, and its story fails without `Keeper::fill_gaps`, as do the five of `keeper_test.cpp` |
+| the planted bug `delete-a-copy-early` drops the first listed part, and not the last (0445010) | no, the list became a set | yes, the same checker catches it in seed 1 |
+| the measure of a stall, and where made-up records end (83d9265) | yes, it excused too much | stricter. Of 600 random records none measures less than at 92a6c01, and 70 measure more. The old tests of stalls still pass |
+| the checker's narrower excuses, and its new checks (83d9265) | yes | stricter. It rejects every forgery of 92a6c01, for the same reason. It lets exit status 2 pass as no crash, for the sake of `status`, but still fails a launcher for it |
+| an extra fault at each move (97c7987) | no, but few faults met a move | yes. The slots draw the same faults, and the judge's least counts are of faults that really struck. But as with any fault that outlasts its slot, the victim's next one comes late or not at all, so a seed does not repeat a series of before |
+| `test_status_follows_a_job_through_a_death` wants the machine shown as dead | yes, status names every machine, so it could not fail | stricter |
+| `BacksOffForTwoSecondsAtMost` shares a helper with a new test (a643a2c) | no | yes, both fail without the socket's option |
+| the checker of endings wants the last round no earlier than the last commit (c07dd2f) | no | stricter |
+| the README's first job, and how often a series commits | no | yes, they moved unchanged to `test_documents.py` and `test_series.py` |
+| `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing`, the build of `huge_merge` | no | yes, only names and helpers changed |
