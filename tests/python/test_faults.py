@@ -168,3 +168,35 @@ def test_separately_started_nodes_survive_the_loss_of_one(jobs, diffusion, tmp_p
     nodes.pop().kill()
     go(diffusion)
     assert 16 in [node.outcome().get("right_blocks") for node in nodes]
+
+
+# Two jobs with one fingerprint.
+TWO_JOBS = """
+    import operator
+    import blockwork as bw
+
+    for factor in 1, 2:
+        job = bw.Job(blocks=2)
+        job.load(lambda block: factor)
+        total = job.merge(int, operator.add)
+        print(job.run(processes=1, dir=f"own{factor}").get(total), flush=True)
+"""
+
+
+def printed_by(jobs, tmp_path, name, *command):
+    process = jobs.spawn(command, tmp_path / name)
+    return process.wait(), process.stdout.split()
+
+
+def test_a_resume_gives_no_job_the_result_of_another(jobs, script, tmp_path):
+    path = script(TWO_JOBS)
+    assert printed_by(jobs, tmp_path, "a", sys.executable, path) == (0, ["2", "4"])
+    assert printed_by(jobs, tmp_path, "b", BLOCKWORK, "resume", tmp_path / "own2") == (0, ["2", "4"])
+    assert printed_by(jobs, tmp_path, "c", sys.executable, path, "--dir", "shared") == (2, ["2"])
+    assert printed_by(jobs, tmp_path, "d", BLOCKWORK, "resume", tmp_path / "shared") == (2, ["2"])
+
+
+def test_a_node_refuses_a_second_job(jobs, script, tmp_path):
+    assert blockwork("secret", tmp_path / "secret").returncode == 0
+    node = "node --name a --listen 127.0.0.1 --machines 1 --store a --secret secret --ledger ledger --"
+    assert printed_by(jobs, tmp_path, "a", BLOCKWORK, *node.split(), sys.executable, script(TWO_JOBS)) == (2, ["2"])

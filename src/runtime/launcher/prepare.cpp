@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <set>
+
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/words.hpp"
@@ -26,6 +28,11 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
                .processes = node && node->processes > 0 ? node->processes : options.processes,
                .own_etcd = !node && options.ledger == "etcd",
                .node = node};
+  if (node && file.ordinal > 0) {  // its ledger would answer with the first job's result
+    throw BadInput(
+        "under blockwork node or slurm a program runs one job: declare all the steps in it, or "
+        "start the program once for each job");
+  }
   if (file.machines < 1 || file.processes < 0) {
     throw BadInput("a job needs at least one machine and one process");
   }
@@ -81,12 +88,21 @@ void check_limits(const JobFile& file) {
 }
 
 // A program may launch several jobs. A resume is for the one at the same place in that sequence,
-// and for any other whose --dir holds it.
+// and for any other whose --dir holds it. Two of them may well have one fingerprint, so no
+// directory is resumed twice.
 std::optional<fs::path> dir_to_resume(const Handover& handover, const RunOptions& options,
                                       const JobFile& file) {
   if (handover.resume_dir.empty()) return std::nullopt;
-  if (JobDir(handover.resume_dir).read().ordinal == file.ordinal) return handover.resume_dir;
-  if (!options.dir.empty() && JobDir(options.dir).holds_job()) return options.dir;
+  static std::set<fs::path> taken;
+  const auto take = [](const fs::path& dir) {
+    return taken.insert(fs::weakly_canonical(fs::absolute(dir) / "")).second;
+  };
+  if (JobDir(handover.resume_dir).read().ordinal == file.ordinal && take(handover.resume_dir)) {
+    return handover.resume_dir;
+  }
+  if (!options.dir.empty() && take(options.dir) && JobDir(options.dir).holds_job()) {
+    return options.dir;
+  }
   return std::nullopt;
 }
 
