@@ -8,11 +8,18 @@
 #include <vector>
 
 namespace bw {
+namespace detail {
+
+// The serial number of the Job that is running, in the launcher and in its workers; else 0.
+extern std::uint32_t running_job;
+
+}  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
 template <class T>
 struct Merged {
   std::uint32_t index = UINT32_MAX;
+  std::uint32_t job = 0;  // its serial number
 };
 
 // The latest result of each merge. A worker decodes each once, for all of its blocks.
@@ -20,6 +27,11 @@ class MergedValues {
  public:
   template <class T>
   const T& get(Merged<T> merged) const {
+    if (job_ != 0 && merged.job != job_) {
+      throw std::logic_error(
+          "that Merged names no merge of this job: it is unset, another job's, or was captured by "
+          "reference and is gone");
+    }
     if (merged.index >= values_.size() || !values_[merged.index]) {
       throw std::logic_error("a merged value was read before its merge had run");
     }
@@ -47,6 +59,7 @@ class MergedValues {
     void serialize(auto& archive) { archive(bytes); }
   };
   std::vector<std::shared_ptr<const Value>> values_;
+  std::uint32_t job_ = detail::running_job;
 };
 
 // What is the same for every block at one point of the plan.

@@ -9,8 +9,9 @@ namespace bw {
 //
 // Callbacks run later, in worker processes forked by run(), and may run again after a failure. So
 // they are deterministic, change only their own block's state, and take anything else from values
-// captured before run(). Each may take `const bw::Block&` as one more, last, argument.
-// State, messages and merged values are default-constructible and serializable (serialize.hpp).
+// captured before run(), by value if they will be gone by then. Each may take `const bw::Block&` as
+// one more, last, argument. State, messages and merged values are default-constructible and
+// serializable (serialize.hpp).
 template <class State>
 class Job {
  public:
@@ -34,6 +35,7 @@ class Job {
 
   // State make(const Block&). Unless the input is Rereadable, it is committed before round 1.
   void load(auto make, std::optional<Rereadable> rereadable = std::nullopt) {
+    plan_.check_may_load();
     plan_.rereadable = std::move(rereadable);
     plan_.load = [make](const Block& block) {
       return std::make_shared<Held>(Held{detail::call(make, block)});
@@ -81,7 +83,7 @@ class Job {
   template <class ValueOf>
   auto merge(ValueOf value_of, auto combine, MergeHints hints = {}) {
     using T = detail::ValueOf<ValueOf, State>;
-    return Merged<T>{plan_.add_merge(plain_merge<T>(value_of, combine), std::move(hints))};
+    return add_merge<T>(plain_merge<T>(value_of, combine), std::move(hints));
   }
 
   // A merge that also calls `void receive(State&, T before)` with `initial` and the values of all
@@ -94,7 +96,7 @@ class Job {
                    T before = from_bytes<T>(bytes);
                    detail::update(receive, block, state(held), before);
                  }};
-    return Merged<T>{plan_.add_merge(std::move(step), std::move(hints))};
+    return add_merge<T>(std::move(step), std::move(hints));
   }
 
   // A merge of arrays of `count` elements, such as images or histograms, which goes radix-k where
@@ -110,7 +112,7 @@ class Job {
       return to_bytes(finish(detail::elements_in<const Element>(whole)));
     };
     if (std::is_trivially_copyable_v<T>) step.array->result_bytes = sizeof(T);
-    return Merged<T>{plan_.add_merge(std::move(step), std::move(hints))};
+    return add_merge<T>(std::move(step), std::move(hints));
   }
 
   // The same, but the merged array is left spread over the blocks, evenly and in the declared
@@ -194,7 +196,7 @@ class Job {
     plan_.add(step);
     Merged<bool> counted;
     when([](const Moment& now) { return (now.iteration() + 1) % rounds_between_counts == 0; },
-         [&] { counted = {plan_.add_merge(any_awake, {})}; });
+         [&] { counted = add_merge<bool>(any_awake, {}); });
     plan_.close_loop(loop, [counted](const Moment& now) {
       const bool has_just_counted =
           now.iteration() > 0 && now.iteration() % rounds_between_counts == 0;
@@ -219,6 +221,7 @@ class Job {
 
   // The same, but throws BadInput or JobFailed.
   Result try_run(const std::function<void(Result&)>& finish = nullptr) const {
+    const detail::Running running(plan_);
     return detail::launch(plan_, options_, finish);
   }
 
@@ -270,6 +273,11 @@ class Job {
   }
 
   template <class T>
+  Merged<T> add_merge(detail::Merge step, MergeHints hints) {
+    return {plan_.add_merge(std::move(step), std::move(hints)), plan_.serial};
+  }
+
+  template <class T>
   static detail::Merge plain_merge(auto value_of, auto combine) {
     static_assert(!std::is_void_v<T>, "value_of must return the value to merge");
     const auto encode = [value_of](void* held, const Block& block) {
@@ -285,7 +293,12 @@ class Job {
     const auto make = [count, fill](void* held, const Block& block) {
       Bytes bytes(count * sizeof(Element));
       const auto elements = detail::elements_in<Element>(bytes);
+      using Returned = std::decay_t<decltype(detail::call(fill, block, state(held), elements))>;
+      static_assert(!std::ranges::range<Returned> || std::ranges::view<Returned>,
+                    "fill writes into its span: an array that it returns would be lost");
+      detail::mark_as_unset(bytes);
       detail::call(fill, block, state(held), elements);
+      detail::check_was_set(bytes);
       return bytes;
     };
     const auto fold = [combine](auto all) { return detail::fold_arrays<Element>(all, combine); };

@@ -27,7 +27,12 @@ struct Result {
   std::map<std::string, std::variant<std::string, std::int64_t, double>> notes;
 
   template <class T>
-  const T& get(Merged<T> merged) const {
+  const T& get(Merged<T> merged) const& {
+    return values.get(merged);
+  }
+  // A copy, since in `for (auto x : job.run().get(merged))` the Result is gone before the loop.
+  template <class T>
+  T get(Merged<T> merged) && {
     return values.get(merged);
   }
 

@@ -72,6 +72,16 @@ template <class T>
 concept PackedRange = std::ranges::contiguous_range<T> &&
     is_packed<std::ranges::range_value_t<T>>();
 
+// Never defined: names the class that declares a member.
+template <class Owner, class Member>
+Owner* owner_of(Member Owner::*);
+
+// Whether T adds fields to a base class that would be saved in its stead, as does
+// `struct Tile : std::vector<float> { int count; }`.
+template <class T>
+concept OutgrowsItsBase = (sizeof(*owner_of(&T::template serialize<AnyArchive>)) < sizeof(T)) ||
+                          (!SerializesItself<T> && sizeof(*owner_of(&T::size)) < sizeof(T));
+
 // Nested Bytes start at a multiple of this, so that they can be viewed in place as arrays.
 inline constexpr std::size_t alignment = 8;
 constexpr std::size_t padding_after(std::size_t size) { return -size % alignment; }
@@ -96,6 +106,8 @@ class Writer {
   // For comparing values, not for reading back: it sets floating-point numbers aside, and sorts
   // unordered containers.
   Writer(std::byte* out, Reals& reals) : Writer(out) { reals_ = &reals; }
+  Writer(const Writer&) = delete;  // take the archive by reference: serialize(auto& archive)
+
   bool dissects() const { return reals_ != nullptr; }
 
   void operator()(const auto&... values) { (write(values), ...); }
@@ -169,6 +181,8 @@ class Writer {
 
   template <class T>
   void write(const T& value) {
+    static_assert(!detail::OutgrowsItsBase<T>,
+                  "only the base class would be saved: make it a member instead");
     if constexpr (detail::SerializesItself<T>) {
       const_cast<T&>(value).serialize(*this);
     } else if constexpr (std::is_same_v<T, bool> || detail::is_packed<T>()) {
@@ -212,6 +226,7 @@ class Reader {
  public:
   // `bytes` outlives the reader. Nested Bytes come out as slices of it.
   explicit Reader(const Bytes& bytes) : bytes_(bytes) {}
+  Reader(const Reader&) = delete;  // take the archive by reference: serialize(auto& archive)
 
   void operator()(auto&... values) { (read(values), ...); }
   std::size_t left() const { return bytes_.size() - offset_; }

@@ -45,6 +45,11 @@ def first_error(compiled):
     ("job.each([](const Tile& tile) { return Tile{tile.heat}; })", "in place"),
     ("job.merge([](Tile&) { return 1; }, [](int& a, int b) { return (a += b) > 0; })", "returns the merged type"),
     ("struct Base { virtual ~Base() = default; }; bw::to_bytes(std::unique_ptr<Base>())", "derived part"),
+    ("struct Counted : bw::Array<float> { long count; }; bw::to_bytes(Counted())", "only the base class"),
+    ("struct Counted : std::vector<float> { long count; }; bw::to_bytes(Counted())", "only the base class"),
+    ("job.merge([](Tile& tile) { return tile.list.empty(); }, std::plus())", "same type of number"),
+    ("job.merge([](Tile&) { return 0.5; }, std::plus<int>())", "same type of number"),
+    ("job.merge_arrays<int>(4, [](Tile& tile, auto) { return tile.list; }, std::plus())", "writes into its span"),
 ])
 def test_the_first_error_names_the_remedy(steps, remedy):
     error = first_error(compile_with(steps, "-fsyntax-only"))

@@ -30,6 +30,69 @@ TEST(Callbacks, CombineMayUpdateTheEarlierValue) {
   EXPECT_EQ(folded_by([](Text& a, Text& b) -> Text& { return a += b; }), "abc");
 }
 
+TEST(Callbacks, CombineMayHandBackTheEarlierValueToBeMoved) {
+  EXPECT_EQ(folded_by([](Text&& a, Text&& b) -> Text&& { return std::move(a += b); }), "abc");
+  EXPECT_EQ(folded_by([](Text& a, Text& b) -> Text&& { return std::move(a += b); }), "abc");
+}
+
+static_assert(!std::is_copy_constructible_v<Writer> && !std::is_copy_constructible_v<Reader>,
+              "serialize(auto archive) would write to a copy");
+static_assert(!std::is_reference_v<decltype(Result().get(Merged<Text>()))>,
+              "what is read from a temporary Result must outlive it");
+
+// The array that one block gives to a merge.
+template <class Element>
+Bytes filled_by(std::size_t count, const auto& fill) {
+  Job<int> job(RunOptions(), {.blocks = 1});
+  job.load([] { return 0; });
+  job.merge_arrays<Element>(count, fill, std::plus());
+  const MergedValues none;
+  const Block block(job.decomposition(), BlockId(0), Round(1), Moment(none, 0));
+  const detail::Plan& plan = job.plan();
+  return std::get<detail::Merge>(plan.steps.at(0)).value_of(plan.load(block).get(), block);
+}
+
+template <class Element>
+void expect_only_whole_arrays() {
+  const auto set = [](int&, auto bins) { std::ranges::fill(bins, 0); };
+  const auto count_one = [](int&, auto bins) { bins[1] += 1; };
+  const auto add_to_all = [](int&, auto bins) {
+    for (Element& bin : bins) bin += 1000;
+  };
+  for (const std::size_t count : {4, 37, 100'000}) {
+    EXPECT_NO_THROW(filled_by<Element>(count, set));
+    EXPECT_THROW(filled_by<Element>(count, count_one), std::logic_error);
+    EXPECT_THROW(filled_by<Element>(count, add_to_all), std::logic_error);
+  }
+}
+
+TEST(Callbacks, AFillThatTakesItsArrayForZerosIsRefused) {
+  expect_only_whole_arrays<std::int32_t>();
+  expect_only_whole_arrays<std::int64_t>();
+  expect_only_whole_arrays<float>();
+  expect_only_whole_arrays<double>();
+}
+
+TEST(Callbacks, AJobLoadsOnceAndNotInALoop) {
+  Job<int> job(RunOptions(), {.blocks = 2});
+  const auto load = [&] { job.load([] { return 0; }); };
+  job.repeat(2, [&] { EXPECT_THROW(load(), BadInput); });
+  load();
+  EXPECT_THROW(load(), BadInput);
+}
+
+TEST(Callbacks, AMergeOfAnotherJobIsNotTakenForThisOnes) {
+  Job<int> first(RunOptions(), {.blocks = 2});
+  Job<int> second(RunOptions(), {.blocks = 2});
+  const auto theirs = first.merge([](int& state) { return state; }, std::plus());
+  const auto ours = second.merge([](int& state) { return state; }, std::plus());
+  const detail::Running running(second.plan());
+  MergedValues values;
+  values.set(ours.index, to_bytes(7));
+  EXPECT_EQ(values.get(ours), 7);
+  EXPECT_THROW(values.get(theirs), std::logic_error);
+}
+
 // What block 0 of two sends in a redistribution.
 std::vector<detail::Parcel> parcels_from(const auto& send) {
   Job<int> job(RunOptions(), {.blocks = 2});

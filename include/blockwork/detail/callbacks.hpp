@@ -61,7 +61,8 @@ using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declv
 template <class T, class Combine>
 void combine_into(T& earlier, T later, const Combine& combine) {
   if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
-    earlier = combine(std::move(earlier), std::move(later));
+    T result = combine(std::move(earlier), std::move(later));  // which may return `earlier` itself
+    earlier = std::move(result);
   } else if constexpr (TakesCopy<Combine, T, const T> || HasParameters<Combine, T, T>) {
     static_assert(sizeof(T) == 0, "combine must return the result, or take `earlier` as T&");
   } else {
@@ -74,7 +75,8 @@ void combine_into(T& earlier, T later, const Combine& combine) {
     } else {
       static_assert(std::is_same_v<Returned, T>,
                     "combine returns the merged type, or updates `earlier` and returns nothing");
-      earlier = combine(earlier, static_cast<Later>(later));
+      T result = combine(earlier, static_cast<Later>(later));
+      earlier = std::move(result);
     }
   }
 }
@@ -94,6 +96,12 @@ T fold(std::span<const Bytes> values, const auto& combine) {
 
 template <class T>
 auto fold_by(auto combine) {
+  if constexpr (std::is_arithmetic_v<T> && std::is_invocable_r_v<T, decltype(combine), T, T>) {
+    using Returned = std::decay_t<std::invoke_result_t<decltype(combine), T, T>>;
+    static_assert(std::is_same_v<Returned, T> || std::is_same_v<Returned, bool>,
+                  "value_of and combine must return the same type of number, or each result "
+                  "would be cut to fit: count with a long, and join bools with std::logical_or");
+  }
   return [combine](std::span<const Bytes> values) { return to_bytes(fold<T>(values, combine)); };
 }
 
@@ -107,6 +115,11 @@ std::span<Element> elements_in(const Bytes& bytes) {
                 "an element is a number, or a plain struct of numbers with no padding");
   return {reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element)};
 }
+
+// Zeroing a large array would slow its merge, so a few spots of it are marked instead, in a way
+// that adding to the elements leaves as it is. The second throws if `fill` has left such a mark.
+void mark_as_unset(const Bytes& array);
+void check_was_set(const Bytes& array);
 
 // The same tree, element by element. Nothing is decoded, and a buffer that nothing else refers to
 // is written over.

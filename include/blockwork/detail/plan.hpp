@@ -94,9 +94,12 @@ struct When {
 
 using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route>;
 
+std::uint32_t next_serial();
+
 struct Plan {
   explicit Plan(Grid grid) : decomposition(std::move(grid)) {}
 
+  void check_may_load() const;  // BadInput for a second load, or one in a loop or a condition
   void add(auto step) { steps.emplace_back(std::move(step)); }
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
@@ -105,6 +108,7 @@ struct Plan {
   void close_loop(std::uint32_t scope, Condition again, std::optional<std::int64_t> count = {});
   void close_when(std::uint32_t scope, Condition holds);
 
+  std::uint32_t serial = next_serial();  // tells the jobs of one program apart, from 1
   Decomposition decomposition;
   std::vector<BlockId> order;  // of merging; empty for C order
   PlacementHints hints;
@@ -129,6 +133,17 @@ struct Plan {
 // Runs the plan, calls `finish`, and prints the outcome. Throws BadInput or JobFailed.
 Result launch(const Plan& plan, const RunOptions& options,
               const std::function<void(Result&)>& finish);
+
+// Sets running_job for as long as it lives.
+class Running {
+ public:
+  explicit Running(const Plan& plan) : outer_(std::exchange(running_job, plan.serial)) {}
+  Running(const Running&) = delete;
+  ~Running() { running_job = outer_; }
+
+ private:
+  std::uint32_t outer_;
+};
 
 // Prints the exception being handled as one line, and exits with the status that it calls for.
 [[noreturn]] void exit_on_error();

@@ -147,7 +147,7 @@ class Checker {
     plan.steps = {detail::Merge{0, [&](void*, const Block&) { return to_bytes(compute()); },
                                 [](std::span<const Bytes> values) { return values[0]; }}};
     plan.merge_count = 1;
-    return launch(plan, layout(1, 1)).get(Merged<T>{0});
+    return from_bytes<T>(launch(plan, layout(1, 1)).values.bytes(0));
   }
 
   void check_merges() {
