@@ -23,6 +23,16 @@ class Merged(Generic[T]):
     def __repr__(self) -> str:
         return f"<merge {self._index + 1}: read it with job.run().get(...) or block.get(...)>"
 
+    def __bool__(self) -> bool:
+        raise TypeError(f"{self} has no value of its own; in a condition, use now.get(...)")
+
+    def __eq__(self, other: object) -> bool:
+        if isinstance(other, (int, float)):
+            raise TypeError(f"{self} cannot be compared; in a condition, use now.get(...)")
+        return self is other
+
+    __hash__ = object.__hash__
+
     def _parts(self, grid: Grid, holder: Any) -> list[bytearray]:
         if grid is not self._grid:
             raise LookupError("that merged value is another job's; read it from that job's result")
@@ -102,10 +112,9 @@ class Block(Moment):
         if tuple(source.shape[:axes]) != self.grid.cells:
             raise ValueError(f"the input has shape {source.shape}, but the grid {self.grid.cells}")
         own = _fields.unmasked(source[self.bounds])
-        if own.dtype.kind in "biu" and np.asarray(fill).dtype.kind == "f":
-            if not np.all(np.isfinite(fill) & (np.trunc(fill) == fill)):
-                name = "NaN" if np.isnan(fill).any() else fill
-                raise ValueError(f"an array of {own.dtype} cannot hold {name}: give another fill")
+        if not _fields.can_hold(own.dtype, np.asarray(fill)):
+            name = "NaN" if np.isnan(fill).any() else fill
+            raise ValueError(f"an array of {own.dtype} cannot hold {name}: give another fill")
         array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
         array[self.interior] = own
         return array

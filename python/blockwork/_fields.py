@@ -29,9 +29,19 @@ def find(field: Field, state: Any) -> np.ndarray:
 
 def unmasked(cells: Any) -> np.ndarray:
     """With NaN for masked cells, where `np.asarray` would lay bare whatever is under the mask."""
+    if hasattr(cells, "dask"):  # its chunks may be masked
+        cells = cells.compute()
     if isinstance(cells, np.ma.MaskedArray):
         return np.ma.filled(cells.astype(np.result_type(cells.dtype, np.float32)), np.nan)
     return np.asarray(cells)
+
+
+def can_hold(dtype: np.dtype, values: np.ndarray) -> bool:
+    """Not if it is for whole numbers, and would change one of `values`. Floats may round."""
+    if dtype.kind not in "biu" or np.can_cast(values.dtype, dtype):
+        return True
+    with np.errstate(invalid="ignore"):
+        return np.array_equal(values.astype(dtype), values)
 
 
 @functools.lru_cache(maxsize=256)
@@ -52,6 +62,7 @@ def _objection(array: Any, shape: tuple[int, ...]) -> str | None:
 def ghost_arrays(fields: Sequence[Field], grid: Grid) -> Callable[[Any, int], tuple[list, int]]:
     """Finds and checks the arrays of a swap, and hashes the types of their cells."""
     ghost_shape = functools.cache(grid.ghost_shape)
+    blocks_seen: set[int] = set()
 
     def arrays_of(state: Any, block: int) -> tuple[list, int]:
         shape = ghost_shape(block)
@@ -59,6 +70,12 @@ def ghost_arrays(fields: Sequence[Field], grid: Grid) -> Callable[[Any, int], tu
         for array in arrays:
             if objection := _objection(array, shape):
                 raise ValueError(f"swap_ghosts needs {objection}")
+        if block not in blocks_seen:
+            blocks_seen.add(block)
+            for field, array in zip(fields, arrays):
+                if array.size and not np.may_share_memory(array, find(field, state)):
+                    raise ValueError("swap_ghosts needs an array that is in the state: this field "
+                                     "gives a new copy each time, whose ghosts would be lost")
         return arrays, _hash_of(tuple([(a.dtype, a.shape[len(shape):]) for a in arrays]))
 
     return arrays_of

@@ -67,7 +67,8 @@ def _paths_under(lazy: Any) -> Iterator[str]:
     if isinstance(lazy, np.memmap) and lazy.filename:
         yield os.fspath(lazy.filename)
     elif type(lazy).__module__.startswith("netCDF4"):
-        yield from filter(os.path.exists, [lazy.group().filepath()])
+        parts = getattr(lazy, "_recVar", [lazy])  # an MFDataset has a variable in each file
+        yield from filter(os.path.exists, [part.group().filepath() for part in parts])
     elif root := getattr(getattr(zarr_array, "store", None), "root", None):
         yield os.path.join(root, zarr_array.path)
     elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str):

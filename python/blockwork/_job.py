@@ -11,6 +11,7 @@ from . import _engine, _fields, _forking, _identity, _merging, _options, _pickli
 from ._block import Merged, Moment, Outbox, Postbox, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, neighbors_named
+from ._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
@@ -51,6 +52,7 @@ class Job:
                  cuts: Sequence[Sequence[int]] = ()) -> None:
         self.grid = Grid(cells, blocks, ghost, periodic, cuts)
         self._plan = _engine.Job(self.grid._decomposition)
+        self._variables = Variables(self.grid)
         self._identity: list[str] = []
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._input_files: list[str] = []
@@ -86,7 +88,7 @@ class Job:
                 which are then checked to be unchanged. An array as `source` is re-readable.
         """
         if callable(source):
-            make = with_block(source, self.grid, 0)
+            make = self._callback(source, 0)
         elif not hasattr(source, "shape"):
             raise BadInput(f"load takes a function or one array, not a {type(source).__name__}; "
                            "pick a variable, or call block.read for each in a function")
@@ -106,7 +108,7 @@ class Job:
 
     def each(self, work: Callback) -> Callback:
         """`work(state)` changes the state in place and returns None, or returns a new state."""
-        call = with_block(work, self.grid, 1)
+        call = self._callback(work, 1)
         self._plan.each(lambda state, lent: _new_or(state, call(lent, state)))
         return work
 
@@ -119,6 +121,7 @@ class Job:
         """
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
+        self._variables.check(*fields)
         self._plan.swap_ghosts(_fields.ghost_arrays(fields, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
@@ -154,9 +157,9 @@ class Job:
         `combine(earlier, later)` is associative and returns the result. Its arguments are its own,
         so it may build the result in one of them. `schedule` overrides --schedule for this merge.
         """
-        call = with_block(value_of, self.grid, 1)
+        call = self._callback(value_of, 1)
         return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state),
-                                                  _merging.explained(combine),
+                                                  self._combiner(combine),
                                                   _merging.hints(schedule)))
 
     def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
@@ -166,9 +169,9 @@ class Job:
         `before` is `initial` and the values of all earlier blocks, combined. The merge's own result
         leaves out `initial`. `receive` may return a new state.
         """
-        call, tell = with_block(value_of, self.grid, 1), with_block(receive, self.grid, 2)
+        call, tell = self._callback(value_of, 1), self._callback(receive, 2)
         return Merged(self.grid, self._plan.scan(
-            lambda state, lent: call(lent, state), initial, _merging.explained(combine),
+            lambda state, lent: call(lent, state), initial, self._combiner(combine),
             lambda state, before, lent: _new_or(state, tell(lent, state, before)),
             _merging.hints(schedule)))
 
@@ -182,6 +185,7 @@ class Job:
         since it is given flat pieces. Masked elements count as NaN. The result is
         `finish(merged array)`. `split` forces radix-k on or off.
         """
+        self._variables.check(finish)
         elements = _merging.Elements(shape, dtype)
         return Merged(self.grid, self._merge_arrays(
             elements, value_of, combine, lambda memory: finish(elements.whole(memory)), False,
@@ -195,7 +199,7 @@ class Job:
 
         `keep(state, first, share)` gets a block's share and the index of its first element.
         """
-        elements, call = _merging.Elements(shape, dtype), with_block(keep, self.grid, 3)
+        elements, call = _merging.Elements(shape, dtype), self._callback(keep, 3)
 
         def keeper(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
             return _new_or(state, call(lent, state, first, elements.piece(memory)))
@@ -218,10 +222,12 @@ class Job:
         def holds(lent: Any) -> bool:
             return lent.iteration() == 0 or bool(again(Moment(self.grid, lent)))
 
+        self._variables.check(again)
         return self._scope(self._plan.close_loop, holds, None)
 
     def when(self, holds: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
         """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`."""
+        self._variables.check(holds)
         return self._scope(self._plan.close_when, lambda lent: bool(holds(Moment(self.grid, lent))))
 
     def write_zarr(self, path: str | os.PathLike, like: Any = None,
@@ -240,6 +246,7 @@ class Job:
             raise BadInput("write_zarr runs once: declare it outside loops and conditions")
         if any(output.path == Path(path).absolute() for output in self._outputs):
             raise BadInput(f"{path} is written twice: give all of its fields in one call")
+        self._variables.check(*fields.values())
         self._outputs.append(ZarrOutput(self, path, like, fields))
 
     def run(self, finish: Callable[[Result], None] | None = None, **options: Any) -> Result:
@@ -277,12 +284,26 @@ class Job:
             self._plan.run(run_options, identity, start_worker, deliver)
         return results[0]
 
+    def _callback(self, callback: Callable, others: int) -> Callable:
+        self._variables.check(callback)
+        return with_block(callback, self.grid, others)
+
+    def _combiner(self, combine: Callable) -> Callable:
+        self._variables.check(combine)
+        return _merging.explained(combine)
+
     def _sender(self, send: Callable, box: type[Postbox]) -> Callable:
-        call = with_block(send, self.grid, 2)
-        return lambda state, lent_box, lent: call(lent, state, box(lent_box))
+        call = self._callback(send, 2)
+
+        def sender(state: Any, lent_box: Any, lent: Any) -> None:
+            returned = call(lent, state, box(lent_box))
+            if returned is not None and returned is not state:
+                _check_nothing_is_lost(returned, state)
+
+        return sender
 
     def _receiver(self, receive: Callable) -> Callable:
-        call = with_block(receive, self.grid, 2)
+        call = self._callback(receive, 2)
 
         def receiver(state: Any, messages: list, lent: Any) -> Any:
             inbox = [(sender, _pickling.unpack(parts)) for sender, parts in messages]
@@ -292,7 +313,8 @@ class Job:
 
     def _merge_arrays(self, elements: _merging.Elements, value_of: Callable, combine: Callable,
                       end: Callable, spread: bool, hints: Any) -> int:
-        call = with_block(value_of, self.grid, 1)
+        call = self._callback(value_of, 1)
+        self._variables.check(combine)
         return self._plan.merge_arrays(
             elements.count, elements.dtype.itemsize, elements.piece,
             lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
@@ -314,6 +336,15 @@ class Job:
 
 def _new_or(state: Any, returned: Any) -> Any:
     return state if returned is None else returned
+
+
+def _check_nothing_is_lost(returned: Any, state: Any) -> None:
+    """Of what `send` returned. A list of None is what a comprehension of sends gives."""
+    if isinstance(returned, Iterator):
+        raise TypeError("send gave a generator, which nothing runs: call outbox.send in a loop")
+    only_sends = isinstance(returned, (list, tuple)) and all(item is None for item in returned)
+    if type(returned) is type(state) and not only_sends:
+        raise TypeError("send cannot return a new state: change it in place, or in receive")
 
 
 def _printable(note: Any) -> str | int | float:

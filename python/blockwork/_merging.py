@@ -52,7 +52,11 @@ class Elements:
         if np.shape(array) != shape:
             raise ValueError(f"a merge of arrays needs shape {shape}, not {np.shape(array)}")
         array = _fields.unmasked(array) if np.ma.is_masked(array) else np.asarray(array)
-        return array.astype(self.dtype.base, "C", "same_kind", copy=False)
+        converted = array.astype(self.dtype.base, "C", "same_kind", copy=False)
+        if converted is not array and not _fields.can_hold(converted.dtype, array):
+            raise ValueError(f"a merge of arrays of {converted.dtype} cannot hold numbers from "
+                             f"{array.min()} to {array.max()}")
+        return converted
 
     def combiner(self, combine: Callable) -> Callable:
         def both(earlier: Any, later: Any) -> np.ndarray:

@@ -17,6 +17,10 @@ import numpy as np
 _MOST_ARRAYS_COMPARED = 16
 
 
+def _masked(data: np.ndarray, mask: Any, fill: Any, is_hard: bool) -> np.ma.MaskedArray:
+    return np.ma.MaskedArray(data, mask, fill_value=fill, hard_mask=is_hard)
+
+
 class _Pickler(pickle.Pickler):
     """Stands in a number for an array, one object for equal strings, a sorted list for a set."""
 
@@ -35,6 +39,13 @@ class _Pickler(pickle.Pickler):
         if id(value) not in self._seen:
             self._seen[id(value)] = value, self._stand_in(value)
         return self._seen[id(value)][1]
+
+    def reducer_override(self, value: Any) -> Any:
+        """A masked array's own pickle would part it from its views, and soften a hard mask."""
+        if type(value) is not np.ma.MaskedArray:
+            return NotImplemented
+        # Reading `fill_value` would settle it, and so saving a state would change it.
+        return _masked, (value.data, np.ma.getmask(value), value._fill_value, value.hardmask)
 
     def _stand_in(self, value: np.ndarray | set) -> int | list | None:
         if isinstance(value, set):

@@ -68,6 +68,15 @@ def keep_block(job):
     job.each(lambda state: kept[0].id)
 
 
+def when_unread(holds):
+    def declare(job):
+        merged = job.merge(np.any, operator.or_)
+        with job.when(lambda now: holds(merged)):
+            job.each(np.negative)
+
+    return declare
+
+
 def swap_after(change):
     return lambda job: (job.each(change), job.swap_ghosts())
 
@@ -88,6 +97,13 @@ def swap_after(change):
     (lambda job: (job.each(lambda tile: tile.mean()), job.swap_ghosts("heat")), "The state is a float64"),
     (lambda job: job.each(lambda tile, block: block.read(np.arange(8), np.nan)), "int64 cannot hold NaN"),
     (lambda job: job.each(lambda tile, block: block.read(np.arange(8), -np.inf)), "int64 cannot hold -inf"),
+    (lambda job: job.each(lambda tile, block: block.read(np.ones(8, "i2"), 1e20)), r"int16 cannot hold 1e\+20"),
+    (lambda job: job.merge_arrays(1, "i2", lambda tile: np.array([70000]), np.maximum), "int16 cannot hold"),
+    (lambda job: job.swap_ghosts(lambda tile: tile.astype("f4")), "a new copy each time"),
+    (lambda job: job.redistribute(lambda tile, postbox: 0 * tile, print), "cannot return a new state"),
+    (lambda job: job.redistribute(lambda tile, postbox: (yield 0, tile), print), "generator"),
+    (when_unread(lambda merged: merged), "no value of its own"),
+    (when_unread(lambda merged: merged != 0), "cannot be compared"),
     (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
     (lambda job: job.exchange(job.grid.adjacent(), lambda tile, outbox: outbox.send(7, 0), print),
      "block 7, which is not one of its links"),
@@ -123,6 +139,37 @@ def test_a_step_that_would_do_nothing_is_refused(run):
     job.repeat(3)
     with pytest.raises(bw.BadInput, match="need `with`"):
         run(job)
+
+
+def test_a_second_load_is_refused():
+    job = bw.Job(cells=8, blocks=2)
+    job.load(np.zeros(8))
+    with pytest.raises(bw.BadInput, match="loads once"):
+        job.load(np.ones(8))
+
+
+@pytest.mark.parametrize("text", [
+    "for k in 1, 2: job.merge(lambda state: k, max)",
+    "def work(state): return [k for _ in state]\nfor k in 1, 2: job.each(work)",
+    "[job.swap_ghosts(lambda state: state[k]) for k in 'uv']",
+    "k = job.merge(len, max); job.each(lambda state, block: block.get(k))\n" * 2,
+])
+def test_callbacks_that_need_two_values_of_one_variable_are_refused(text):
+    with pytest.raises(bw.BadInput, match="`k` has changed"):
+        exec(text, {"job": bw.Job(cells=8, ghost=1)})
+
+
+def test_a_variable_may_be_bound_to_each_callback_or_be_set_later(run):
+    for _ in range(2):  # as when a notebook's cell is run again
+        job = bw.Job(blocks=2)
+        job.load(lambda block: [])
+        with job.repeat_while(lambda now: now.get(length) < 4):
+            for k in 1, 2:
+                job.each(lambda state, k=k: state + [k])
+            job.redistribute(lambda state, postbox: [postbox.send(0, k) for k in state], lambda state, inbox: None)
+            length = job.merge(len, max)
+        states = job.merge(lambda state, block: state + [block.get(length)], operator.add)
+        assert run(job).get(states) == [1, 2, 1, 2, 4] * 2
 
 
 def test_an_exception_in_finish_reaches_the_caller(run):

@@ -45,6 +45,16 @@ def test_views_still_share_memory():
     assert np.array_equal(flipped, whole[::-1].T)
 
 
+def test_a_masked_array_keeps_its_views_and_its_kind_of_mask():
+    land = np.ma.masked_array(SQUARE, SQUARE == 7, fill_value=-9, hard_mask=True)
+    whole, inner, cells = as_if_restored([land, land[1:-1, 1:-1], land.data])
+    inner[:] = 100
+    inner[3, 3] = np.ma.masked
+    assert (whole[2, 2], cells[2, 2], whole.fill_value) == (100, 100, -9)
+    assert np.argwhere(whole.mask).tolist() == [[1, 1], [4, 4]]
+    assert as_if_restored(np.ma.asarray(SQUARE)).mask is np.ma.nomask
+
+
 def test_separate_slices_of_a_large_array_do_not_bring_it_along():
     large = np.zeros((1000, 1000))
     parts = pack([large[:, 0], large[:, 1]], keep_views=True)

@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import dask.array
 import netCDF4
 import numpy as np
 import pytest
@@ -102,6 +103,13 @@ def test_masked_cells_are_written_as_nan(run, tmp_path):
         np.testing.assert_equal(written["heat"].values, [0, np.nan, 2, 3])
 
 
+def test_the_mask_of_a_dask_array_is_read_as_nan(run):
+    job = bw.Job(cells=4, blocks=2)
+    job.load(dask.array.ma.masked_equal(dask.array.arange(4.), 1))
+    cells = job.merge(list, list.__add__)
+    np.testing.assert_equal(run(job).get(cells), [0, np.nan, 2, 3])
+
+
 def test_fields_that_could_not_all_be_written_are_refused_before_the_run(tmp_path, ocean):
     job = doubling(ocean, tmp_path / "out.zarr")
     with pytest.raises(bw.BadInput, match="in one call"):
@@ -156,12 +164,13 @@ def test_input_that_changes_under_the_job_is_noticed(run, tmp_path, monkeypatch,
 
 @pytest.mark.parametrize("name, opening", [
     ("heat.nc", lambda: netCDF4.Dataset("heat.nc")["heat"]),
+    ("heat.nc", lambda: netCDF4.MFDataset(["heat.nc"])["heat"]),
     ("heat.npy", lambda: np.load("heat.npy", mmap_mode="r")),
     ("heat.npy", lambda: xr.DataArray(np.load("heat.npy", mmap_mode="r")[1:])),
 ])
 def test_the_file_behind_other_kinds_of_array_is_watched(run, tmp_path, monkeypatch, ocean, name, opening):
     monkeypatch.chdir(tmp_path)
-    ocean.to_netcdf("heat.nc")
+    ocean.to_netcdf("heat.nc", format="NETCDF4_CLASSIC", unlimited_dims=["time"])
     np.save("heat.npy", ocean)
     job = bw.Job(blocks=1)
     job.load(lambda block: os.utime(name, (0, 0)), rereadable=opening())
