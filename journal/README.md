@@ -48,6 +48,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [report](report.md) | Costs and times reach the launcher through shared memory. |
 | [first-users](first-users.md) | What tripped someone who had read only the documents, and what changed. |
+| [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0, and how each is now refused or made right. |
 
 ## The census
 | page | decision |

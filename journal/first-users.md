@@ -48,3 +48,4 @@ since the order of ties decides which nodes stay.
 - `write_zarr` cannot set attributes such as units. There is no `blockwork --version`.
 
 Since then `--version` has been added, and `status` shows the machines of a finished job as "ended".
+A `combine` of `int` for values of `double` no longer compiles: see [quiet-mistakes](quiet-mistakes.md).
