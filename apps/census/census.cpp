@@ -105,6 +105,8 @@ struct Request {
       std::error_code absent;
       require(!std::filesystem::equivalent(file, catalog, absent),
               fmt::format("the catalog would replace the input {}; choose another path", file));
+      require(!map || !std::filesystem::equivalent(file, *map, absent),
+              fmt::format("the map would replace the input {}; choose another path", file));
     }
   }
 };

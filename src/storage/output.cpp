@@ -44,27 +44,47 @@ class Draft {
   bool made_;
 };
 
+// A rename would replace a symbolic link, and leave the old output in the file that it names.
+Path behind_links(Path path) {
+  constexpr int most_links = 40;  // as in Linux
+  std::error_code no_link;
+  for (int i = 0; i < most_links; ++i) {
+    const Path target = read_symlink(path, no_link);
+    if (no_link) break;
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
+// Why no file may take the place of `path`; empty if one may.
+std::string obstacle_at(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  if (path.empty()) return "the name is empty";
+  if (!status_known(status)) return error.message();
+  return exists(status) && !is_regular_file(status) ? "it is not a plain file" : "";
+}
+
 }  // namespace
 
 void check_writable(const std::string& path) {
   const auto refuse = [&](const std::string& reason) {
     throw BadInput(fmt::format("cannot write {}: {}; choose another path", path, reason));
   };
-  std::error_code error;
-  const std::filesystem::file_status status = std::filesystem::status(path, error);
-  if (path.empty()) refuse("the name is empty");
-  if (!status_known(status)) refuse(error.message());
-  if (exists(status) && !is_regular_file(status)) refuse("it is not a plain file");
-  if (const Draft draft(path); !draft.made()) refuse(std::strerror(errno));
+  if (const std::string obstacle = obstacle_at(path); !obstacle.empty()) refuse(obstacle);
+  if (const Draft draft(behind_links(path)); !draft.made()) refuse(std::strerror(errno));
 }
 
 void write_by_rename(const std::string& path,
                      const std::function<void(const std::string&)>& write) {
-  const Draft draft(path);
+  const auto fail = [&](const std::string& reason) {
+    throw JobFailed(fmt::format("cannot write {}: {}", path, reason));
+  };
+  if (const std::string obstacle = obstacle_at(path); !obstacle.empty()) fail(obstacle);
+  const Path file = behind_links(path);
+  const Draft draft(file);
   if (draft.made()) write(draft.name());
-  if (!draft.made() || !draft.publish(path)) {
-    throw JobFailed(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
-  }
+  if (!draft.made() || !draft.publish(file)) fail(std::strerror(errno));
 }
 
 }  // namespace bw

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
@@ -36,6 +37,23 @@ TEST_F(Output, AWriterThatThrowsLeavesOnlyTheOldFile) {
   EXPECT_THROW(write_by_rename(file, fail), std::range_error);
   EXPECT_EQ(read_file(file), "old");
   EXPECT_THAT(names(), testing::ElementsAre("answer"));
+}
+
+TEST_F(Output, GoesWhereALinkPoints) {
+  fs::create_directory(dir / "elsewhere");
+  fs::create_symlink("elsewhere/answer", file);
+  for (const char* text : {"where there was none", "over the old"}) {
+    check_writable(file);
+    write_by_rename(file, [&](const std::string& draft) { std::ofstream(draft) << text; });
+    EXPECT_TRUE(fs::is_symlink(file));
+    EXPECT_EQ(read_file(dir / "elsewhere/answer"), text);
+  }
+}
+
+TEST_F(Output, LeavesAPipeOrADeviceInPlace) {
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+  EXPECT_THROW(write_by_rename(file, [](const std::string&) {}), JobFailed);
+  EXPECT_TRUE(fs::is_fifo(file));
 }
 
 TEST_F(Output, RefusesWhatCannotBecomeAFile) {

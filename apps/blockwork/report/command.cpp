@@ -1,3 +1,5 @@
+#include <blockwork/output.hpp>
+
 #include "blockwork/commands.hpp"
 #include "history.hpp"
 
@@ -23,6 +25,12 @@ std::string page_of(const report::Json& history) {
   return html.append(page.substr(page.find(place) + place.size()));
 }
 
+void write(const std::string& path, std::string_view text) {
+  bw::check_writable(path);
+  bw::write_by_rename(
+      path, [&](const std::string& draft) { bw::replace_file(draft, text, bw::Durable::no); });
+}
+
 }  // namespace
 
 int report(const Words& words) {
@@ -39,10 +47,8 @@ int report(const Words& words) {
   if (page_file.empty() && trace_file.empty()) throw bw::BadInput("name a page with -o FILE.html");
 
   const report::Json history = report::history_of(dirs);
-  if (!page_file.empty()) bw::replace_file(page_file, page_of(history), bw::Durable::no);
-  if (!trace_file.empty()) {
-    bw::replace_file(trace_file, text_of(report::trace_of(history)), bw::Durable::no);
-  }
+  if (!page_file.empty()) write(page_file, page_of(history));
+  if (!trace_file.empty()) write(trace_file, text_of(report::trace_of(history)));
   return 0;
 }
 
