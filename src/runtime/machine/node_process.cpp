@@ -81,6 +81,7 @@ class NodeProcess final : public NodeHost {
 
   void note(std::string_view event, const std::string& detail) override {
     log_.write(event, detail);
+    if (event == "swap-unknown") count_failed_swap();
   }
 
   void send(const Address& node, Lane lane, NodeMessage message) override {
@@ -134,6 +135,15 @@ class NodeProcess final : public NodeHost {
     }
   }
 
+  // A swap is tried again only after a read has been answered, so the launcher sees nothing amiss.
+  void count_failed_swap() {
+    constexpr std::uint64_t worth_saying = 20;
+    const std::uint64_t version = node_.record().version;
+    if (std::exchange(failing_at_, version) != version) failed_swaps_ = 0;
+    if (++failed_swaps_ != worth_saying) return;
+    say(self_.name + ": the ledger answers, but takes no writes; waiting for it. Is it full?");
+  }
+
   void heed_stop_request() {
     if (asked_to_stop == 0) return;
     if (!leave_at_) {
@@ -146,7 +156,9 @@ class NodeProcess final : public NodeHost {
   const JobSetup& job_;
   int notice_socket_;
   bool has_own_launcher_;
-  std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
+  std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
+  std::uint64_t failing_at_ = 0;  // the version that `failed_swaps_` have tried to follow
+  std::uint64_t failed_swaps_ = 0;
   NodeInfo self_;
   BackgroundLog log_;
   SharedArray<CrowdingGauge> gauge_{1};
