@@ -35,10 +35,39 @@ using Json = nlohmann::json;
 
 constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
 
+bool is_utf8(const Json& text) {
+  using Handler = Json::error_handler_t;
+  return text.dump(-1, ' ', false, Handler::replace) == text.dump(-1, ' ', false, Handler::ignore);
+}
+
+// A path or an argument may be any bytes, but a string of JSON may not. It becomes {"bytes":
+// [...]}.
+void spell_out_bytes(Json& json) {
+  if (json.is_structured()) std::ranges::for_each(json, spell_out_bytes);
+  if (!json.is_string() || is_utf8(json)) return;
+  const std::string text = json;
+  json = {{"bytes", std::vector<std::uint8_t>(text.begin(), text.end())}};
+}
+
+void join_bytes(Json& json) {
+  if (json.contains("bytes")) {
+    const std::vector<std::uint8_t> bytes = json["bytes"];
+    json = std::string(bytes.begin(), bytes.end());
+  }
+  if (json.is_structured()) std::ranges::for_each(json, join_bytes);
+}
+
+std::string text_of(Json json, int indent) {
+  spell_out_bytes(json);
+  return json.dump(indent);
+}
+
 template <class T>
 T parse(const std::string& text, const std::string& source) {
   try {
-    return Json::parse(text).get<T>();
+    Json json = Json::parse(text);
+    join_bytes(json);
+    return json.get<T>();
   } catch (const Json::exception&) {
     throw BadInput(fmt::format("{} is damaged, or from another version of Blockwork", source));
   }
@@ -65,7 +94,7 @@ Handover Handover::from_environment() {
 }
 
 void Handover::put_in_environment() const {
-  checked(setenv(handover_variable, Json(*this).dump().c_str(), 1), "set the environment");
+  checked(setenv(handover_variable, text_of(*this, -1).c_str(), 1), "set the environment");
 }
 
 std::string stand_in_name(std::size_t number) { return fmt::format("m{}", number); }
@@ -126,13 +155,13 @@ JobFile JobDir::read() const {
   const auto text = read_file(file);
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
   auto job = parse<JobFile>(*text, file);
-  if (!job.node && job.ledger.endpoints.empty()) job.ledger.dir = ledger();  // it may have moved
+  const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
+  if (!is_a_store && job.ledger.endpoints.empty()) job.ledger.dir = ledger();  // it may have moved
   return job;
 }
 
 void JobDir::write(const JobFile& job) const {
-  const std::string text = Json(job).dump(2, ' ', false, Json::error_handler_t::replace);
-  replace_file(path_ / "job.json", text + '\n', Durable::yes);
+  replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes);
 }
 
 }  // namespace bw
