@@ -167,7 +167,9 @@ class Allocation {
     if (ledger.ended()) {
       const bw::Record& record = *ledger.record;
       if (record.ending->verdict == bw::Verdict::done) {
-        awaited = record.delivered_by.empty() ? result_holders(record) : Words{record.delivered_by};
+        const bool writer_is_here =
+            std::ranges::count(steps_, record.delivered_by, &Step::machine) > 0;
+        awaited = writer_is_here ? Words{record.delivered_by} : result_holders(record);
       } else if (last_to_exit_ != exited_early_) {
         return last_to_exit_;
       }
@@ -183,8 +185,13 @@ class Allocation {
 
   int relay(const Step& step, const bw::Status& status) const {
     std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
+    const bool is_done = *step.exit_status == 0 && status.state == bw::JobState::done;
+    if (is_done && std::ranges::count(result_holders(*status.record), step.machine) == 0) {
+      fail(fmt::format("the job is done, but its result is on {}: resume it there",
+                       output_writer(*status.record)));
+    }
     std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
-    if (*step.exit_status == 0 && status.state == bw::JobState::done) return 0;
+    if (is_done) return 0;
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
@@ -213,6 +220,10 @@ class Allocation {
         "blockwork resume {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
         request_.store.empty() ? std::to_string(steps_.size()) : "the same", dir_.path().string());
+    fail(why);
+  }
+
+  [[noreturn]] void fail(const std::string& why) const {
     if (request_.json) bw::print_failure(why);
     throw bw::JobFailed(why);
   }

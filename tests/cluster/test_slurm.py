@@ -122,6 +122,22 @@ def test_an_interrupt_with_stores_on_the_nodes(slurm):
     assert re.search(r"with round \d+ committed; .* the same nodes", batch.output("err"))
 
 
+def test_a_resume_on_nodes_that_do_not_hold_the_result_is_no_answer(slurm):
+    batch = slurm.submit("--nodes 1 --nodelist n0 --wrap", Path(f"blockwork slurm --store {slurm.dir}/local -- blockwork drill"))
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    for node, ending in [("n1", "FAILED"), ("n0", "COMPLETED")]:
+        resumed = slurm.submit("--nodes 1 --nodelist", node, "--wrap", Path(f"blockwork resume {batch.dir}"))
+        assert resumed.wait() == ending, resumed.output("err")
+        assert resumed.output("out") == (batch.output("out") if ending == "COMPLETED" else "")
+
+
+def test_a_directory_that_was_moved_is_read_with_its_own_ledger(slurm):
+    batch = slurm.submit(SCRIPT, "blockwork drill --json")
+    outcome(batch)
+    moved = batch.dir.rename(slurm.dir / "archive")
+    assert json.loads(blockwork("status --json", moved).stdout)["state"] == "done"
+
+
 def test_bad_usage_is_passed_on(slurm):
     batch = slurm.submit(SCRIPT, "blockwork drill --no-such-option")
     assert batch.wait() == "FAILED"
