@@ -39,6 +39,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
 | [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |
+| [operators](operators.md) | `--from-start` acts only on a job that has stood still, and a resume refuses a ledger older than it has seen. |
 | [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |
 
 ## What the analyst sees

@@ -6,6 +6,7 @@
 #include "census/census.hpp"
 #include "commands.hpp"
 #include "drill/drill.hpp"
+#include "runtime/system.hpp"
 
 namespace {
 
@@ -68,5 +69,10 @@ int dispatch(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return bw::detail::or_exit<int>([&] { return dispatch(argc, argv); });
+  bw::occupy_standard_files();
+  return bw::detail::or_exit<int>([&] {
+    const int status = dispatch(argc, argv);
+    if (status == 0) bw::flush_standard_output();
+    return status;
+  });
 }

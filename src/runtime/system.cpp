@@ -80,6 +80,18 @@ std::shared_ptr<void> map_shared(std::size_t bytes) {
   return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
 }
 
+void occupy_standard_files() {
+  for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", O_RDONLY);  // takes the lowest free number
+  }
+}
+
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw JobFailed("the work is done, but standard output cannot be written");
+  }
+}
+
 void note_inherited_files() {
   std::vector<int> listed;
   std::error_code ignored;

@@ -60,6 +60,11 @@ pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body);
 // callbacks may use them.
 void note_inherited_files();
 
+// If standard output or error is closed, the next file to be opened takes its number, and with it
+// all that is printed. After this, printing there fails.
+void occupy_standard_files();
+void flush_standard_output();  // throws JobFailed if anything that was printed has been lost
+
 // Forked processes share a file's offset, so one's seek would misdirect another's read. This opens
 // again, under the same descriptor, each of the program's files that is open only for reading.
 void unshare_file_offsets();

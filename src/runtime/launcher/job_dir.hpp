@@ -6,7 +6,7 @@
 //   secret        for stand-in machines
 //   lock          held by its launcher
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
-//   last-record   a copy of the record, for status when the ledger does not answer
+//   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores

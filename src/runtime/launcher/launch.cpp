@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "runtime/check/check.hpp"
 #include "runtime/launcher/delivery.hpp"
 #include "runtime/launcher/printing.hpp"
+#include "runtime/launcher/resumption.hpp"
 #include "runtime/launcher/watch.hpp"
 
 namespace bw {
@@ -17,51 +16,13 @@ using Finish = std::function<void(Result&)>;
 void write_output(Result& result, const Finish& finish, const RunOptions& options) {
   if (finish) finish(result);
   if (options.json) print_outcome(result);
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    throw JobFailed("the job finished, but its standard output cannot be written");
-  }
+  flush_standard_output();
 }
 
 void point_elsewhere(const Record& record, const RunOptions& options) {
   say(fmt::format("the output is written on {}; the same command on {} writes it again",
                   output_writer(record), fmt::join(result_holders(record), " or ")));
   if (options.json) print_delivery_elsewhere(output_writer(record));
-}
-
-// After a loss of power, a machine may well be up before the ledger is.
-void wait_for_an_answer(LedgerClient& ledger) {
-  if (ledger.refresh()) return;
-  say("the ledger does not answer; waiting for it");
-  while (!ledger.refresh()) std::this_thread::sleep_for(500ms);
-}
-
-// A resume takes back a failure. With --from-start it takes back any ending, and drops the commit.
-void reopen(const PreparedJob& job, LedgerClient& ledger) {
-  ledger.amend([&](Record& record) {
-    const bool reopen =
-        record.ending && (record.ending->verdict != Verdict::done || job.from_start);
-    const bool start_over = job.from_start && record.commit && !record.start_over;
-    if (record.fingerprint != job.file.fingerprint || !(reopen || start_over)) return false;
-    record.ending.reset();
-    record.crashes.clear();
-    record.delivered_by.clear();
-    record.start_over = record.start_over || start_over;
-    return true;
-  });
-}
-
-// What earlier launches have left in the ledger. If that is an ending, there is nothing to run.
-LedgerReading take_up_ledger(const PreparedJob& job) {
-  // A machine that is new to the job holds no result, and leaves the first look to its node.
-  if (!job.resumed && !job.was_here_before) return {};
-  LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
-  if (job.resumed) {
-    if (job.file.node) wait_for_an_answer(ledger);
-    reopen(job, ledger);
-  } else {
-    ledger.refresh();
-  }
-  return ledger.latest();
 }
 
 // Runs the job's machines on this host: stand-ins for all of them, or the one real one.
@@ -103,6 +64,7 @@ void remove_stores(const PreparedJob& job) {
 }  // namespace
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
+  occupy_standard_files();
   note_inherited_files();
   options.warn_of_misspellings();
   std::optional<Result> result;

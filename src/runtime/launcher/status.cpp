@@ -37,10 +37,9 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
 LedgerReading last_known(const JobDir& dir) {
   LedgerReading known;
   for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
-    try {
-      Record record = decode_record(Bytes::copy_of(read_file(copy).value_or("")));
-      if (!known.record || record.version > known.record->version) known.record = std::move(record);
-    } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): absent, or torn
+    std::optional<Record> record = read_record_copy(copy);
+    if (record && (!known.record || record->version > known.record->version)) {
+      known.record = std::move(record);
     }
   }
   return known;
@@ -53,7 +52,18 @@ void remember_shown(const JobDir& dir, const Record& record) {
   }
 }
 
-// Whether a coordinator on some other machine is at work.
+bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
+
+}  // namespace
+
+std::optional<Record> read_record_copy(const fs::path& copy) {
+  try {
+    return decode_record(Bytes::copy_of(read_file(copy).value_or("")));
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
 bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline) {
   const auto mark = [&] { return to_bytes(ledger.latest().pulse); };
   const Bytes first = mark();
@@ -63,10 +73,6 @@ bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline) {
   }
   return mark() != first;
 }
-
-bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
-
-}  // namespace
 
 Status status_of(const LedgerReading& reading) {
   Status status;

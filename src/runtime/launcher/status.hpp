@@ -30,6 +30,11 @@ struct Status {
   std::optional<Record> record;
 };
 
+std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
+
+// Whether a coordinator on some other machine is at work. Waits for a beat until the deadline.
+bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline);
+
 Status status_of(const LedgerReading& reading);
 
 // For a job that another process runs or ran. Takes under two seconds, whoever is dead.

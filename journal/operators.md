@@ -1,0 +1,29 @@
+# What an operator can do at the wrong moment
+
+**Problem.** The fault tests kill machines, but do not mistype, repeat a command or close a stream. A reviewer tried some forty
+such things by hand: low limits, odd masks, directories moved, copied and partly deleted, flipped bits. Nothing here is a matter
+of speed. `tests/cluster/test_operator.py` holds those that did harm.
+
+## `resume --from-start` on every machine
+Each launcher amended the record. One that came late dropped a commit made since, or took back a finished ending.
+`blockwork slurm` passes the option to every node, so telling people to give it to only one did not help there.
+
+| option | verdict |
+| --- | --- |
+| refuse while the pulse moves | loses the late machine, and does not protect a job that has since finished or stopped |
+| count fresh starts in the record | exact, but changes the record for the sake of one command; not built |
+| **act only if the pulse is still, and the coordinator is a process that this machine's `last-record` names** | needs nothing new, since any machine that takes a job up again becomes its coordinator or finds one |
+
+Its price is a wait of 1.5 s for the pulse, and a doubt that errs towards keeping the commit: a machine that missed a whole
+launch ignores the option, and says so. Given again after that, it acts.
+
+## A ledger that is not there
+An absent directory reads as version 0, as for a new job. A machine that came up before its shared file system began a
+ledger under the mount point and ran from the start, in the stores that held the commit. It is now refused if its `last-record`
+has a commit and a later version than the ledger. That copy is not synced, so this catches the accident and is no promise.
+
+## Left as it is
+- A launcher that is killed while it writes the output leaves a hidden draft, `.blockwork-*.part`, beside it.
+- If no store can hold the result, the job computes it again and again, saying that nothing more is being saved.
+- A new machine that finds a finished job in the ledger cannot tell a reused `--job` from its own lateness. It names the machines
+  that hold the result, and exits with status 0.

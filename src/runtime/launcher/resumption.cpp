@@ -1,0 +1,101 @@
+#include "runtime/launcher/resumption.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "protocol/pace.hpp"
+#include "runtime/launcher/status.hpp"
+
+namespace bw {
+namespace {
+
+bool is_done(const Record& record) {
+  return record.ending && record.ending->verdict == Verdict::done;
+}
+
+// After a loss of power, a machine may well be up before the ledger is.
+void wait_for_an_answer(LedgerClient& ledger) {
+  if (ledger.refresh()) return;
+  say("the ledger does not answer; waiting for it");
+  while (!ledger.refresh()) std::this_thread::sleep_for(500ms);
+}
+
+// A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
+// one, and delete their copies of the commit as garbage.
+void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  const std::uint64_t version = reading.record ? reading.record->version : 0;
+  if (!seen || seen->fingerprint != job.file.fingerprint) return;
+  if (!seen->commit || is_done(*seen) || version >= seen->version) return;
+  throw JobFailed(
+      fmt::format("the ledger has gone back from version {} to {}: put the right one in its place, "
+                  "or drop the commit with: blockwork resume --from-start {}",
+                  seen->version, version, job.dir.path().string()));
+}
+
+// Whether the coordinator is a process that this machine had not heard of when it stopped.
+bool was_taken_up_since(const std::optional<Record>& seen, const Record& record) {
+  const Boot coordinator = record.view->coordinator.boot;
+  const auto is_it = [&](const Member& member) { return member.node.boot == coordinator; };
+  return !seen || (seen->view->coordinator.boot != coordinator &&
+                   std::ranges::none_of(seen->view->members, is_it));
+}
+
+void take_back_ending(Record& record) {
+  record.ending.reset();
+  record.crashes.clear();
+  record.delivered_by.clear();
+}
+
+void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint || !record.ending || is_done(record)) {
+      return false;
+    }
+    take_back_ending(record);
+    return true;
+  });
+}
+
+// Takes back any ending, and drops the commit. Every machine of a cluster may be told to, some of
+// them late, so this acts only on a job that has stood still since this machine left it.
+// Returns false if the job has not.
+bool start_over(const PreparedJob& job, LedgerClient& ledger) {
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  const bool is_running = ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
+                          pulse_moves(ledger, Clock::now() + pace::silence);
+  bool has_moved = false;
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint) return false;
+    has_moved = is_running || (job.file.node && was_taken_up_since(seen, record));
+    if (has_moved || !(record.ending || (record.commit && !record.start_over))) return false;
+    take_back_ending(record);
+    record.start_over = record.commit != nullptr;
+    return true;
+  });
+  return !has_moved;
+}
+
+}  // namespace
+
+LedgerReading take_up_ledger(const PreparedJob& job) {
+  // A machine that is new to the job holds no result, and leaves the first look to its node.
+  if (!job.resumed && !job.was_here_before) return {};
+  LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
+  if (job.resumed && job.file.node) wait_for_an_answer(ledger);
+  if (job.from_start) {
+    if (start_over(job, ledger)) return ledger.latest();
+    say("--from-start is ignored here: other machines have gone on with the job since this one "
+        "stopped");
+  }
+  if (job.resumed) {
+    take_back_failure(job, ledger);
+  } else if (!ledger.refresh()) {
+    return {};
+  }
+  if (!job.from_start) check_not_gone_back(job, ledger.latest());
+  return ledger.latest();
+}
+
+}  // namespace bw

@@ -1,0 +1,149 @@
+"""Commands at the wrong moment, and jobs in odd surroundings."""
+
+import os
+import shutil
+import stat
+import subprocess
+
+import pytest
+from harness import BLOCKWORK, PATIENCE_SECONDS, blockwork, drill_answer, wait_until, words
+from probe import Probe
+
+LAYOUT = "--machines 2 --processes 1"
+NAMES = ["ash", "birch", "cedar"]
+
+
+def in_shell(script, *arguments, cwd):
+    """Runs blockwork where the script says "$@"."""
+    return subprocess.run(["sh", "-c", script, "sh", BLOCKWORK, *words(*arguments)], cwd=cwd, text=True,
+                          capture_output=True, timeout=PATIENCE_SECONDS)
+
+
+@pytest.fixture
+def probe(jobs):
+    return Probe(jobs, 600).set("slow")
+
+
+@pytest.fixture
+def nodes(probe, start_node):
+    """Three machines that have made a commit."""
+    started = [start_node(name, probe.command("--json --commit 3")) for name in NAMES]
+    for node in started:
+        wait_until(lambda: ", committed" in node.stderr, "its launcher to see a commit")
+    return started
+
+
+def starts_over(jobs):
+    return sum(log.read_text().count("the operator asked to start again") for log in jobs.folder.glob("*/logs/*.jsonl"))
+
+
+@pytest.mark.parametrize("moment", ["running", "stopped again", "done"])
+def test_from_start_on_every_machine_acts_once(jobs, probe, nodes, moment):
+    for node in nodes:
+        node.kill()
+    early = [jobs.resume(node, "--from-start") for node in nodes[:2]]
+    wait_until(lambda: starts_over(jobs), "the commit to be dropped")
+    commits = early[0].status()["commits"]
+    committed = early[0].wait_for(lambda s: s["commits"] > commits and s["committed_round"])["committed_round"]
+    if moment == "stopped again":
+        for node in early:
+            node.kill()
+    if moment == "done":
+        probe.clear("slow")
+        assert probe.answer() in [node.outcome().get("answer") for node in early]
+    before = starts_over(jobs)
+
+    late = jobs.resume(nodes[2], "--from-start")
+    wait_until(lambda: "--from-start is ignored" in late.stderr or starts_over(jobs) > before, "its decision")
+    assert starts_over(jobs) == before and late.status()["committed_round"] >= committed
+    if moment == "done":
+        assert late.outcome()["delivered_by"] in NAMES[:2]
+
+
+def test_from_start_on_one_dead_machine_leaves_a_running_job_its_commit(jobs, probe, nodes):
+    coordinator = nodes[0].status()["coordinator"]
+    victim = next(node for node in nodes if node.dir.name != coordinator)
+    victim.kill()
+    nodes[nodes.index(victim)] = back = jobs.resume(victim, "--from-start")
+    wait_until(lambda: "--from-start is ignored" in back.stderr or starts_over(jobs), "its decision")
+    probe.clear("slow")
+    assert probe.answer() in [node.outcome().get("answer") for node in nodes]
+    assert starts_over(jobs) == 0
+
+
+@pytest.mark.parametrize("again", ["resume", "node"])
+def test_a_machine_that_is_up_before_its_ledger_is_mounted_keeps_its_copies(jobs, probe, start_node, again):
+    command = probe.command("--json --commit 3")
+    node = start_node("ash", command, machines=1)
+    node.wait_for(lambda status: status["commits"] > 0)
+    node.process.terminate()
+    assert node.wait() == 1
+    away = (jobs.folder / "ledger").rename(jobs.folder / "away")
+    probe.clear("slow")
+    early = jobs.resume(node) if again == "resume" else start_node("ash", command, machines=1)
+    assert "the ledger has gone back" in early.outcome(exit_status=1)["reason"]
+    away.rename(jobs.folder / "ledger")
+    outcome = jobs.resume(node).outcome()
+    assert (outcome["answer"], outcome["recoveries"] > 0) == (probe.answer(), True)
+
+
+def test_a_job_whose_ledger_is_lost_runs_again_only_from_the_start(jobs, probe):
+    job = probe.start(LAYOUT, "--commit 3")
+    wait_until(lambda: ", committed" in job.stderr, "the launcher to see a commit")
+    job.kill()
+    shutil.rmtree(job.dir / "ledger")
+    probe.clear("slow")
+    assert "--from-start" in jobs.resume(job).outcome(exit_status=1)["reason"]
+    assert jobs.resume(job, "--from-start").outcome()["answer"] == probe.answer()
+
+
+def test_a_ledger_that_takes_no_writes_is_named(jobs):
+    drill = words("drill --machines 16 --processes 1 --dir job")
+    limited = 'ulimit -f 2 && exec "$@"'  # room for job.json, but not for a record of 16 machines
+    job = jobs.spawn(["sh", "-c", limited, "sh", BLOCKWORK, *drill], jobs.folder / "job")
+    wait_until(lambda: "takes no writes" in job.stderr, lambda: job.stderr)
+
+
+def test_names_that_are_not_utf8_survive_a_resume(jobs):
+    latin = os.fsdecode(b"mar\xe9e")
+    home = jobs.folder / latin
+    home.mkdir()
+    census = f"census --synthetic 2,1,64,64 -o {latin}.csv --dir job"
+    assert blockwork(census, LAYOUT, cwd=home, errors="replace").returncode == 0
+    catalog = (home / f"{latin}.csv").rename(home / "first.csv")
+    again = blockwork("resume", home / "job", errors="replace")
+    assert again.returncode == 0, again.stderr
+    assert (home / f"{latin}.csv").read_bytes() == catalog.read_bytes()
+
+
+def test_a_closed_standard_output_is_no_answer(jobs):
+    done = in_shell('"$@" >&-', "drill", LAYOUT, "--dir job", cwd=jobs.folder)
+    assert done.returncode == 1 and "standard output" in done.stderr
+    assert blockwork("resume", jobs.folder / "job").stdout.strip() == drill_answer("")
+
+
+def test_nothing_said_to_a_closed_standard_error_lands_in_a_file(jobs):
+    assert in_shell('"$@" 2>&-', "drill", LAYOUT, "--dir job", cwd=jobs.folder).returncode == 0
+    assert (jobs.folder / "job/lock").read_text() == ""
+
+
+def test_a_command_that_cannot_print_fails(jobs):
+    job = jobs.start("drill", LAYOUT)
+    job.outcome()
+    assert in_shell('"$@" >/dev/full', "status --json", job.dir, cwd=jobs.folder).returncode == 1
+
+
+def test_a_report_does_not_replace_what_is_no_plain_file(jobs):
+    job = jobs.start("drill", LAYOUT)
+    job.outcome()
+    os.mkfifo(pipe := jobs.folder / "pipe")
+    for option in ["-o", "--trace"]:
+        assert blockwork("report", job.dir, option, pipe).returncode == 2
+        assert stat.S_ISFIFO(pipe.stat().st_mode)
+
+
+def test_a_map_does_not_replace_the_input(jobs):
+    assert blockwork("synth 2,1,64,64 -o ocean.nc", cwd=jobs.folder).returncode == 0
+    (jobs.folder / "map.png").symlink_to("ocean.nc")
+    refusal = blockwork("census ocean.nc -o catalog.csv --map map.png", LAYOUT, cwd=jobs.folder)
+    assert refusal.returncode == 2 and "would replace the input" in refusal.stderr
