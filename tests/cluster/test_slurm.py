@@ -123,7 +123,8 @@ def test_an_interrupt_with_stores_on_the_nodes(slurm):
 
 
 def test_a_resume_on_nodes_that_do_not_hold_the_result_is_no_answer(slurm):
-    batch = slurm.submit("--nodes 1 --nodelist n0 --wrap", Path(f"blockwork slurm --store {slurm.dir}/local -- blockwork drill"))
+    command = f"blockwork slurm --store {slurm.dir}/local -- blockwork drill"
+    batch = slurm.submit("--nodes 1 --nodelist n0 --wrap", Path(command))
     assert batch.wait() == "COMPLETED", batch.output("err")
     for node, ending in [("n1", "FAILED"), ("n0", "COMPLETED")]:
         resumed = slurm.submit("--nodes 1 --nodelist", node, "--wrap", Path(f"blockwork resume {batch.dir}"))
