@@ -63,3 +63,18 @@ faster and could not show it; they stay because no firewall rule or lack of port
 With many small blocks we are well behind MPI, and none of these switches closes the gap. A profile of 65,536 blocks on
 16 workers gave 14% to the kernel, 2% to checksums and 20% to the C library (mostly malloc and free); the rest was the
 drill's own code and the handling of each letter. [Worker-speed](worker-speed.md) takes this further, and lengthens the spin.
+
+## A connection that outlived its peer
+A reviewer noticed in an audit's record that 62 of 109 timed-out transfers were on a machine that had lost power earlier in that job,
+some over a minute before. One held the job for about 10 s. A loss of power closes nothing, so each peer kept its idle connection for copies
+to that address. When the machine was back and asked for a copy, the answer went into the old connection, was reset, and was dropped. Only the
+asker's timeout mended that, and on a crowded link the timeout is long.
+
+| option | |
+| --- | --- |
+| hang up when the ledger shows a new node at an address | not built: the request may arrive before the record, and the protocol's interface would grow |
+| send again what was queued when a connection breaks | not built: the kernel does not say what arrived, so all would have to be kept until acknowledged |
+| **let the kernel probe an idle connection for copies each second** | one flag. The connection ends within 9 s of the loss, or at the first probe that the new kernel answers |
+
+Three machines in network namespaces, one of which lost power and came back after 4.5 s: it met one timeout in each of six runs, and now none in six.
+Connections between workers are not probed. There are far more of them, and they belong to one life of a machine, so none is used again.

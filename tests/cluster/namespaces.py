@@ -75,6 +75,10 @@ class Host(Namespace):
         rows = map(str.split, Path(f"/proc/{self.pid}/net/tcp").read_text().splitlines()[1:])
         return [Socket(int(row[1].split(":")[1], 16), row[3] == "0A", int(row[4].split(":")[0], 16)) for row in rows]
 
+    def connections_to_node(self, other):
+        listing = words("ss --tcp --no-header state established dst", f"{other.address}:{NODE_PORT}")
+        return subprocess.check_output(self.inside(*listing), text=True).splitlines()
+
     def fill_disk(self):
         with (self.disk / "ballast").open("ab", buffering=0) as ballast:
             try:

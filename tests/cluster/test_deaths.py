@@ -57,6 +57,24 @@ def test_a_silent_death(cluster, load, victim, recovery):
     assert recovery == "replay" or not cluster.events("replay")
 
 
+def test_no_connection_is_kept_to_a_machine_that_lost_power(cluster, drill):
+    """Once it was back, the first copies that it asked for would be written to that connection, and lost."""
+    cluster.build(drill).start().wait_for_commit()
+    dead = cluster.follower()
+
+    def connections():
+        return [line for host in cluster.hosts_besides(dead) for line in host.connections_to_node(dead.host)]
+
+    assert len(connections()) > 1  # the coordinator's directives take one, and copies the others
+    plug_in = dead.lose_power()
+    wait_until(lambda: not connections(), connections)
+    dead.host.lose_unsent_packets()
+    plug_in()
+    dead.start()
+    cluster.wait_for_commit()
+    cluster.finish()
+
+
 @either_victim
 def test_a_long_pause_and_the_return(cluster, load, victim):
     cluster.build(load).start().wait_for_commit()

@@ -105,12 +105,14 @@ class NodeProcess final : public NodeHost {
   }
 
   // Gives up early: a fresh connection finds a healed network sooner than TCP's backoff would.
+  // Control messages are repeated anyway, but whoever asked for a blob that is lost waits long.
   std::shared_ptr<Dialer> dial(const Address& node, Lane lane) {
     const Dialer::Target target{.endpoint = tcp_endpoint(node.host, node.port),
                                 .name = node_name(node),
                                 .stream = self_.boot.value + static_cast<std::uint64_t>(lane),
                                 .connect_patience = 1250ms,
-                                .patience = lane == Lane::control ? 1500ms : 3000ms};
+                                .patience = lane == Lane::control ? 1500ms : 3000ms,
+                                .probed_while_idle = lane == Lane::bulk};
     return Dialer::dial(io_, job_.secret, gauge_[0], target, [this, node, lane](std::string_view) {
       dialers_.erase({node, lane});
       node_.on_broken(node, lane);

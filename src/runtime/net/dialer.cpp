@@ -102,7 +102,7 @@ void Dialer::on_proof() {
     return give_up("someone else answered");
   }
   stage_ = Stage::open;
-  keep_alive(socket_, 0s);
+  if (!target_.probed_while_idle) keep_alive(socket_, 0s);
   if (throttled_) set_throttle(socket_, true);
   channel_->open(std::move(socket_), {.on_end = [weak = weak_from_this()](std::string_view why) {
                    if (const auto self = weak.lock()) self->give_up(why);

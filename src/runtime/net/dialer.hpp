@@ -19,6 +19,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     std::uint64_t stream = 0;
     Clock::duration connect_patience = 3500ms;  // with packets that go unanswered
     Clock::duration patience = 3s;
+    // A peer that loses power closes nothing, and the next frame to its address would be lost.
+    bool probed_while_idle = false;
   };
   // Runs at most once, from the io_context, and never after close().
   using OnBroken = std::function<void(std::string_view why)>;
