@@ -7,6 +7,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -45,7 +46,9 @@ Dials& dials() {
   return *mapped;
 }
 
-[[maybe_unused]] const Dials& mapped_before_any_fork = dials();
+// Maps the dials before any fork. A sanitizer reads the clock even earlier, while it holds locks
+// that would make a first call of anything else here wait for ever.
+const bool is_loaded = (dials(), true);
 
 template <class Function>
 Function* original(Function* /*ours*/, const char* name) {
@@ -107,6 +110,7 @@ int fdatasync(int file) {
 }
 
 int clock_gettime(clockid_t clock, timespec* now) noexcept {
+  if (!is_loaded) return static_cast<int>(syscall(SYS_clock_gettime, clock, now));
   static const auto next = original(clock_gettime, "clock_gettime");
   const int failed = next(clock, now);
   if (clock == CLOCK_REALTIME) now->tv_sec += dials().clock_offset_seconds;

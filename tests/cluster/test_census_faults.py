@@ -81,6 +81,7 @@ def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, option, is_r
     assert any(note["event"] == "rollback" for note in job.events()) != is_replayed
 
 
+@pytest.mark.sanitized  # as one that uses the shim, which must work under a sanitizer too
 def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
     """Or a loss of power could take back the rename, and leave an older catalog or none."""
     catalog = jobs.folder / "output/catalog.csv"
