@@ -4,8 +4,9 @@ namespace bw::detail {
 namespace {
 
 // As floats and as a double it is a NaN, which arithmetic hands on. As whole numbers, it has room
-// for small sums outside the mask.
-constexpr std::uint64_t unset_mark = 0x7FFD'0000'7FFD'0000;
+// for small sums outside the mask. Its halves differ, so that no array of equal small numbers has
+// it.
+constexpr std::uint64_t unset_mark = 0x7FFD'0000'7FFE'0000;
 constexpr std::uint64_t unset_mask = 0xFFFF'0000'FFFF'0000;
 // Two words, so that real values do not look like a mark by chance.
 using Spot = std::array<std::uint64_t, 2>;

@@ -73,6 +73,15 @@ TEST(Callbacks, AFillThatTakesItsArrayForZerosIsRefused) {
   expect_only_whole_arrays<double>();
 }
 
+TEST(Callbacks, AFillMaySetEveryElementToAnyOneNumber) {
+  for (std::uint32_t number = 0; number <= UINT16_MAX; ++number) {
+    const Bytes array(16);
+    detail::mark_as_unset(array);
+    std::ranges::fill(detail::elements_in<std::uint16_t>(array), number);
+    ASSERT_NO_THROW(detail::check_was_set(array)) << number;
+  }
+}
+
 TEST(Callbacks, AJobLoadsOnceAndNotInALoop) {
   Job<int> job(RunOptions(), {.blocks = 2});
   const auto load = [&] { job.load([] { return 0; }); };
