@@ -117,3 +117,10 @@ A reviewer who had made none of them read every change to an existing test, and 
 | the checker of endings wants the last round no earlier than the last commit (c07dd2f) | no | stricter |
 | the README's first job, and how often a series commits | no | yes, they moved unchanged to `test_documents.py` and `test_series.py` |
 | `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing`, the build of `huge_merge` | no | yes, only names and helpers changed |
+
+Up to 6afdf54 one more test changed: `test_the_file_behind_other_kinds_of_array_is_watched` writes its file in the classic model, which its new case needs.
+It asserts the same.
+
+**The shim under a sanitizer.** Every cluster test that paces its workers hung in the build with Clang's sanitizers, and none of them was marked to run there.
+The sanitizer reads the clock before the shim is ready, which now passes that call straight on. No test's limits or steps changed, and one of them is now
+marked `sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed in that build, at e226840.
