@@ -124,3 +124,5 @@ It asserts the same.
 **The shim under a sanitizer.** Every cluster test that paces its workers hung in the build with Clang's sanitizers, and none of them was marked to run there.
 The sanitizer reads the clock before the shim is ready, which now passes that call straight on. No test's limits or steps changed, and one of them is now
 marked `sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed in that build, at e226840.
+At 523d69a, 912 of 913 did. The other bounds a worker's peak memory by 320 MB, and measured just over that in two of its three runs under the sanitizers, which take
+memory of their own. The real build measures 298 MB. The test is not marked `sanitized`, and its limit stays.
