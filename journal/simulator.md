@@ -124,3 +124,9 @@ as the cut is saved; an errand is asking for the blob, of a holder that lacks it
 
 **One trigger in nine never fired.** No event was called `call:again`, so the faults that were meant for a block's second run struck when their
 wait was over. It fires now, except in the stories that are pinned to older seeds.
+
+## One more in a million (618537)
+With that trigger firing, the million seeds were run again, and in one a block still had a single copy 18 s after the last fault. A machine had restarted behind
+a crowded link. The answers to its requests were lost, and it timed out twice before it learned that the lag was 4 s. A transfer's patience was stretched by
+the lag and then *multiplied* by its failures, so it waited 18 s to ask a healthy machine again. The time for the lag is now added once. A story pins the seed.
+The same product [fits a wait of 10 s](transport.md#a-connection-that-outlived-its-peer) on separate machines.

@@ -85,14 +85,15 @@ void Transfer::tick() {
 }
 
 // Grows with each failure, so that a very slow source is not asked for the same thing for ever.
+// The lag is added once: failures from before it was known are no sign of a still longer one.
 Duration Transfer::patience() const {
   const Duration once =
-      context_.crowding().stretched(1s) +
-      std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
+      1s + std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
   // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
   const Duration learned =
       sources_.size() == 1 ? std::min(3 * slowest_answer(), longest_learned_patience) : 0s;
-  return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10);
+  const Duration for_lag = context_.crowding().stretched(1s) - 1s;
+  return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) + for_lag;
 }
 
 Duration Transfer::slowest_answer() const {

@@ -210,6 +210,15 @@ TEST(Story, ALaterCutMendsADamagedCopy) {
   EXPECT_TRUE(outcome.events.contains("copy-damaged"));
 }
 
+// Answers to a machine that has restarted behind a crowded link are lost, and it asks twice more
+// before it learns of the lag. Its next wait was three times one that the lag had stretched.
+TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
+  const Outcome outcome = sim::Run(draw_scenario(618537), false).finish();
+  EXPECT_FALSE(outcome.violation);
+  EXPECT_TRUE(outcome.events.contains("lag"));
+  EXPECT_TRUE(outcome.events.contains("transfer-timeout"));
+}
+
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
