@@ -7,8 +7,8 @@ Most rows are about [the simulator](simulator.md). Its checkers *excuse* some ou
 with one copy when only one disk works, and an excuse that is too wide hides bugs. Its *model* is a serial run of the same job, and
 its *operator* repairs machines when a job stays paused.
 
-These are the changes up to b8d941b;
-[the audit](../docs/audit.md#tests-that-others-had-changed) has the later ones.
+The first table has the changes up to b8d941b, and [the audit](../docs/audit.md#tests-that-others-had-changed) has those from there
+to 2da63b1. The sections below have the rest.
 
 | change | was the test wrong? | is the new one as strict? |
 | --- | --- | --- |

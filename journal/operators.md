@@ -14,13 +14,22 @@ Each launcher amended the record. One that came late dropped a commit made since
 | count fresh starts in the record | exact, but changes the record for the sake of one command; not built |
 | **act only if the pulse is still, and the coordinator is a process that this machine's `last-record` names** | needs nothing new, since any machine that takes a job up again becomes its coordinator or finds one |
 
-Its price is a wait of 1.5 s for the pulse, and a doubt that errs towards keeping the commit: a machine that missed a whole
-launch ignores the option, and says so. Given again after that, it acts.
+The *pulse* is the counter that a live coordinator keeps writing in the ledger, and `last-record` is a machine's own copy of the
+ledger's record. We chose the last option. It costs a wait of 1.5 s for the pulse, and in doubt it keeps the commit:
+a machine that missed a whole launch ignores the option, and says so. Given again after that, it acts.
 
 ## A ledger that is not there
 An absent directory reads as version 0, as for a new job. A machine that came up before its shared file system began a
 ledger under the mount point and ran from the start, in the stores that held the commit. It is now refused if its `last-record`
 has a commit and a later version than the ledger. That copy is not synced, so this catches the accident and is no promise.
+
+## Two limits, tried
+[The promises](../docs/promises.md#not-promised) named these from a reading of the code. A reviewer tried them on three nodes of one host.
+
+| on one machine | what happened |
+| --- | --- |
+| a callback never returns, or `load` blocks on a pipe | After 45 s status still said "running", with all three alive. The others then gave the right answer: within a second of `kill -9` of its node, and 18 to 20 s after a plain `kill` of its launcher or node |
+| `load` throws, as its file is absent | All three ended with status 1 and "block 4 failed in round 0", followed by the callback's message |
 
 ## Left as it is
 - A launcher that is killed while it writes the output leaves a hidden draft, `.blockwork-*.part`, beside it.

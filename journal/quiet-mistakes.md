@@ -36,7 +36,8 @@ Two more were found by reading: `serialize(auto archive)` wrote through a copy o
 **An array that `fill` has not zeroed.** Zeroing it costs every large merge one more pass over memory (not measured). Zeroing only
 small ones would make a job right in its test and wrong at full size. So up to 16 spots of 16 bytes are marked before `fill` and
 looked at after it. The mark is a NaN whose low bits are ignored, so it survives `+=` of floats and of counts below 65,536. Random
-bits look like it once in 2^64. Arrays under 16 bytes, and a few cells that are missed, go unnoticed.
+bits look like it once in 2^64. At first an array filled with 32765 did too, and failed its job; its halves now differ (523d69a).
+Arrays under 16 bytes, and a few cells that are missed, go unnoticed.
 
 **A Python variable that changes.** Copying each callback's variables when it is declared would give the answer that was meant, but
 break `repeat_while`, whose condition names a merge that is declared later. So a plan is refused only when two callbacks name one

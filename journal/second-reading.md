@@ -35,7 +35,7 @@ this kind of mistake is exhausted.** Several crossed layers, and only the review
 - The coordinator no longer includes the worker's or the node's headers. What the three share lies directly in `src/protocol`.
 - The launcher was one file with three jobs. It is now the launch, the watch and the delivery.
 - Three parsers of numbers, two owners of file descriptors and two ways to make a file appear by rename are one each. The last is now public, as `write_by_rename`.
-- Words with two meanings have one (`Outbox`, `Roll`, `Area`, `Snapshot`), and the [glossary](../docs/glossary.md) lists ours.
+- Several words with two meanings now have one (`Outbox`, `Roll`, `Area`, `Snapshot`), and the [glossary](../docs/glossary.md) lists ours.
 
 ## What it cost in speed
 Nothing that we could measure. Seconds, as the median (worst) of three runs in turn on an idle virtual machine of 32 cores. The census is of 4.3 GB,
@@ -53,6 +53,6 @@ The long census was faster in all three pairs. No kernel's loop was changed, so 
 
 ## Left as it is
 - A state of 4.3 GB in one block had three live machines evicted in turn while it was first saved, on a busy host. The answer was right; the cause was not found.
-- `Result::schedules` repeats part of `Result::merges`, `spread` has two meanings, and cores are counted in three ways.
+- `Result::schedules` repeats part of `Result::merges`, `spread` and `lap` each have two meanings, and cores are counted in three ways.
 - `--commit` and `--recovery` are not compared between machines. A mismatch costs only time.
 - `reference/census.py` misses NetCDF's default fill for 64-bit integers. We follow the definition, and keep the reference as it was given.
