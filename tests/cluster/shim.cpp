@@ -46,14 +46,16 @@ Dials& dials() {
   return *mapped;
 }
 
-// Maps the dials before any fork. A sanitizer reads the clock even earlier, while it holds locks
-// that would make a first call of anything else here wait for ever.
-const bool is_loaded = (dials(), true);
+[[maybe_unused]] const Dials& mapped_before_any_fork = dials();
 
 template <class Function>
 Function* original(Function* /*ours*/, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
+
+// Null until the shim is loaded. A sanitizer reads the clock inside malloc, before that too, so
+// clock_gettime itself must not look anything up: that would allocate, and wait for ever.
+const auto next_clock_gettime = original(clock_gettime, "clock_gettime");
 
 // A worker's socket to its own node has no address.
 bool joins_two_workers(int socket) {
@@ -110,9 +112,8 @@ int fdatasync(int file) {
 }
 
 int clock_gettime(clockid_t clock, timespec* now) noexcept {
-  if (!is_loaded) return static_cast<int>(syscall(SYS_clock_gettime, clock, now));
-  static const auto next = original(clock_gettime, "clock_gettime");
-  const int failed = next(clock, now);
+  if (!next_clock_gettime) return static_cast<int>(syscall(SYS_clock_gettime, clock, now));
+  const int failed = next_clock_gettime(clock, now);
   if (clock == CLOCK_REALTIME) now->tv_sec += dials().clock_offset_seconds;
   return failed;
 }
