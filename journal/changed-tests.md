@@ -126,3 +126,19 @@ The sanitizer reads the clock before the shim is ready, which now passes that ca
 marked `sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed in that build, at e226840.
 At 523d69a, 912 of 913 did. The other bounds a worker's peak memory by 320 MB, and measured just over that in two of its three runs under the sanitizers, which take
 memory of their own. The real build measures 298 MB. The test is not marked `sanitized`, and its limit stays.
+
+## Those mends, checked in turn
+
+A reviewer who had written none of them read each, and then broke what it guards. **Each is as strict as what it replaced, and each can fail.**
+
+| change | is it as strict? | what made it fail |
+| --- | --- | --- |
+| the watcher keeps its last job (07b9acd) | Stricter than 8bf780d: it drops a job in fewer cases, and the judge fails a kept job that was never done. The limit of 45 s only moved to another file, and the test's two old cases remain | Four changes to the watcher, each caught: always drop, never drop, forget a coordinator that it saw, and ignore the coordinator |
+| the stripe is asserted again (2370663) | Yes, an exact value as before. It is now the count of blocks, as d2d675d meant | Half that stripe, which the fetcher's three other tests let pass |
+| the shim under a sanitizer (f780267) | Yes. Only a reading of the clock before the shim has loaded goes unshifted, and one more test runs under the sanitizers | With a shim that never counts as loaded, all three tests of clocks fail |
+| `test_no_connection_is_kept_to_a_machine_that_lost_power` (6afdf54) | It is new, and replaces nothing. It shows that the connections end, but neither how soon nor that no transfer times out afterwards | Without `probed_while_idle`, two connections were still open after 120 s. With it, the test passed in all five runs |
+
+**The shim's mend was incomplete.** A program of three lines, built with Clang's address sanitizer, still hung under it. The first reading of the clock
+after loading looked up the real function; that allocated, and the sanitizer's allocator read the clock again. The tests had not met this.
+The function is now looked up as the shim loads (778b44e), and that program ends with its clock shifted. The three tests of clocks, the one above and the
+`sanitized` one that uses the shim pass with and without the sanitizer. No test's limits or steps changed. Nobody else has checked this last change.
