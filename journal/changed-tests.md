@@ -7,8 +7,8 @@ Most rows are about [the simulator](simulator.md). Its checkers *excuse* some ou
 with one copy when only one disk works, and an excuse that is too wide hides bugs. Its *model* is a serial run of the same job, and
 its *operator* repairs machines when a job stays paused.
 
-The first table has the changes up to b8d941b, and [the audit](../docs/audit.md#tests-that-others-had-changed) has those from there
-to 2da63b1. The sections below have the rest.
+The first table has the changes up to b8d941b, and [the second](#tests-that-others-had-changed) those from there
+to 2da63b1. The later sections have the rest.
 
 | change | was the test wrong? | is the new one as strict? |
 | --- | --- | --- |
@@ -32,6 +32,27 @@ to 2da63b1. The sections below have the rest.
 | a one-copy result whose swap lands late is judged by when it was sent (96655c6, cbf35e0) | yes, a swap cannot be called back | not at first, as a disk that filled after the sending excused it; yes since cbf35e0 |
 | the same excuse, narrowed to while a disk is full (941a75f) | it was too lax | stricter: a disk counts as full only after a full-disk fault, so every result that it excuses was excused before |
 | the `recovery` benchmark stops its machine at 50% of the undisturbed time, not 60% (65b3b76) | yes, a quick run had ended by then | it is a measurement with no limit, and still demands the answer and a recovery. There is a sixth less work to redo, and its table says "halfway" |
+
+## Tests that others had changed
+
+These are the changes from b8d941b on. What had grown lax was made strict again in 2da63b1.
+
+| change | was the test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Slurm: wait for a final state, not merely for none of three others (4c690ee) | yes. Polled as fast as can be, 6 of 8 warned jobs showed `RUNNING`, `SIGNALING`, `RUNNING`, `FAILED`; the test took the second for the end and returned the third | yes, it demands the same final states and output. `wait_for` now fails once the job has ended, rather than while it is ending |
+| before a cut heals, the machines killed behind it lose the packets that they had queued (`lose_all_but`) | yes, their late heartbeats looked like a copy's return ([flaky-tests](flaky-tests.md)) | yes, no assertion or limit changed. It no longer meets such a heartbeat, which may end a pause for a moment but cannot give an answer |
+| the harness notices a reused pid, and it and the audit skip a log's note that was cut short | yes | yes: a pid is not reused while its session has members, and a cut note could never be read |
+| the judge's limit on a stall, from 45 to 60 s | no, and no run had failed it | no; it is 45 s again |
+| the audit's job: new steps, slower restores, and 60 blocks with hot spells and floods | it reached too little | stricter, and one host still runs 30 blocks. A skipped hot spell would have passed, and now fails |
+| the audit's check of the result's second copy | yes, any late fault switched it off | stricter: one copy must be admitted, and all others harmed. A holder is excused only for a ruined disk |
+| "the last status is done" became "done is seen, and never taken back" | yes, with many watchers the last answer may be to an earlier question | stricter |
+| simulator: a crowded link in 1 seed of 10, and faults aimed at a gathering in 3 of 8 | no | no: crowding excuses evictions and rollbacks, and aimed faults no longer land in mid-job. The campaign now has 36,000 seeds, of which about 20,000 have neither |
+| the stories of seeds 524514, 247875 and 135200 run without gathering or reports of slow rounds | no | 247875 still fails with its fix undone. 135200 still lands late, and now asserts it. 524514 passed without asking the machine that was given up on; a new story with no pinned seed does not |
+| two planted bugs follow the new mailbox | the source had changed | yes, the same checkers catch them |
+| `test_crowding.py`: the receiver is the coordinator | yes, a case passed without the fix | stricter. It allows one recovery, as [the journal](crowded-links.md) explains |
+| the cost model's narrow network, from 64 KiB to 1 MiB | yes, pairs lost when measured at 64 KiB | no, the size alone could explain the choice. Both networks now get 256 KiB |
+| placement: 64 runs for a worker, not 8 | the rule had changed | yes, still an exact count |
+| smoothing is tested through the whole window | the function had gone | nearly; infinities and land now lie side by side again |
 
 ## The judge's measure of a stall (3afaec6)
 
@@ -141,4 +162,10 @@ A reviewer who had written none of them read each, and then broke what it guards
 **The shim's mend was incomplete.** A program of three lines, built with Clang's address sanitizer, still hung under it. The first reading of the clock
 after loading looked up the real function; that allocated, and the sanitizer's allocator read the clock again. The tests had not met this.
 The function is now looked up as the shim loads (778b44e), and that program ends with its clock shifted. The three tests of clocks, the one above and the
-`sanitized` one that uses the shim pass with and without the sanitizer. No test's limits or steps changed. Nobody else has checked this last change.
+`sanitized` one that uses the shim pass with and without the sanitizer. No test's limits or steps changed.
+
+**That last change (778b44e), checked by a reviewer who did not write it: it is as strict.** It touches no assertion, limit, step or seed, and
+only a reading of the clock before the shim has loaded goes unshifted, as before. The dials are mapped before the lookup, so a shifted reading never finds them
+missing. Two small programs built with Clang's address sanitizer both hung under the shim of before (stopped after 4 s), and both end under this one, with the
+wall clock shifted by exactly the dial. `time` and `gettimeofday` are shifted too, and the monotonic clock is left alone. The three tests of clocks pass in the ordinary build.
+No test in the tree is known to fail with the change undone, as only those programs met the hang.
