@@ -134,10 +134,10 @@ A reviewer who had made none of them read every change to an existing test, and 
 | the checker's narrower excuses, and its new checks (83d9265) | yes | stricter. It rejects every forgery of 92a6c01, for the same reason. It lets exit status 2 pass as no crash, for the sake of `status`, but still fails a launcher for it |
 | an extra fault at each move (97c7987) | no, but few faults met a move | yes. The slots draw the same faults, and the judge's least counts are of faults that really struck. But as with any fault that outlasts its slot, the victim's next one comes late or not at all, so a seed does not repeat a series of before |
 | `test_status_follows_a_job_through_a_death` wants the machine shown as dead | yes, status names every machine, so it could not fail | stricter |
-| `BacksOffForTwoSecondsAtMost` shares a helper with a new test (a643a2c) | no | yes, both fail without the socket's option |
+| `BacksOffForTwoSecondsAtMost` shares a function with a new test (a643a2c) | no | yes, both fail without the socket's option |
 | the checker of endings wants the last round no earlier than the last commit (c07dd2f) | no | stricter |
 | the README's first job, and how often a series commits | no | yes, they moved unchanged to `test_documents.py` and `test_series.py` |
-| `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing`, the build of `huge_merge` | no | yes, only names and helpers changed |
+| `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing`, the build of `huge_merge` | no | yes, only names and shared functions changed |
 
 Up to 6afdf54 one more test changed: `test_the_file_behind_other_kinds_of_array_is_watched` writes its file in the classic model, which its new case needs.
 It asserts the same.

@@ -51,6 +51,18 @@ cut 16,1,8,8. Catalogs were the same to the byte, and the drills' answers equal,
 
 The long census was faster in all three pairs. No kernel's loop was changed, so we do not know why, and claim no gain.
 
+The last audit raised a doubt: on separate machines its small censuses ran for a median of 0.70 s, where the audit before it had 0.40 s. So we timed the audited
+code too, on another idle machine, and added that census on `blockwork node`. It is no slower, and the gain above is gone. We put both down to the machines.
+
+| | 92a6c01, before | ae0fd94, audited |
+| --- | --- | --- |
+| census, `--smooth 8` | 0.77 (0.80) | 0.73 (0.81) |
+| `--smooth 240` | 8.4 (8.9) | 8.4 (8.8) |
+| the same, and m0 stops silently at round 40 | 9.9 (10.2) | 10.0 (10.5) |
+| drill FINE, 300 rounds | 2.83 (2.95) | 2.81 (2.90) |
+| trivial job | 0.061 (0.062) | 0.065 (0.069) |
+| five of the audit's censuses, on 8 nodes of one host with a directory for the ledger | 1.40 (1.42) | 1.40 (1.41) |
+
 ## Left as it is
 - A state of 4.3 GB in one block had three live machines evicted in turn while it was first saved, on a busy host. The answer was right; the cause was not found.
 - `Result::schedules` repeats part of `Result::merges`, `spread` and `lap` each have two meanings, and cores are counted in three ways.
