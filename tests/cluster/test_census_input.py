@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import blockwork
 from oceans import census, check, swirls
+from scipy import io
 
 pytestmark = pytest.mark.sanitized
 
@@ -179,3 +180,26 @@ def test_files_that_do_not_match(refused, tmp_path, shape, grid, says):
     swirls(shape, **grid).write(tmp_path / "other.nc")
     assert (f"other.nc does not match ocean.nc: its {says} coordinate"
             in refused("census ocean.nc other.nc -o c.csv"))
+
+
+@pytest.mark.parametrize("dtype, attribute, fill", [
+    ("i2", "_FillValue", np.float32(1e37)),
+    ("i4", "_FillValue", np.float64(-1e37)),
+    ("i2", "missing_value", np.float32(1e37)),
+])
+@pytest.mark.filterwarnings("ignore:invalid value encountered in cast")
+def test_a_fill_beyond_the_range_of_integers_means_zero(jobs, dtype, attribute, fill):
+    """ROMS packs its velocities like this, and writes zeros on land."""
+    ocean = swirls((1, 1, 60, 80), land=0.3)
+    path = jobs.folder / "packed.nc"
+    with io.netcdf_file(path, "w") as file:  # the NetCDF library refuses to write such a fill
+        for name, count in ("y", 60), ("x", 80):
+            file.createDimension(name, count)
+            axis = file.createVariable(name, "d", (name,))
+            axis[:], axis.units = 4.0 * np.arange(count), "km"
+        for name, values in ("u", ocean.u[0, 0]), ("v", ocean.v[0, 0]):
+            variable = file.createVariable(name, dtype, ("y", "x"))
+            variable[:] = np.nan_to_num(17000 - 10000 * values)
+            variable.scale_factor, variable.add_offset = -2e-5, 0.34
+            setattr(variable, attribute, fill)
+    assert check(census(jobs, path), path)

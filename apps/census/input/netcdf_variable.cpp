@@ -13,7 +13,7 @@
 namespace census {
 namespace {
 
-// An attribute's values, cast to the variable's type T. Those that no T can equal are left out.
+// An attribute's values, cast to the variable's type T by the rule of docs/spec/census.md.
 template <class T>
 std::vector<T> values_as(const NetcdfFile& file, int variable, const char* attribute) {
   const std::vector<double> numbers = file.numbers(variable, attribute);
@@ -27,6 +27,10 @@ std::vector<T> values_as(const NetcdfFile& file, int variable, const char* attri
         values.push_back(static_cast<T>(number));
       } else if (std::abs(number) < 0x1p63) {
         values.push_back(static_cast<T>(static_cast<std::int64_t>(number)));
+      } else if (std::abs(number) > 0x1p64) {
+        values.push_back(0);  // packed ROMS output has a fill of 1e37, and zeros on land
+      } else if (number > 0 && number < 0x1p64) {
+        values.push_back(static_cast<T>(static_cast<std::uint64_t>(number)));
       }
     }
   }
