@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/block_order.hpp"
+#include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/copies.hpp"
 #include "protocol/coordinator/network_probe.hpp"
 #include "protocol/ledger_view.hpp"
@@ -20,8 +21,6 @@ class Coordinator {
   void tick();
 
  private:
-  using Seconds = std::chrono::duration<double>;
-
   // A candidate for the next epoch, before its blocks are placed.
   struct Change {
     View view;
@@ -66,13 +65,11 @@ class Coordinator {
   // coordinator/commits.cpp
   std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
   void agree_on_cut(const Copies& copies, const Progress& total);
-  std::optional<Commit> secure_cut(Copies& copies, std::size_t needed);
+  std::optional<Commit> secure_cut(Copies& copies, std::size_t needed, const Progress& total);
   std::optional<Record> repair(Copies& copies);
   std::size_t copies_needed(std::size_t keepers) const;
   bool is_asked_to_save() const;
-  bool commit_is_due(const Copies& copies, const Progress& total) const;
-  Seconds commit_cost() const;
-  std::uint64_t largest_state_bytes() const;
+  CheckpointPolicy::Size checkpoint_size() const;
 
   // coordinator/moves.cpp
   bool move_pays(const Progress& total);
@@ -93,6 +90,8 @@ class Coordinator {
 
   const Record& record() const { return ledger_.record(); }
   const View& view() const { return *record().view; }
+  bool is_running() const { return view().started() && missing_.empty(); }
+  const Cut& cut() const { return checkpoints_.cut(); }
 
   NodeContext& context_;
   LedgerView& ledger_;
@@ -102,18 +101,15 @@ class Coordinator {
   bool has_news_ = false;
   Time decided_at_{};
 
-  Cut cut_;
+  CheckpointDriver checkpoints_;
   Copies::Errands errands_;
   std::uint64_t serial_ = 0;      // of the last directive
   std::uint64_t view_version_;    // the first version with the present view
   std::uint64_t commit_version_;  // and with the present commit
   Time generation_began_at_;
-  Time saved_at_;                      // or when the job last started from what was saved
-  std::optional<Time> copying_since_;  // when every block had been saved for the open cut
-  std::optional<Time> alone_since_;    // the result has had one holder, and no keeper for a second
+  std::optional<Time> alone_since_;  // the result has had one holder, and no keeper for a second
   std::optional<MachineId> quickest_holder_;  // of the result
   bool has_noted_pieces_ = false;
-  double save_seconds_per_byte_;
   Time holders_updated_at_{};
   Time even_at_ = context_.now;  // when the load was last not known to be uneven
   int moves_tried_ = 0;

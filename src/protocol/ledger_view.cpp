@@ -65,7 +65,10 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
 void LedgerView::on_pulse(const Bytes& bytes, Time asked_at) {
   Pulse pulse = pulse_;
   try {
-    if (!bytes.empty()) pulse = from_bytes<Pulse>(bytes);
+    if (!bytes.empty()) {
+      pulse = from_bytes<Pulse>(bytes);
+      checkpoint_history_ = pulse.checkpoints;
+    }
   } catch (const Malformed&) {
     context_.host.note("pulse-malformed", "the coordinator's pulse cannot be read");
   }

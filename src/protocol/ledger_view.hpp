@@ -32,6 +32,8 @@ class LedgerView {
   // The present coordinator's last pulse, and for how long it has been seen not to change.
   const Pulse& pulse() const { return pulse_; }
   Duration pulse_stalled_for() const { return pulse_stalled_for_; }
+  // From the last pulse that was read, whichever coordinator wrote it.
+  const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
 
  private:
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
@@ -50,6 +52,7 @@ class LedgerView {
   Pulse pulse_;
   std::optional<Time> pulse_seen_at_;
   Duration pulse_stalled_for_{};
+  CheckpointHistory checkpoint_history_;
 };
 
 }  // namespace bw

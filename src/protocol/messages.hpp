@@ -71,6 +71,9 @@ struct BlockCost {
   float seconds = 0;  // for each lap
 };
 
+// Saving a block, however small, takes as long as saving this much more.
+inline constexpr std::uint64_t overhead_bytes_per_block = 512;
+
 // What a worker has to tell, or all the workers of a machine taken together.
 struct Progress {
   Generation generation;          // the rest is about this one
@@ -165,6 +168,7 @@ struct Report {
   std::uint64_t version = 0;  // of the record that it knows
   Progress progress;
   std::optional<std::vector<Part>> parts;  // of the open cut, once all its blocks are saved
+  std::uint64_t saved_bytes = 0;           // in those, counted as Progress::state_bytes is
   std::vector<BlockCost> costs;            // with those, if the blocks wait to be moved
   std::optional<Part> result;              // the last bookmark, on the root's machine
   std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`

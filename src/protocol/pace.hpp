@@ -7,7 +7,8 @@
 namespace bw {
 
 using Duration = std::chrono::nanoseconds;
-using Time = std::chrono::nanoseconds;  // on one process's steady clock
+using Time = std::chrono::nanoseconds;          // on one process's steady clock
+using Seconds = std::chrono::duration<double>;  // for estimates
 
 // The protocol's pace. None of these bears on safety.
 namespace pace {
@@ -21,7 +22,15 @@ inline constexpr Duration silence_after_break = 300ms;  // or this long, once it
 inline constexpr Duration wait_for_members = 10s;  // at the start, and after everything stopped
 inline constexpr Duration disk_silence =
     30s;  // a disk that answers nothing for this long has failed
-inline constexpr Duration longest_without_commit = 10min;
+
+// `--commit auto` commits this often if it can afford to, and begins a checkpoint this often
+// whatever it costs. It asks at least `checkpoint_lead` before the first of these is over.
+inline constexpr Duration checkpoint_interval = 1min;
+inline constexpr Duration max_checkpoint_interval = 10min;
+inline constexpr Duration checkpoint_lead = 5s;
+// What even an empty checkpoint is taken to cost.
+inline constexpr Duration min_checkpoint_cost = 20ms;
+inline constexpr Duration checkpoint_cost_per_machine = 1ms;
 
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;

@@ -11,6 +11,7 @@
 
 #include "core/hash.hpp"
 #include "layout/cost_model.hpp"
+#include "protocol/pace.hpp"
 
 namespace bw {
 
@@ -143,6 +144,18 @@ Record decode_record(const Bytes& bytes);  // and validates it
 
 enum class JobState : std::uint8_t { starting, running, recovering, paused, done, failed };
 
+// What `--commit auto` has learned of this job. It travels in the pulse, so that it outlives a
+// coordinator. Its times leave out those in which the job was paused or stopped.
+struct CheckpointHistory {
+  Seconds run_time{};
+  Seconds since_commit{};
+  Seconds unsaved{};              // the work that a rollback would throw away
+  Seconds latency{};              // the longest lately, from asking for a checkpoint to its commit
+  std::vector<Seconds> failures;  // the run time at each of the last few
+  std::uint32_t failures_since_commit = 0;
+  std::vector<double> seconds_per_byte;  // of the last two checkpoints that were timed
+};
+
 // Written by the coordinator a few times a second, without syncing or comparing.
 struct Pulse {
   Epoch epoch;
@@ -154,6 +167,7 @@ struct Pulse {
   BlockRanges missing;            // blocks with no live copy
   std::vector<MachineId> silent;  // members not heard from, and not evicted yet
   std::uint32_t reached = 0;      // machines that the coordinator hears
+  CheckpointHistory checkpoints;
 };
 
 }  // namespace bw

@@ -1,5 +1,6 @@
 #include "runtime/launcher/status.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace bw {
@@ -11,6 +12,16 @@ TEST(Status, AJobWithBlocksPlacedIsRunningEvenWithNoPulseOfItsEpoch) {
   EXPECT_EQ(status_of({Record{.view = std::make_shared<View>(view)}}).state, JobState::starting);
   view.placement.runs.emplace_back();
   EXPECT_EQ(status_of({Record{.view = std::make_shared<View>(view)}}).state, JobState::running);
+}
+
+TEST(Status, SaysHowMuchWorkIsUnsaved) {
+  const Record record{.view = std::make_shared<View>(),
+                      .commit = std::make_shared<Commit>(Commit{.round = Round(9)})};
+  const Pulse pulse{
+      .state = JobState::running, .round = Round(12), .checkpoints = {.unsaved = Seconds(41.26)}};
+  const Status status = status_of({record, pulse});
+  EXPECT_THAT(as_json(status), testing::HasSubstr(R"("unsaved_rounds":3,"unsaved_seconds":41.3)"));
+  EXPECT_THAT(as_text(status), testing::HasSubstr("3 rounds, 41 s of work"));
 }
 
 }  // namespace

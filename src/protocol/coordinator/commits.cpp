@@ -10,10 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double share_of_run_for_commits = 0.02;
-constexpr Duration least_commit_cost = 20ms;
-constexpr Duration commit_cost_for_each_machine = 1ms;
-constexpr std::uint64_t least_bytes_to_time = 4 << 20;
 constexpr Duration between_holder_updates = 500ms;
 
 }  // namespace
@@ -27,14 +23,14 @@ std::size_t Coordinator::copies_needed(std::size_t keepers) const {
 
 std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Progress>& total) {
   if (!total) return std::nullopt;
-  if (cut_.stage != Cut::Stage::saving) {
+  if (cut().stage != Cut::Stage::saving) {
     agree_on_cut(copies, *total);
     return std::nullopt;
   }
   const std::size_t needed = copies_needed(copies.keepers());
   if (needed == 0) return std::nullopt;
   // A cut of `--commit N` is announced up to N rounds ahead. Only a new generation can drop it.
-  if (context_.settings.commit_every > 1 && !cut_.urgent && total->slowest < cut_.round &&
+  if (context_.settings.commit_every > 1 && !cut().urgent && total->slowest < cut().round &&
       !total->finished && is_asked_to_save()) {
     context_.host.note("cut-dropped", "for an earlier one, since the job is about to be stopped");
     Record next = record();
@@ -42,56 +38,60 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     return next;
   }
 
-  std::optional<Commit> commit = secure_cut(copies, needed);
+  std::optional<Commit> commit = secure_cut(copies, needed, *total);
   if (!commit) return std::nullopt;
 
-  // Until the last block reached the cut the job was simply running, so only the copying is timed.
-  // Writing the first copy took about as long.
-  if (const std::uint64_t bytes = largest_state_bytes(); bytes >= least_bytes_to_time) {
-    save_seconds_per_byte_ =
-        2 * Seconds(context_.now - *copying_since_).count() / static_cast<double>(bytes);
-  }
-  context_.host.note("commit", fmt::format("round {}", cut_.round.value));
+  context_.host.note("commit", fmt::format("round {}", cut().round.value));
   Record next = record();
   next.generation = next.generation + 1;
   next.commit = std::make_shared<Commit>(std::move(*commit));
   next.replayed = false;
   ++next.tally.commits;
-  if (cut_.hold) move_blocks(next);
+  if (cut().hold) move_blocks(next);
   return next;
 }
 
 // Takes at most one step toward announcing a cut.
 void Coordinator::agree_on_cut(const Copies& copies, const Progress& total) {
-  using Stage = Cut::Stage;
-  if (cut_.stage == Stage::asking) {
+  if (cut().stage == Cut::Stage::asking) {
     if (!total.limit) return;
-    cut_.stage = Stage::saving;
-    cut_.round = *total.limit;
-    return context_.host.note("cut", fmt::format("after round {}", cut_.round.value));
+    checkpoints_.on_answers(*total.limit);
+    return context_.host.note("cut", fmt::format("after round {}", cut().round.value));
   }
   if (!roll_.absences(view()).silent.empty()) return;
+  const auto& commit = record().commit;
+  const auto has_no_replica = [&](const Part& part) {
+    return copies.holders(part.manifest).empty();
+  };
   const bool can_save = copies_needed(copies.keepers()) > 0;
-  cut_.stage = can_save ? Stage::none : Stage::never;
-  cut_.hold = can_save && move_pays(total);
-  if (cut_.hold || (can_save && commit_is_due(copies, total))) cut_.stage = Stage::asking;
-  cut_.urgent = cut_.stage == Stage::asking && is_asked_to_save();
+  const CheckpointDriver::Situation situation{
+      .can_save = can_save,
+      .required = context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable),
+      .urgent = is_asked_to_save(),
+      .to_move = can_save && move_pays(total),
+      .at_risk = commit && std::ranges::any_of(commit->parts, has_no_replica),
+      .committed = commit ? commit->round : Round(),
+      .size = checkpoint_size()};
+  checkpoints_.consider(situation, total);
 }
 
 // The announced cut, once every part has enough holders. Until then it sends for copies.
-std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed) {
-  Commit commit{record().generation, cut_.round, needed > 1, {}};
+std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed,
+                                              const Progress& total) {
+  Commit commit{record().generation, cut().round, needed > 1, {}};
   bool all_saved = true;
   bool all_secure = true;
+  std::uint64_t saved_bytes = 0;
   for (const auto& [machine, report] : current_reports()) {
     all_saved = all_saved && report.parts;
+    saved_bytes = std::max(saved_bytes, report.saved_bytes);
     for (std::size_t index = 0; report.parts && index < report.parts->size(); ++index) {
       Part& part = commit.parts.emplace_back((*report.parts)[index]);
       all_secure =
           copies.secure(part, needed, machine, {index, report.parts->size()}) && all_secure;
     }
   }
-  if (all_saved && !copying_since_) copying_since_ = context_.now;
+  checkpoints_.on_progress(total, all_saved ? std::optional(saved_bytes) : std::nullopt);
   return all_saved && all_secure ? std::optional(std::move(commit)) : std::nullopt;
 }
 
@@ -105,32 +105,12 @@ bool Coordinator::is_asked_to_save() const {
   return false;
 }
 
-bool Coordinator::commit_is_due(const Copies& copies, const Progress& total) const {
-  const auto& commit = record().commit;
-  if (total.finished) return false;
-  if (context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable)) return true;
-  if (is_asked_to_save()) return true;
-  if (total.recovering || total.slowest <= (commit ? commit->round : Round())) return false;
-  if (commit && std::ranges::any_of(commit->parts, [&](const Part& part) {
-        return copies.holders(part.manifest).empty();
-      })) {
-    return true;  // some blocks live only in memory
-  }
-  return context_.now - saved_at_ >=
-         std::min<Seconds>(commit_cost() / share_of_run_for_commits, pace::longest_without_commit);
-}
-
-Coordinator::Seconds Coordinator::commit_cost() const {
-  return least_commit_cost + commit_cost_for_each_machine * view().count_alive() +
-         Seconds(save_seconds_per_byte_ * static_cast<double>(largest_state_bytes()));
-}
-
-std::uint64_t Coordinator::largest_state_bytes() const {
+CheckpointPolicy::Size Coordinator::checkpoint_size() const {
   std::uint64_t largest = 0;
   for (const auto& [machine, report] : current_reports()) {
     largest = std::max(largest, report.progress.state_bytes);
   }
-  return largest;
+  return {largest, view().count_alive()};
 }
 
 std::optional<Record> Coordinator::repair(Copies& copies) {

@@ -18,11 +18,11 @@ Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, Deposed depos
     : context_(context),
       ledger_(ledger),
       roll_(context, view(), deposed),
+      checkpoints_(context.now, CheckpointPolicy(ledger.checkpoint_history(),
+                                                 context.settings.save_bytes_per_second)),
       view_version_(record().version),
       commit_version_(record().version),
-      generation_began_at_(context.now),
-      saved_at_(context.now),
-      save_seconds_per_byte_(1 / context.settings.save_bytes_per_second) {
+      generation_began_at_(context.now) {
   if (record().commit) pulse_.round = record().commit->round;
 }
 
@@ -32,16 +32,13 @@ void Coordinator::on_record(const Record& before) {
   if (!before.view || before.view->epoch != view().epoch) view_version_ = record().version;
   if (before.commit != record().commit) commit_version_ = record().version;
   if (before.generation != record().generation) {
-    cut_ = {};
     errands_.clear();
-    copying_since_.reset();
     alone_since_.reset();
     has_noted_pieces_ = false;
     generation_began_at_ = context_.now;
   }
-  if (before.tally.commits != record().tally.commits || view().rolled_back == view().epoch) {
-    saved_at_ = generation_began_at_;
-  }
+  checkpoints_.advance_clock(context_.now, is_running());
+  checkpoints_.on_record(before, record());
   roll_.on_view(view());
   decide();
 }
@@ -66,6 +63,7 @@ void Coordinator::tick() {
 void Coordinator::decide() {
   has_news_ = false;
   decided_at_ = context_.now;
+  checkpoints_.advance_clock(context_.now, is_running());
   context_.crowding_anywhere = roll_.worst_crowding();
   if (!record().ending && ledger_.can_propose()) {
     if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
@@ -126,12 +124,12 @@ void Coordinator::direct(Contact& contact) {
   if (!is_member && (!contact.report || now - contact.spoke_at > context_.longest_silence()))
     return;
 
-  Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut_};
+  Directive directive{.version = record().version, .to = contact.node.boot, .cut = cut()};
   directive.powerless = ledger_.silent();
   directive.crowding = context_.crowding_anywhere;
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
   const bool is_new_version = contact.told.version != directive.version;
-  if (!is_new_version && contact.told.cut == cut_ && contact.told.errands == directive.errands &&
+  if (!is_new_version && contact.told.cut == cut() && contact.told.errands == directive.errands &&
       now - contact.told_at < pace::heartbeat) {
     return;
   }

@@ -154,7 +154,7 @@ bool Coordinator::must_roll_back() const {
 // A disk has failed, or too few machines are left to take copies.
 bool Coordinator::is_cut_stuck() const {
   if (context_.now - generation_began_at_ < stuck_after) return false;
-  const bool is_open = cut_.stage == Cut::Stage::asking || cut_.stage == Cut::Stage::saving;
+  const bool is_open = checkpoints_.is_open();
   std::size_t keepers = 0;
   for (const Member& member : view().members) {
     const Report* report = current_report(member);

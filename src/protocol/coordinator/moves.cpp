@@ -44,7 +44,8 @@ bool Coordinator::move_pays(const Progress& total) {
 
   const Seconds gain((load.busiest_seconds - within_reach) * load.laps_left);
   // Each try raises the bar, so that a cause which moving cannot cure costs little.
-  return gain > commit_cost() * commits_to_repay * (1 << std::min(moves_tried_, most_doublings));
+  const Seconds commit_cost = checkpoints_.policy().cost(checkpoint_size());
+  return gain > commit_cost * commits_to_repay * (1 << std::min(moves_tried_, most_doublings));
 }
 
 // Adds an epoch to the record of a commit at which every block is waiting.

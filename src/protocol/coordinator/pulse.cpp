@@ -34,7 +34,8 @@ void Coordinator::beat() {
   }
   pulse_.round = total.slowest.value_or(pulse_.round);
   if (!total.recovering && total.slowest) pulse_.progress = total.fraction;
-  pulse_.saving = cut_.stage != Cut::Stage::never;
+  pulse_.saving = cut().stage != Cut::Stage::never;
+  pulse_.checkpoints = checkpoints_.policy().history();
   pulse_.missing = missing_;
   pulse_.reached = std::ranges::count_if(
       roll_.contacts(), [&](const auto& entry) { return roll_.present(entry.second); });

@@ -245,6 +245,7 @@ Report Node::make_report() const {
   for (const Progress& progress : std::span(progress_).subspan(1))
     combine(report.progress, progress);
   report.parts = saver_.parts();
+  report.saved_bytes = saver_.saved_bytes();
   report.costs = saver_.costs();
   report.result = saver_.result();
   report.pieces = saver_.pieces();

@@ -23,6 +23,7 @@ void Saver::begin(const Record& record, const Crew& crew) {
   part_count_ = std::clamp<std::size_t>(machines / machines_for_each_part, 1, most_parts);
   workers_left_ = crew.ports.size();
   entries_.clear();
+  saved_bytes_ = 0;
   costs_.clear();
   parts_.reset();
   result_.reset();
@@ -38,6 +39,7 @@ void Saver::on_saved(std::uint16_t slot, Saved saved) {
   switch (saved.kind) {
     case Saved::Kind::state:
       entries_.push_back(entry);
+      saved_bytes_ += entry.bytes + overhead_bytes_per_block;
       break;
     case Saved::Kind::result:
       result_ = hold({&entry, 1});

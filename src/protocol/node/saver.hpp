@@ -15,6 +15,7 @@ class Saver {
   void on_progress(std::span<const Progress> workers);
 
   const std::optional<std::vector<Part>>& parts() const { return parts_; }
+  std::uint64_t saved_bytes() const { return saved_bytes_; }
   const std::vector<BlockCost>& costs() const { return costs_; }
   const std::optional<Part>& result() const { return result_; }
   const std::optional<Pieces>& pieces() const { return pieces_; }
@@ -30,6 +31,7 @@ class Saver {
   std::size_t part_count_ = 1;
   std::size_t workers_left_ = 0;
   Manifest entries_;
+  std::uint64_t saved_bytes_ = 0;
   std::vector<BlockCost> costs_;
   std::optional<std::vector<Part>> parts_;
   std::optional<Part> result_;

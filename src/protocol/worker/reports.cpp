@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 constexpr Duration between_reports = 40ms;
 constexpr Duration between_size_samples = 200ms;
 constexpr std::size_t blocks_in_size_sample = 4;
-// Saving a block, however small, takes as long as saving this much more.
-constexpr std::uint64_t overhead_bytes_per_block = 512;
 
 float own_seconds(const Resident& block) {
   constexpr float least_seconds = 1e-9F;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
@@ -25,6 +26,7 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   if (pulse.state < JobState::done) status.state = pulse.state;  // only the record ends a job
   status.progress = pulse.progress;
   status.saving = pulse.saving;
+  status.unsaved = pulse.checkpoints.unsaved;
   status.missing = pulse.missing;
   status.missing_holders = holders_of(pulse.missing, record);
   for (const MachineId silent : pulse.silent) {
@@ -50,6 +52,12 @@ void remember_shown(const JobDir& dir, const Record& record) {
     replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
   }
+}
+
+std::uint64_t unsaved_rounds(const Status& status) {
+  if (!status.record || status.state >= JobState::done) return 0;
+  const auto& commit = status.record->commit;
+  return status.round.value - (commit ? commit->round.value : 0);
 }
 
 bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
@@ -160,6 +168,8 @@ std::string as_json(const Status& status) {
       {"running", status.running},
       {"ledger_answers", status.ledger_answers},
       {"saving", status.saving},
+      {"unsaved_rounds", unsaved_rounds(status)},
+      {"unsaved_seconds", std::round(status.unsaved.count() * 10) / 10},
       {"progress", status.progress},
       {"commits", status.tally.commits},
       {"recoveries", status.tally.recoveries},
@@ -185,6 +195,10 @@ std::string as_text(const Status& status) {
   line("round", status.round.value);
   line("committed",
        status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  if (const std::uint64_t rounds = unsaved_rounds(status); rounds > 0) {
+    line("unsaved", fmt::format("{} round{}, {:.0f} s of work", rounds, rounds == 1 ? "" : "s",
+                                status.unsaved.count()));
+  }
   line("recoveries", status.tally.recoveries);
   line("coordinator", status.coordinator);
   if (!status.missing.empty()) {

@@ -83,6 +83,50 @@ TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
   }
 }
 
+TEST(Promise, AutoCommitsOnceAMinuteUnlessThatCostsATenthOfTheRun) {
+  for (const int seconds_to_save : {1, 2, 4}) {
+    const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 20min);
+    ASSERT_GE(gaps.size(), 15);
+    EXPECT_LE(std::ranges::max(gaps), 1min) << seconds_to_save;
+    EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 9s) << seconds_to_save;
+  }
+  const std::vector<Duration> gaps = gaps_between_commits(20, 20min);
+  ASSERT_GE(gaps.size(), 3);
+  EXPECT_GE(std::ranges::min(gaps), 180s);
+  EXPECT_LE(std::ranges::max(gaps), 200s + 15s);  // and two laps for the cut
+}
+
+// The job needs 20 s, and its commits are priced so that it would otherwise make none.
+void expect_progress_under(const std::function<Machine&(World&, int nth)>& choose_victim) {
+  Scenario scenario = one_block_each(3, long_job, 20s);
+  scenario.job.ballast_bytes = 10'000;
+  scenario.settings.save_bytes_per_second = 10'000;
+  scenario.settings.recovery = Recovery::rollback;
+  scenario.faults = {excuse};
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    for (int nth = 1; nth <= 100; ++nth) {
+      world.timeline.at(Time() + nth * 8s, nullptr, [&, nth] {
+        Machine& victim = choose_victim(world, nth);
+        victim.lose_power();
+        world.timeline.after(100ms, [&victim] { victim.boot(); });
+      });
+    }
+    EXPECT_LE(finish(run).tally.recoveries, 15) << "seed " << scenario.seed;
+  }
+}
+
+TEST(Promise, AJobFinishesThoughAMachineRestartsEveryEightSeconds) {
+  expect_progress_under([](World& world, int nth) -> Machine& { return world.machines[nth % 3]; });
+}
+
+TEST(Promise, AJobFinishesThoughItsCoordinatorRestartsEveryEightSeconds) {
+  expect_progress_under([](World& world, int /*nth*/) -> Machine& {
+    return world.machine_named(world.ledger.record()->view->coordinator.name);
+  });
+}
+
 TEST(Promise, AutoCommitsEveryTenMinutesWhateverItCosts) {
   const std::vector<Duration> gaps = gaps_between_commits(1000, 1h);
   ASSERT_GE(gaps.size(), 3);

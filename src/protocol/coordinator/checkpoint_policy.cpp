@@ -1,0 +1,111 @@
+#include "protocol/coordinator/checkpoint_policy.hpp"
+
+#include <cmath>
+
+namespace bw {
+namespace {
+
+// Checkpoints are taken as often as the first share of the run pays for. To take one every minute,
+// they may have the second.
+constexpr double usual_share_of_run = 0.02;
+constexpr double max_share_of_run = 0.1;
+
+// A smaller checkpoint spends its time waiting for disks and round trips, while the blocks run on.
+constexpr std::uint64_t min_bytes_to_time = 4 << 20;
+constexpr double best_bytes_per_second = 200e6;
+
+// Latency varies with how far apart the blocks happen to be, so a long one is forgotten slowly.
+constexpr double latency_decay = 0.9;
+
+// The mean time between failures is taken over this many, so that old ones cease to count.
+constexpr std::size_t failures_remembered = 4;
+
+Seconds cost_at(CheckpointPolicy::Size size, double seconds_per_byte) {
+  return pace::min_checkpoint_cost + pace::checkpoint_cost_per_machine * size.machines +
+         Seconds(seconds_per_byte * static_cast<double>(size.bytes));
+}
+
+}  // namespace
+
+CheckpointPolicy::CheckpointPolicy(CheckpointHistory history, double guessed_bytes_per_second)
+    : history_(std::move(history)), guessed_seconds_per_byte_(1 / guessed_bytes_per_second) {}
+
+void CheckpointPolicy::on_running(Seconds elapsed) {
+  history_.run_time += elapsed;
+  history_.since_commit += elapsed;
+  history_.unsaved += elapsed;
+}
+
+void CheckpointPolicy::on_failure() {
+  std::vector<Seconds>& failures = history_.failures;
+  failures.push_back(history_.run_time);
+  if (failures.size() > failures_remembered + 1) failures.erase(failures.begin());
+  ++history_.failures_since_commit;
+}
+
+// `since_commit` runs on, so the work that was thrown away counts toward the next checkpoint.
+void CheckpointPolicy::on_rollback() { history_.unsaved = {}; }
+
+void CheckpointPolicy::on_commit(const Timing& timing) {
+  history_.since_commit = {};
+  history_.unsaved = timing.age;
+  history_.latency = std::max(timing.latency, history_.latency * latency_decay);
+  history_.failures_since_commit = 0;
+  if (timing.bytes < min_bytes_to_time) return;
+
+  // Until the last block was saved the job was also running, so only the second replica is timed.
+  // Writing the first took about as long.
+  std::vector<double>& timings = history_.seconds_per_byte;
+  timings.push_back(2 * timing.replication.count() / static_cast<double>(timing.bytes));
+  if (timings.size() > 2) timings.erase(timings.begin());
+}
+
+bool CheckpointPolicy::is_due(Size size, std::uint64_t unsaved_rounds) const {
+  const std::optional<Seconds> under_failures = interval_under_failures(size);
+  if (under_failures && history_.unsaved >= *under_failures) return true;
+  const Seconds round_time = history_.unsaved / std::max<std::uint64_t>(unsaved_rounds, 1);
+  const Seconds interval = routine_interval(size, round_time);
+  // Just after a rollback there is too little to save, whatever time has passed.
+  return history_.since_commit >= interval &&
+         history_.unsaved >= std::min(cost_at_best(size), interval);
+}
+
+// The better of the last two timings counts, so that one stall does not put off the next for long.
+Seconds CheckpointPolicy::cost(Size size) const {
+  const std::vector<double>& timings = history_.seconds_per_byte;
+  return cost_at(size, timings.empty() ? guessed_seconds_per_byte_ : std::ranges::min(timings));
+}
+
+// A cautious guess must not keep the job from the one checkpoint that would show the real price.
+Seconds CheckpointPolicy::cost_at_best(Size size) const {
+  if (!history_.seconds_per_byte.empty() || size.bytes < min_bytes_to_time) return cost(size);
+  return std::min(cost(size), cost_at(size, 1 / best_bytes_per_second));
+}
+
+// From one commit to asking for the next checkpoint.
+Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const {
+  const Seconds cheap = cost(size) / usual_share_of_run;
+  const Seconds affordable = cost_at_best(size) * (1 / max_share_of_run - 1);
+  // It is asked for early enough to be committed within the minute. The slowest block has to finish
+  // its round and catch up with the furthest, and only then does the saving begin.
+  const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
+  const Seconds lead = pace::checkpoint_lead + latency;
+  const Seconds timely = std::max<Seconds>(pace::checkpoint_interval - lead, affordable);
+  return std::min<Seconds>({cheap, timely, pace::max_checkpoint_interval});
+}
+
+// Young's optimum for the rate of failures that has been seen. One failure gives no rate.
+std::optional<Seconds> CheckpointPolicy::interval_under_failures(Size size) const {
+  const std::vector<Seconds>& failures = history_.failures;
+  if (failures.size() < 2) return std::nullopt;
+  const Seconds since = failures.size() > failures_remembered ? failures.front() : Seconds();
+  const Seconds between_failures =
+      (history_.run_time - since) / std::min(failures.size(), failures_remembered);
+  const Seconds optimum(std::sqrt(2 * cost_at_best(size).count() * between_failures.count()));
+  if (history_.failures_since_commit < 3) return optimum;
+
+  // Failures keep coming first, so each halves the wait, until a checkpoint fits between two.
+  return std::min(optimum, between_failures) / std::exp2(history_.failures_since_commit - 2);
+}
+
+}  // namespace bw
