@@ -75,11 +75,11 @@ std::vector<Duration> gaps_between_commits(double seconds_to_save, Duration job_
 }
 
 TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
-  for (const int seconds_to_save : {1, 4}) {
-    const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 20min);
+  for (const double seconds_to_save : {0.25, 0.9}) {  // dearer ones are taken once a minute
+    const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 200s);
     ASSERT_GE(gaps.size(), 3);
     EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 50s);
-    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 15s);  // and two laps for the cut
+    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 2500ms);  // and two laps for the cut
   }
 }
 
