@@ -14,7 +14,7 @@ need = @tools/install_packages.sh $(1)
 # $(call configure,DIR,OPTIONS)
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
 	$$(command -v ccache >/dev/null && echo -DCMAKE_CXX_COMPILER_LAUNCHER=ccache) $(2)
-sources = $(shell find include src apps examples python tests bench -name '*.[ch]pp')
+sources = $(shell find include src libs apps examples python tests bench -name '*.[ch]pp')
 
 # A cluster test runs about a dozen processes that mostly wait.
 PYTEST = -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
@@ -27,7 +27,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 blockwork:
 	$(call need,build etcd)
 	@test -f build/build.ninja || $(call configure,build)
-	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared
+	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared blockwork_io_shared
 
 # With the programs that only `make bench` and `make soak` run, so that they never stop compiling.
 everything:
@@ -80,7 +80,7 @@ lint:
 	@clang-format-14 --dry-run --Werror $(sources)
 	$(PYTHON) -m flake8
 	$(PYTHON) tools/check_layers.py
-	find src apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet
+	find src libs apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet
 
 format:
 	$(call need,format)

@@ -12,7 +12,7 @@ install "$(command -v etcd)" "$(command -v etcdctl)" "$bundle/bin/"
 
 # glibc stays behind: it must match the loader of the machine that runs it.
 glibc='^(ld-linux.*|lib(c|m|mvec|dl|rt|pthread|resolv|util|anl))\.so'
-ldd "$bundle"/bin/* "$bundle"/lib/libblockwork.so |
+ldd "$bundle"/bin/* "$bundle"/lib/libblockwork*.so |
   sed -n 's/^\s*\(\S*\) => \(\/.*\) (0x.*/\1 \2/p' | sort -u | grep -Ev "$glibc" |
   while read -r name path; do
     [ -e "$bundle/lib/$name" ] || install -m 644 "$path" "$bundle/lib/$name"

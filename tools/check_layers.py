@@ -23,7 +23,7 @@ def objection(path, header):
     top, folder = path.parts[:2]
     used = header.split("/")[0]
     if used == "..":
-        return "name a header from the top of src/, include/ or apps/"
+        return "name a header from the top of src/, include/, libs/ or apps/"
     if top == "include" and used != "blockwork" and "." in header:
         return "public headers use only each other and the standard library"
     if top == "src" and folder not in LAYERS:
@@ -32,13 +32,17 @@ def objection(path, header):
         return f"{folder} comes before {used}"
     if top == "src" and folder in PURE_LAYERS and IMPURE.fullmatch(header):
         return f"{folder} does no I/O"
-    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS:
+    if top == "libs" and used in LAYERS:
+        return "libraries use the public API alone"
+    if top == "src" and (used == "io" or header.startswith("blockwork/io/")):
+        return "the core does not depend on libs/"
+    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + ["io"]:
         return "jobs use the public API alone"
     return None
 
 
 def objections(root):
-    for top in ("include", "src", "apps", "examples"):
+    for top in ("include", "src", "libs", "apps", "examples"):
         for file in sorted((root / top).rglob("*.[ch]pp")):
             path = file.relative_to(root)
             for number, line in enumerate(file.read_text().splitlines(), 1):

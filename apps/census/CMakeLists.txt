@@ -6,7 +6,7 @@ find_package(Threads REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_census STATIC ${sources})
 target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
-target_link_libraries(blockwork_census PUBLIC Blockwork::blockwork PkgConfig::census_formats
+target_link_libraries(blockwork_census PUBLIC Blockwork::io PkgConfig::census_formats
                       PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
 # The census is defined to the bit, so no fused multiply-add. The other two change no value, and
 # let loops that choose between numbers be vectorized.

@@ -18,6 +18,9 @@ CHECK = Path(__file__).parents[2] / "tools/check_layers.py"
     ("include/blockwork/a.hpp", "<fmt/format.h>", False),
     ("apps/blockwork/a.cpp", '"core/hash.hpp"', True),
     ("apps/drill/a.cpp", '"core/hash.hpp"', False),
+    ("apps/drill/a.cpp", '"io/stored_array.hpp"', False),
+    ("libs/io/a.cpp", '"core/hash.hpp"', False),
+    ("src/runtime/a.cpp", "<blockwork/io/dataset.hpp>", False),
 ])
 def test_what_a_file_may_include(tmp_path, file, header, allowed):
     (tmp_path / file).parent.mkdir(parents=True)

@@ -1,0 +1,72 @@
+#pragma once
+
+// Reads NetCDF files (classic and 4) and Zarr stores (2 and 3). Link with Blockwork::io.
+//
+//   const bw::Variable sst = bw::open(files, "sst");
+//   bw::Job<Tile> job(argc, argv, bw::Grid{.cells = sst.shape(), .blocks = {16, 4, 4}});
+//   job.load([=](const bw::Block& block) { return Tile{sst.read(block)}; }, sst.rereadable());
+//
+// Open datasets before the job runs, not in a callback. Every failure that may be the input's fault
+// throws BadInput, with one line that names the file.
+
+#include <blockwork/io/variable.hpp>
+
+namespace bw {
+namespace io {
+struct FileIndex;
+}
+
+// One NetCDF file or Zarr store of a dataset. Only its root group is seen. It is cheap to copy.
+class DataFile {
+ public:
+  explicit DataFile(std::shared_ptr<const io::FileIndex> index);
+
+  const std::string& path() const;
+  const Attributes& attributes() const;
+  const std::vector<VariableInfo>& variables() const;       // in the file's order
+  const VariableInfo* find(const std::string& name) const;  // null if there is none
+
+  // The variable as this file alone has it. Throws BadInput if there is none, if it does not hold
+  // numbers, or if it has more than four axes. The values of 1-D coordinates were read with the
+  // header, so reading those of every file costs no I/O.
+  Variable variable(const std::string& name) const;
+
+  // Whether a dimension is time: its name starts with "time" in any case, or its coordinate has
+  // units with "since" or `axis = "T"`.
+  bool is_time(const std::string& dimension) const;
+
+  const io::FileIndex& index() const { return *index_; }  // for the library's own use
+
+ private:
+  std::shared_ptr<const io::FileIndex> index_;
+};
+
+// Files that belong together. It is immutable, is cheap to copy, and keeps no file open.
+class Dataset {
+ public:
+  // Inspects the header of every file, in parallel. A directory is taken for a Zarr store.
+  explicit Dataset(const std::vector<std::string>& paths);
+
+  const std::vector<DataFile>& files() const { return files_; }  // in the order given
+  std::vector<DataFile> files_with(const std::string& name) const;
+  std::vector<std::string> variable_names() const;  // of all files, each once
+
+  // The variable of all the files that have it, joined in the order given. They are joined along
+  // their time axis, which need not be named "time" if it is the first and is unlimited; if they
+  // have none, each file is one snapshot along a new first axis "time". A variable that only one
+  // file has keeps its axes. Each file may have its own type, packing and chunks. For a variable
+  // that is merely repeated in each file, such as a mask, use DataFile::variable.
+  // Throws BadInput if no file has it, or if the files do not fit together.
+  Variable variable(const std::string& name) const;
+
+  // For Job::load.
+  Rereadable rereadable() const;
+
+ private:
+  std::vector<DataFile> files_;
+};
+
+// Short for Dataset(paths).variable(name).
+Variable open(const std::vector<std::string>& paths, const std::string& name);
+
+}  // namespace bw

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <blockwork/array.hpp>
+#include <blockwork/block.hpp>
+#include <blockwork/detail/plan.hpp>
+#include <blockwork/io/encoding.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace bw {
+namespace io {
+struct VariableLayout;
+}
+
+// An attribute of a variable or a file. It holds either text or numbers.
+struct Attribute {
+  DataType type = DataType::other;
+  std::string text;
+  std::vector<double> numbers;
+  friend bool operator==(const Attribute&, const Attribute&) = default;
+};
+using Attributes = std::map<std::string, Attribute>;
+
+// What a file's header says about one of its variables.
+struct VariableInfo {
+  std::string name;
+  std::vector<std::string> dimensions;  // the slowest first
+  std::vector<std::int64_t> shape;
+  DataType type = DataType::other;
+  Attributes attributes;
+
+  // The attribute's text, or "" if it is absent or holds numbers.
+  std::string text(const std::string& attribute) const;
+  // The attribute's first number, also if that is written as text; else `otherwise`.
+  double number_or(const std::string& attribute, double otherwise) const;
+};
+
+// The stored cells of a box that lie in one chunk, seen without a copy. The cells and the encoding
+// stay valid while any copy of the piece exists, so do not keep one beyond a callback.
+struct Piece {
+  Box box;
+  const std::byte* first = nullptr;  // the cell at `box.lower`
+  // In bytes. Unless Variable::with_axes reordered the axes, cells along the last are adjacent.
+  Coords strides;
+  const Encoding* encoding = nullptr;
+  std::shared_ptr<const void> pin;
+
+  const std::byte* at(const Coords& cell) const {
+    const std::byte* address = first;
+    for (int axis = 0; axis < cell.size(); ++axis) {
+      address += (cell[axis] - box.lower[axis]) * strides[axis];
+    }
+    return address;
+  }
+};
+
+// An array of numbers in one or more files: see Dataset. It is an immutable handle that is cheap to
+// copy, outlives its Dataset, and may be captured by callbacks and used from any thread.
+//
+// Calls that read throw BadInput, with one line that names the file, if it is damaged, has changed
+// or uses an unknown codec. A box that reaches outside the variable throws std::out_of_range.
+class Variable {
+ public:
+  static constexpr int new_axis = -1;
+
+  explicit Variable(std::shared_ptr<const io::VariableLayout> layout);
+
+  // Its header in the first of its files. For this view's axes see dimensions() and shape().
+  const VariableInfo& info() const;
+  const std::vector<std::string>& dimensions() const;
+  const Coords& shape() const;  // a scalar has one axis, of length 1
+  Box box() const;
+
+  // The shape of the units in which the first of its files is read.
+  Coords chunk_shape() const;
+  // The first cell of every chunk but the first along an axis, over all files, as in Grid::cuts.
+  std::vector<std::int64_t> chunk_boundaries(int axis) const;
+  // Whether any file's chunks have to be decoded, so that they can only be read whole.
+  bool is_compressed() const;
+  // The encoding of the file that holds a cell. It lives as long as the variable.
+  const Encoding& encoding_at(const Coords& cell) const;
+  // The stored size of the chunk that holds a cell, over its number of cells. It reads no cells.
+  double stored_bytes_per_cell(const Coords& cell) const;
+
+  // A view whose axis i is this variable's axis `axes[i]`, or a new one of length 1. An axis that
+  // is left out must have length 1. For example, {new_axis, new_axis, 0, 1} makes a map 4-D.
+  Variable with_axes(const std::vector<int>& axes) const;
+  // The same by name: a name that the variable lacks gives a new axis.
+  Variable with_dimensions(const std::vector<std::string>& names) const;
+  // A view of the cells in a box, counted from the box's lower corner.
+  Variable slice(const Box& box) const;
+  // The variables one after another along an axis. Throws BadInput if their other axes differ.
+  static Variable join(const std::vector<Variable>& variables, int axis);
+
+  // The values in a box. As float or double they are unpacked, with NaN where they are missing. An
+  // integer type must be the stored one, and gives the stored values.
+  template <class T = float>
+  Array<T> read(const Box& box) const {
+    Array<T> values(box);
+    read_into(values, box);
+    return values;
+  }
+  // The block's values, in an array that has room for its ghosts. These are zero until they are
+  // swapped.
+  template <class T = float>
+  Array<T> read(const Block& block) const {
+    Array<T> values(block.ghost_bounds());
+    read_into(values, block.bounds());
+    return values;
+  }
+  // Overwrites the cells of `box`, which lies within the array.
+  template <class T>
+  void read_into(Array<T>& values, const Box& box) const {
+    if constexpr (std::is_floating_point_v<T>) {
+      read_unpacked(values.cells(), box);
+    } else {
+      read_stored(values.cells(), box, integer_type<T>());
+    }
+  }
+  // The same for an array of any origin, of floats or doubles as its `cell_bytes` say.
+  void read_unpacked(const detail::Cells& values, const Box& box) const;
+  // The stored values in this processor's byte order. Throws BadInput unless they have this type.
+  void read_stored(const detail::Cells& values, const Box& box, DataType type) const;
+
+  // The stored cells of a box, as pieces that cover it once.
+  std::vector<Piece> view(const Box& box) const;
+  // Hints that the box will be read soon; and that the caller will not read it again.
+  void prefetch(const Box& box) const;
+  void release(const Box& box) const;
+
+  // For Job::load.
+  Rereadable rereadable() const;
+
+  const io::VariableLayout& layout() const { return *layout_; }  // for the library's own use
+
+ private:
+  template <std::integral T>
+  static constexpr DataType integer_type() {
+    constexpr int width = sizeof(T) == 1 ? 0 : sizeof(T) == 2 ? 1 : sizeof(T) == 4 ? 2 : 3;
+    return static_cast<DataType>(static_cast<int>(DataType::int8) + 2 * width +
+                                 (std::is_unsigned_v<T> ? 1 : 0));
+  }
+
+  std::shared_ptr<const io::VariableLayout> layout_;
+};
+
+}  // namespace bw

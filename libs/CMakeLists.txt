@@ -1,0 +1,2 @@
+# Libraries that are built on the public API alone, and installed beside the core.
+add_subdirectory(io)

@@ -1,0 +1,25 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(io_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libzstd blosc liblz4)
+find_package(fmt REQUIRED)
+find_package(Threads REQUIRED)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
+add_library(blockwork_io STATIC ${sources})
+add_library(Blockwork::io ALIAS blockwork_io)
+target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)
+set(dependencies PkgConfig::io_formats fmt::fmt Threads::Threads xxhash)
+target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork PRIVATE ${dependencies})
+# Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let
+# loops that choose between numbers be vectorized.
+target_compile_options(blockwork_io PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)
+
+if(NOT SKBUILD)
+  add_library(blockwork_io_shared SHARED $<TARGET_OBJECTS:blockwork_io>)
+  target_link_libraries(blockwork_io_shared PUBLIC blockwork_shared PRIVATE ${dependencies})
+  set_target_properties(blockwork_io_shared PROPERTIES
+    OUTPUT_NAME blockwork_io
+    EXPORT_NAME io
+    SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+    LINKER_LANGUAGE CXX)
+  install(TARGETS blockwork_io_shared EXPORT BlockworkTargets LIBRARY DESTINATION lib)
+endif()

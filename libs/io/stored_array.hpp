@@ -1,0 +1,88 @@
+#pragma once
+
+#include <blockwork/grid.hpp>
+#include <blockwork/io/encoding.hpp>
+#include <memory>
+#include <span>
+
+#include "io/input_file.hpp"
+
+namespace bw::io {
+
+struct FileIndex;
+struct Storage;
+class ChunkLocator;
+
+// Where the stored bytes of a chunk are.
+struct ChunkLocation {
+  std::shared_ptr<const InputFile> file;  // null if the chunk was never written
+  std::int64_t offset = 0;
+  std::int64_t bytes = 0;
+  std::uint32_t skipped_codecs = 0;  // HDF5 may leave out a filter for one chunk: a bit for each
+};
+
+// One variable of one file, as a regular grid of chunks that are numbered in C order. Uncompressed
+// variables are presented as chunks of whole rows, of a few megabytes at most.
+//
+// Any thread may use it. Reading uses only pread, and every failure throws BadInput.
+class StoredArray {
+ public:
+  StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable);
+  ~StoredArray();
+
+  // A hash of the path, the stamp and the variable's name, so it is the same on every machine.
+  std::uint64_t id() const { return id_; }
+  const FileIndex& file() const { return *file_; }
+  const Encoding& encoding() const;
+  const Coords& shape() const { return shape_; }
+
+  const Coords& chunk_shape() const { return chunk_shape_; }
+  const Coords& chunk_counts() const { return chunk_counts_; }  // along each axis
+  std::int64_t chunk_at(const Coords& cell) const;
+  std::vector<std::int64_t> chunks_in(const Box& box) const;  // rising
+  Box chunk_box(std::int64_t chunk) const;                    // cut off at the array's edges
+
+  // A decoded chunk holds its encoded cells in C order, with these strides in bytes. A chunk at the
+  // edge has the same strides, and may take up to decoded_bytes() too.
+  const Coords& strides() const { return strides_; }
+  std::int64_t decoded_bytes() const { return chunk_shape_[0] * strides_[0]; }
+
+  // False if the stored bytes are the cells themselves, so that load() reads straight into `out`.
+  bool is_compressed() const;
+  // True if the cells came with the file's header. Then load() does no I/O.
+  bool is_in_memory() const;
+
+  // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
+  void load(std::int64_t chunk, std::span<std::byte> out) const;
+
+  // The three steps of load(), for callers that run them on different threads or machines. The
+  // first may read a piece of the file's chunk index, which it then remembers. None of them is for
+  // an array that is in memory.
+  ChunkLocation locate(std::int64_t chunk) const;
+  static void read(const ChunkLocation& location, std::span<std::byte> stored);
+  // `stored` is empty for a chunk that was never written, which decodes to the fill value.
+  void decode(std::int64_t chunk, std::span<const std::byte> stored, std::uint32_t skipped_codecs,
+              std::span<std::byte> out) const;
+
+ private:
+  void fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const;
+  [[noreturn]] void damaged(std::int64_t chunk, const std::string& why) const;
+
+  std::shared_ptr<const FileIndex> file_;
+  const std::string& name_;
+  const Storage& storage_;
+  std::uint64_t id_ = 0;
+  Coords shape_;
+  Coords chunk_shape_;
+  Coords chunk_counts_;
+  Coords strides_;
+  std::unique_ptr<ChunkLocator> locator_;
+};
+
+// One chunk of one stored array.
+struct Chunk {
+  std::shared_ptr<const StoredArray> array;
+  std::int64_t index = 0;
+};
+
+}  // namespace bw::io
