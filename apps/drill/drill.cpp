@@ -91,10 +91,6 @@ Word digest(std::span<const Pair> pairs) {
 }  // namespace
 
 bw::Merged<Word> declare(bw::Job<State>& job, const Options& options) {
-  const auto merge_is_due = [options](const bw::Moment& now) {
-    const std::int64_t round = now.iteration() + 1;
-    return round % options.merge_every == 0 || round == options.rounds;
-  };
   const std::size_t pairs = options.merge_bytes / sizeof(Pair);
 
   bw::Merged<Word> merged;
@@ -104,7 +100,7 @@ bw::Merged<Word> declare(bw::Job<State>& job, const Options& options) {
     job.exchange<Words>(links_of(options, job.decomposition()), std::bind_front(send, options),
                         &receive);
     job.each([passes = options.passes](State& state) { sweep(state, passes); });
-    job.when(merge_is_due, [&] {
+    job.every(options.merge_every, [&] {
       merged = job.merge_arrays<Pair>(pairs, &fill, then, &digest);
       job.each([merged](State& state, const bw::Block& block) {
         state.h = mix(state.h ^ block.get(merged));

@@ -13,6 +13,14 @@ namespace detail {
 // The serial number of the Job that is running, in the launcher and in its workers; else 0.
 extern std::uint32_t running_job;
 
+// Adds a word to a hash, by the finalizer of SplitMix64.
+constexpr std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
+  hash += (word + 1) * 0x9E37'79B9'7F4A'7C15;
+  hash = (hash ^ (hash >> 30)) * 0xBF58'476D'1CE4'E5B9;
+  hash = (hash ^ (hash >> 27)) * 0x94D0'49BB'1331'11EB;
+  return hash ^ (hash >> 31);
+}
+
 }  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
@@ -65,8 +73,9 @@ class MergedValues {
 // What is the same for every block at one point of the plan.
 class Moment {
  public:
-  Moment(const MergedValues& values, std::int64_t iteration)
-      : values_(&values), iteration_(iteration) {}
+  // `place` is a hash of the step, and of the iterations of all the loops around it.
+  Moment(const MergedValues& values, std::int64_t iteration, std::uint64_t place = 0)
+      : values_(&values), iteration_(iteration), place_(place) {}
 
   // Of the innermost loop, from 0.
   std::int64_t iteration() const { return iteration_; }
@@ -76,9 +85,13 @@ class Moment {
     return values_->get(merged);
   }
 
+ protected:
+  std::uint64_t place() const { return place_; }
+
  private:
   const MergedValues* values_;
   std::int64_t iteration_;
+  std::uint64_t place_;
 };
 
 // What a callback may know besides its state and its messages. Valid during the callback.
@@ -98,6 +111,10 @@ class Block : public Moment {
   Coords position() const { return decomposition_->position(id_); }
   Box bounds() const { return decomposition_->bounds(id_); }
   Box ghost_bounds() const { return decomposition_->ghost_bounds(id_); }
+
+  // For random numbers, as in `std::mt19937_64 random(block.seed())`. It differs from block to
+  // block, step to step and iteration to iteration, and is the same in every run and every replay.
+  std::uint64_t seed() const { return detail::mix(place(), id_.value); }
 
   // While loading: how many of the blocks right after this one the same worker will load, so that
   // input which they share can be read once. It varies from run to run, and no state may show it.

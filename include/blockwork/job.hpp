@@ -158,33 +158,36 @@ class Job {
 
   // The steps that `void declare()` declares, `count` times.
   void repeat(std::int64_t count, const auto& declare) {
-    const std::uint32_t loop = plan_.open_scope();
+    const std::uint32_t loop = plan_.open_loop(count);
     declare();
-    const auto again = [count](const Moment& now) { return now.iteration() < count; };
-    plan_.close_loop(loop, again, count);
+    plan_.close_repeat(loop);
   }
 
   // The steps that `Merged<T> declare()` declares: once, and then while `bool again(const T&)`.
+  // As with `when`, one block asks for all, so `again` may also look at a clock.
   void repeat_while(const auto& declare, auto again) {
-    const std::uint32_t loop = plan_.open_scope();
+    const std::uint32_t loop = plan_.open_loop();
     const auto merged = declare();
-    plan_.close_loop(
-        loop, [=](const Moment& now) { return now.iteration() == 0 || again(now.get(merged)); });
+    const auto holds = [=](const Moment& now) -> bool { return again(now.get(merged)); };
+    plan_.close_loop(loop, holds, detail::Decider::root);
   }
 
-  // Exchanges until no block has anything to send. Every block may send in the first round; after
-  // that, only the blocks that have just received something are called. It is a loop, so
-  // Block::iteration counts its exchanges.
+  // Exchanges until no block is busy and no message is sent. Every block's `send` is called in the
+  // first round. After that it is called only if the block has just received something, or if its
+  // last `send` returned true, for "still busy". A `send` that returns nothing is never busy. This
+  // is a loop, so Block::iteration counts its exchanges.
   template <class Message>
   void exchange_until_quiet(const Links& links, auto send, auto receive) {
     const detail::Exchange step{
         links,
-        [send = sender<Message>(send)](void* held, detail::Drafts& drafts, const Block& block) {
-          if (awake(held)) send(held, drafts, block);
+        [send](void* held, detail::Drafts& drafts, const Block& block) {
+          Outbox<Message> outbox(drafts);
+          if (awake(held)) awake(held) = detail::is_busy_after(send, block, state(held), outbox);
         },
         [receive = receiver<Message>(receive)](void* held, auto letters, const Block& block) {
-          awake(held) = !Inbox<Message>(letters).empty();
-          if (awake(held)) receive(held, letters, block);
+          if (Inbox<Message>(letters).empty()) return;
+          awake(held) = true;
+          receive(held, letters, block);
         }};
     plan_.add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
     const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
@@ -192,23 +195,34 @@ class Job {
                                   .fold = detail::fold_by<bool>(std::logical_or()),
                                   .internal = true,
                                   .dissect = detail::dissect_bytes<bool>};
-    const std::uint32_t loop = plan_.open_scope();
+    const std::uint32_t loop = plan_.open_loop();
     plan_.add(step);
     Merged<bool> counted;
-    when([](const Moment& now) { return (now.iteration() + 1) % rounds_between_counts == 0; },
-         [&] { counted = add_merge<bool>(any_awake, {}); });
-    plan_.close_loop(loop, [counted](const Moment& now) {
+    every(rounds_between_counts, [&] { counted = add_merge<bool>(any_awake, {}); });
+    const auto again = [counted](const Moment& now) {
       const bool has_just_counted =
           now.iteration() > 0 && now.iteration() % rounds_between_counts == 0;
       return !has_just_counted || now.get(counted);
-    });
+    };
+    plan_.close_loop(loop, again, detail::Decider::each_worker);
   }
 
   // The steps that `void declare()` declares, only when `bool holds(const Moment&)`.
+  // A condition has one value for the whole job: it is evaluated where the first block is, and the
+  // answer is broadcast, which takes a round. After a failure it may be evaluated again.
   void when(detail::Condition holds, const auto& declare) {
-    const std::uint32_t scope = plan_.open_scope();
+    const std::uint32_t scope = plan_.open_when(std::move(holds));
     declare();
-    plan_.close_when(scope, std::move(holds));
+    plan_.close_when(scope);
+  }
+
+  // Inside a loop: the steps that `void declare()` declares, in iterations `period` - 1,
+  // 2 * `period` - 1 and so on, and also in the last one of a `repeat`. Unlike `when`, it takes no
+  // round. Throws BadInput outside a loop.
+  void every(std::int64_t period, const auto& declare) {
+    const std::uint32_t scope = plan_.open_every(period);
+    declare();
+    plan_.close_when(scope);
   }
 
   // Runs the job, and returns only a complete answer: otherwise it says why and exits.

@@ -73,6 +73,12 @@ class Block(Moment):
         return self._lent.round()
 
     @property
+    def seed(self) -> int:
+        """For `np.random.default_rng(block.seed)`. It differs from block to block, step to step and
+        iteration to iteration, and is the same in every run and every replay."""
+        return self._lent.seed()
+
+    @property
     def position(self) -> tuple[int, ...]:
         """In the grid of blocks."""
         return self.grid.position(self.id)

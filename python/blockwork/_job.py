@@ -131,16 +131,19 @@ class Job:
         The inbox is a list of (sender, message), by rising sender and then in the order of sending.
         `receive` may return a new state, as in `each`.
         """
-        self._plan.exchange(links, self._sender(send, Outbox), self._receiver(receive))
+        self._plan.exchange(links, self._sender(send, Outbox, _check_nothing_is_lost),
+                            self._receiver(receive))
 
-    def exchange_until_quiet(self, links: _engine.Links, send: Callable[..., None],
+    def exchange_until_quiet(self, links: _engine.Links, send: Callable[..., bool | None],
                              receive: Callable[..., Any]) -> None:
-        """Exchanges until no block has anything to send.
+        """Exchanges until no block is busy and no message is sent.
 
-        Every block may send in the first round; after that, only the blocks that have just
-        received something are called. It is a loop, so `block.iteration` counts its exchanges.
+        Every block's `send` is called in the first round. After that it is called only if the block
+        has just received something, or if its last `send` returned True, for "still busy". This is
+        a loop, so `block.iteration` counts its exchanges.
         """
-        self._plan.exchange_until_quiet(links, self._sender(send, Outbox), self._receiver(receive))
+        sender = self._sender(send, Outbox, _is_busy)
+        self._plan.exchange_until_quiet(links, sender, self._receiver(receive))
 
     def redistribute(self, send: Callable[..., None], receive: Callable[..., Any],
                      ways: int = 8) -> None:
@@ -148,7 +151,8 @@ class Job:
 
         Messages are routed, so that in each round a block writes to fewer than `ways` others.
         """
-        self._plan.redistribute(self._sender(send, Postbox), self._receiver(receive), ways)
+        self._plan.redistribute(self._sender(send, Postbox, _check_nothing_is_lost),
+                                self._receiver(receive), ways)
 
     def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T], *,
               schedule: Sequence[int] = ()) -> Merged[T]:
@@ -210,25 +214,35 @@ class Job:
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
         count = operator.index(count)
-        return self._scope(self._plan.close_loop, lambda lent: lent.iteration() < count, count)
+        return self._scope(lambda: self._plan.open_repeat(count), self._plan.close_repeat)
 
     def repeat_while(self,
                      again: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
         """Runs the steps declared inside it once, and then for as long as `again(now)` is true.
 
         `with job.repeat_while(lambda now: now.get(change) > 0.01):` may name a merge, here
-        `change`, that is declared inside it.
+        `change`, that is declared inside it. As with `when`, one block asks for all, so `again`
+        may also look at a clock.
         """
-        def holds(lent: Any) -> bool:
-            return lent.iteration() == 0 or bool(again(Moment(self.grid, lent)))
-
-        self._variables.check(again)
-        return self._scope(self._plan.close_loop, holds, None)
+        holds = self._condition(again)
+        return self._scope(self._plan.open_loop, lambda scope: self._plan.close_loop(scope, holds))
 
     def when(self, holds: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
-        """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`."""
-        self._variables.check(holds)
-        return self._scope(self._plan.close_when, lambda lent: bool(holds(Moment(self.grid, lent))))
+        """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`.
+
+        A condition has one value for the whole job: it is evaluated where the first block is, and
+        the answer is broadcast, which takes a round. After a failure it may be evaluated again.
+        """
+        condition = self._condition(holds)
+        return self._scope(lambda: self._plan.open_when(condition), self._plan.close_when)
+
+    def every(self, period: int) -> contextlib.AbstractContextManager[None]:
+        """Inside a loop, `with job.every(10):` runs its steps in iterations 9, 19 and so on.
+
+        They also run in the last iteration of a `repeat`. Unlike `when`, it takes no round.
+        """
+        period = operator.index(period)
+        return self._scope(lambda: self._plan.open_every(period), self._plan.close_when)
 
     def write_zarr(self, path: str | os.PathLike, like: Any = None,
                    **fields: _fields.Field) -> None:
@@ -262,7 +276,7 @@ class Job:
         if self._open_scopes > 0:
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
-            raise BadInput("repeat, repeat_while and when need `with`, as in `with job.repeat(3):`")
+            raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(options)
         checksums = list(map(_identity.checksum_in_memory, self._inputs))
         identity = repr((_identity.hash_of_code(), checksums, self._identity))
@@ -292,13 +306,12 @@ class Job:
         self._variables.check(combine)
         return _merging.explained(combine)
 
-    def _sender(self, send: Callable, box: type[Postbox]) -> Callable:
+    def _sender(self, send: Callable, box: type[Postbox],
+                interpret: Callable[[Any, Any], Any]) -> Callable:
         call = self._callback(send, 2)
 
-        def sender(state: Any, lent_box: Any, lent: Any) -> None:
-            returned = call(lent, state, box(lent_box))
-            if returned is not None and returned is not state:
-                _check_nothing_is_lost(returned, state)
+        def sender(state: Any, lent_box: Any, lent: Any) -> Any:
+            return interpret(call(lent, state, box(lent_box)), state)
 
         return sender
 
@@ -320,17 +333,22 @@ class Job:
             lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
             end, spread, hints)
 
-    def _scope(self, close: Callable, *details: Any) -> contextlib.AbstractContextManager[None]:
+    def _condition(self, holds: Callable[[Moment], Any]) -> Callable[[Any], bool]:
+        self._variables.check(holds)
+        return lambda lent: bool(holds(Moment(self.grid, lent)))
+
+    def _scope(self, begin: Callable[[], int],
+               close: Callable[[int], None]) -> contextlib.AbstractContextManager[None]:
         self._unused_scopes += 1
-        return self._enter(close, *details)
+        return self._enter(begin, close)
 
     @contextlib.contextmanager
-    def _enter(self, close: Callable, *details: Any) -> Iterator[None]:
+    def _enter(self, begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
         self._unused_scopes -= 1
-        scope = self._plan.open_scope()
+        scope = begin()
         self._open_scopes += 1
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
-        close(scope, *details)
+        close(scope)
         self._open_scopes -= 1
 
 
@@ -339,12 +357,31 @@ def _new_or(state: Any, returned: Any) -> Any:
 
 
 def _check_nothing_is_lost(returned: Any, state: Any) -> None:
-    """Of what `send` returned. A list of None is what a comprehension of sends gives."""
+    """Of what `send` returned."""
+    if returned is None or returned is state:
+        return
     if isinstance(returned, Iterator):
         raise TypeError("send gave a generator, which nothing runs: call outbox.send in a loop")
-    only_sends = isinstance(returned, (list, tuple)) and all(item is None for item in returned)
-    if type(returned) is type(state) and not only_sends:
+    if type(returned) is type(state) and not _is_only_sends(returned):
         raise TypeError("send cannot return a new state: change it in place, or in receive")
+
+
+def _is_only_sends(returned: Any) -> bool:
+    """A list of None is what a comprehension of sends gives."""
+    return isinstance(returned, (list, tuple)) and all(item is None for item in returned)
+
+
+def _is_busy(returned: Any, state: Any) -> bool:
+    """Of what `send` returned in a quiet loop. A count or a queue may or may not mean "busy"."""
+    if isinstance(returned, (bool, np.bool_)):
+        return bool(returned)
+    _check_nothing_is_lost(returned, state)
+    if returned is None or returned is state or _is_only_sends(returned):
+        return False
+    if isinstance(returned, np.ndarray) or returned:
+        raise TypeError("in a quiet loop, send returns True if it is still busy, or else False or "
+                        f"None, and not a {type(returned).__name__}")
+    return False
 
 
 def _printable(note: Any) -> str | int | float:

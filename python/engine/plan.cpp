@@ -36,6 +36,7 @@ void bind_loans(nb::module_& module) {
   bind_moment<bw::Moment>(module, "Moment");
   bind_moment<bw::Block>(module, "Block")
       .def("id", [](const Block& self) { return self.get().id().value; })
+      .def("seed", [](const Block& self) { return self.get().seed(); })
       .def("round", [](const Block& self) { return self.get().round().value; });
   bind_box<Postbox>(module, "Postbox");
   bind_box<Outbox>(module, "Outbox").def("links", [](const Borrowed<Outbox>& self) {
@@ -78,7 +79,10 @@ void exchange(Job& job, const bw::Links& links, Callback send, Callback receive)
 }
 
 void exchange_until_quiet(Job& job, const bw::Links& links, Callback send, Callback receive) {
-  job.exchange_until_quiet<Parts>(links, sender<Outbox>(send), receiver(receive));
+  const auto is_busy_after_sending = [send](State& state, Outbox& box, const bw::Block& block) {
+    return nb::cast<bool>(call_for(block, send, state.object, Loan(box).object()));
+  };
+  job.exchange_until_quiet<Parts>(links, is_busy_after_sending, receiver(receive));
 }
 
 void redistribute(Job& job, Callback send, Callback receive, std::uint32_t ways) {
@@ -92,14 +96,21 @@ bw::detail::Condition condition(Callback holds) {
 }
 
 // A `with` statement opens a loop or a condition, and closes it when its steps are declared.
-std::uint32_t open_scope(Job& job) { return job.plan().open_scope(); }
-
-void close_loop(Job& job, std::uint32_t scope, Callback again, std::optional<std::int64_t> count) {
-  job.plan().close_loop(scope, condition(again), count);
-}
-
-void close_when(Job& job, std::uint32_t scope, Callback holds) {
-  job.plan().close_when(scope, condition(holds));
+void bind_scopes(nb::class_<Job>& job_class) {
+  using Scope = std::uint32_t;
+  job_class
+      .def("open_repeat", [](Job& job, std::int64_t count) { return job.plan().open_loop(count); })
+      .def("close_repeat", [](Job& job, Scope scope) { job.plan().close_repeat(scope); })
+      .def("open_loop", [](Job& job) { return job.plan().open_loop(); })
+      .def("close_loop",
+           [](Job& job, Scope scope, Callback again) {
+             job.plan().close_loop(scope, condition(again), bw::detail::Decider::root);
+           })
+      .def("open_when",
+           [](Job& job, Callback holds) { return job.plan().open_when(condition(holds)); })
+      .def("open_every",
+           [](Job& job, std::int64_t period) { return job.plan().open_every(period); })
+      .def("close_when", [](Job& job, Scope scope) { job.plan().close_when(scope); });
 }
 
 }  // namespace
@@ -107,7 +118,9 @@ void close_when(Job& job, std::uint32_t scope, Callback holds) {
 nb::class_<Job> bind_plan(nb::module_& module) {
   using namespace nb::literals;
   bind_loans(module);
-  return nb::class_<Job>(module, "Job")
+  nb::class_<Job> job_class(module, "Job");
+  bind_scopes(job_class);
+  return job_class
       .def("__init__",
            [](Job* self, const bw::Decomposition& decomposition) {
              new (self) Job(bw::RunOptions(), decomposition.grid());
@@ -125,10 +138,7 @@ nb::class_<Job> bind_plan(nb::module_& module) {
       .def("exchange", exchange)
       .def("exchange_until_quiet", exchange_until_quiet)
       .def("swap_ghosts", swap_ghosts)
-      .def("redistribute", redistribute)
-      .def("open_scope", open_scope)
-      .def("close_loop", close_loop, "scope"_a, "again"_a, "count"_a.none())
-      .def("close_when", close_when);
+      .def("redistribute", redistribute);
 }
 
 }  // namespace engine

@@ -19,6 +19,14 @@ void for_each_spot(const Bytes& array, const auto& visit) {
   }
 }
 
+constexpr std::uint32_t still_open = 0;  // the `end` of a scope whose steps are being declared
+
+template <class Scope>
+bool is_open(const Step& step) {
+  const auto* scope = std::get_if<Scope>(&step);
+  return scope != nullptr && scope->end == still_open;
+}
+
 }  // namespace
 
 void mark_as_unset(const Bytes& array) {
@@ -46,11 +54,8 @@ std::uint32_t next_serial() {
 }
 
 void Plan::check_may_load() const {
-  const auto is_open_scope = [](const Step& step) {
-    const auto* when = std::get_if<When>(&step);
-    return when != nullptr && !when->holds;
-  };
-  if (load || std::ranges::any_of(steps, is_open_scope)) {
+  if (load || std::ranges::any_of(steps, is_open<Loop>) ||
+      std::ranges::any_of(steps, is_open<When>)) {
     throw BadInput(
         "a job loads once, before its first step, and not in a loop or a condition: read more "
         "input in each(), or make a new job");
@@ -64,18 +69,40 @@ std::uint32_t Plan::add_merge(Merge merge, MergeHints merge_hints) {
   return merge_count++;
 }
 
-std::uint32_t Plan::open_scope() {
-  add(When{});  // holds the place until the scope is closed
+std::uint32_t Plan::open_loop(std::optional<std::int64_t> count) {
+  add(Loop{nullptr, still_open, count});
   return steps.size() - 1;
 }
 
-void Plan::close_loop(std::uint32_t scope, Condition again, std::optional<std::int64_t> count) {
-  steps[scope] = Loop{std::move(again), static_cast<std::uint32_t>(steps.size()), count};
+void Plan::close_repeat(std::uint32_t scope) {
+  const std::int64_t count = std::get<Loop>(steps[scope]).count.value();
+  const auto again = [count](const Moment& now) { return now.iteration() < count; };
+  close_loop(scope, again, Decider::each_worker);
+}
+
+void Plan::close_loop(std::uint32_t scope, Condition again, Decider decider) {
+  auto& loop = std::get<Loop>(steps[scope]);
+  loop = {std::move(again), static_cast<std::uint32_t>(steps.size()), loop.count, decider};
   add(EndLoop{scope});
 }
 
-void Plan::close_when(std::uint32_t scope, Condition holds) {
-  steps[scope] = When{std::move(holds), static_cast<std::uint32_t>(steps.size())};
+std::uint32_t Plan::open_when(Condition holds) {
+  add(When{std::move(holds), still_open, Decider::root});
+  return steps.size() - 1;
 }
+
+std::uint32_t Plan::open_every(std::int64_t period) {
+  const auto loop = std::find_if(steps.rbegin(), steps.rend(), is_open<Loop>);
+  if (loop == steps.rend() || period < 1) {
+    throw BadInput("every(n) belongs inside a loop, and n is at least 1");
+  }
+  const auto is_due = [period, count = std::get<Loop>(*loop).count](const Moment& now) {
+    return (now.iteration() + 1) % period == 0 || now.iteration() + 1 == count;
+  };
+  add(When{is_due, still_open, Decider::each_worker});
+  return steps.size() - 1;
+}
+
+void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
 }  // namespace bw::detail

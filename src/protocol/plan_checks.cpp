@@ -20,9 +20,9 @@ Bytes describe(const detail::Merge& merge) {
   return to_bytes(merge.index, kind_of(merge), merge.array ? merge.array->count : 0);
 }
 Bytes describe(const detail::Route& route) { return to_bytes(route.ways); }
-Bytes describe(const detail::Loop& loop) { return to_bytes(loop.end, loop.count); }
+Bytes describe(const detail::Loop& loop) { return to_bytes(loop.end, loop.count, loop.decider); }
 Bytes describe(const detail::EndLoop& end) { return to_bytes(end.begin); }
-Bytes describe(const detail::When& when) { return to_bytes(when.end); }
+Bytes describe(const detail::When& when) { return to_bytes(when.end, when.decider); }
 Bytes describe(const detail::Exchange& exchange) {
   std::vector<std::uint32_t> table;
   for (BlockId block; block.value < exchange.links.block_count(); block = block + 1) {

@@ -70,9 +70,8 @@ class Worker {
   void send_letters();
   void send_to(WorkerId worker, PeerMessage::Body body);
   void guard(BlockId block, Round round, const std::function<void()>& callbacks);
-  // What a callback is told. The iteration is that of the round itself, unless one is given.
-  Block as_block(const Resident& block, const Leg& leg,
-                 std::optional<std::int64_t> iteration = {}) const;
+  // What a callback is told: one of the round itself, or one of its local steps.
+  Block as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore = nullptr) const;
 
   // worker/merges.cpp: entering and leaving merges.
   bool may_enter_merge(Resident& block, const Leg& leg);
@@ -81,6 +80,7 @@ class Worker {
   void take_letters(Resident& block, const Leg& leg, std::span<Letter> letters);
   Bytes conclude_merge(Resident& block, const Leg& leg);
   void hand_back(Resident& block, const Leg& leg);
+  void broadcast_decision(const Resident& block, const Leg& leg);
   void on_value(bool is_as_before);
   void stop_watch(const Resident& block, const Leg& leg);
   void sample_merge();

@@ -41,6 +41,8 @@ def first_error(compiled):
     ("job.merge([](Tile& tile) { return tile.list; }, std::plus())", "two of the merged values"),
     ("job.merge([](Tile&) {}, std::plus())", "must return the value"),
     ("job.each([](const bw::Block&, Tile&) {})", "takes State&, then"),
+    ("job.exchange_until_quiet<int>(links, [](Tile& t, auto&) { return t.list.size(); }, [](Tile&, auto&) {})",
+     "whether it is still busy"),
     ("job.swap_ghosts(&Tile::list)", "bw::Array"),
     ("job.each([](const Tile& tile) { return Tile{tile.heat}; })", "in place"),
     ("job.merge([](Tile&) { return 1; }, [](int& a, int b) { return (a += b) > 0; })", "returns the merged type"),

@@ -43,13 +43,26 @@ concept TakesCopy = requires(Callback callback) {
 
 // Calls a callback that may change the state.
 template <class Callback, class State, class... Rest>
-void update(const Callback& callback, const Block& block, State& state, Rest&... rest) {
+decltype(auto) update(const Callback& callback, const Block& block, State& state, Rest&... rest) {
   static_assert(!TakesCopy<Callback, State, Rest...>,
                 "take the state by reference (State&): changes to a copy would be lost");
   using Returned = decltype(call(callback, block, state, rest...));
   static_assert(!std::is_class_v<Returned> || !std::is_same_v<Returned, State>,
                 "change the state in place: a new one that is returned would be lost");
-  call(callback, block, state, rest...);
+  return call(callback, block, state, rest...);
+}
+
+// Calls the `send` of a quiet loop.
+bool is_busy_after(const auto& send, const Block& block, auto& state, auto& outbox) {
+  using Returned = std::decay_t<decltype(update(send, block, state, outbox))>;
+  if constexpr (std::is_void_v<Returned>) {
+    update(send, block, state, outbox);
+    return false;
+  } else {
+    static_assert(std::is_same_v<Returned, bool>,
+                  "in a quiet loop, send returns nothing, or a bool: whether it is still busy");
+    return update(send, block, state, outbox);
+  }
 }
 
 template <class Callback, class State>

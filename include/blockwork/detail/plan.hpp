@@ -76,11 +76,18 @@ struct Route {
   std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
 };
 
-// Runs the steps up to the EndLoop at `end`, for as long as `again` holds.
+// Who evaluates a condition. The library's own depend only on iterations and merged values, so each
+// worker can. A job's may read a clock or a file, so the root block evaluates it for all, and
+// broadcasts the answer in a round of its own.
+enum class Decider : std::uint8_t { each_worker, root };
+
+// Runs the steps up to the EndLoop at `end`, for as long as `again` holds. If the root decides, the
+// first iteration runs unasked.
 struct Loop {
   Condition again;
   std::uint32_t end;
-  std::optional<std::int64_t> count;  // if known, for the progress bar
+  std::optional<std::int64_t> count;  // if known
+  Decider decider = Decider::each_worker;
 };
 struct EndLoop {
   std::uint32_t begin;
@@ -90,6 +97,7 @@ struct EndLoop {
 struct When {
   Condition holds;
   std::uint32_t end;
+  Decider decider = Decider::each_worker;
 };
 
 using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route>;
@@ -104,9 +112,12 @@ struct Plan {
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
   // A loop or a condition is opened before its steps are added, and closed after them.
-  std::uint32_t open_scope();
-  void close_loop(std::uint32_t scope, Condition again, std::optional<std::int64_t> count = {});
-  void close_when(std::uint32_t scope, Condition holds);
+  std::uint32_t open_loop(std::optional<std::int64_t> count = {});
+  void close_repeat(std::uint32_t scope);  // of a loop that was opened with a count
+  void close_loop(std::uint32_t scope, Condition again, Decider decider);
+  std::uint32_t open_when(Condition holds);
+  std::uint32_t open_every(std::int64_t period);  // BadInput outside a loop, or if period < 1
+  void close_when(std::uint32_t scope);
 
   std::uint32_t serial = next_serial();  // tells the jobs of one program apart, from 1
   Decomposition decomposition;

@@ -116,12 +116,10 @@ void Worker::trim_history() {
   }
   if (log.keeping()) return;
 
-  // Workers below this one may still ask for the latest value, but for none before it.
   const Round passed = residents_.slowest() - 1;
-  const Round latest = journey_->values.latest();
   log.forget_through(passed);
   journey_->itinerary->forget_before(passed + 1);
-  if (latest > Round()) journey_->values.forget_through(std::min(passed, latest - 1));
+  journey_->values.forget_taken_through(passed);
 }
 
 }  // namespace bw

@@ -30,6 +30,19 @@ Effort effort_of(const detail::Plan& plan, std::uint32_t begin, std::uint32_t en
   return effort;
 }
 
+const detail::Loop& loop_of(const detail::Plan& plan, const detail::EndLoop& end) {
+  return std::get<detail::Loop>(plan.steps[end.begin]);
+}
+
+bool awaits_decision(const detail::Plan& plan, const Cursor& cursor) {
+  if (cursor.decision) return false;
+  const detail::Step& step = plan.steps[cursor.step];
+  const auto* when = std::get_if<detail::When>(&step);
+  const auto* end = std::get_if<detail::EndLoop>(&step);
+  return (when != nullptr && when->decider == detail::Decider::root) ||
+         (end != nullptr && loop_of(plan, *end).decider == detail::Decider::root);
+}
+
 }  // namespace
 
 Itinerary::Itinerary(const detail::Plan& plan, const BlockOrder& order, const Schedules& schedules,
@@ -43,13 +56,26 @@ void Itinerary::extend(const Bytes* value) {
   BW_REQUIRE(leg.kind != Leg::Kind::end && !leg.awaits_schedule());
   Bookmark next{leg.cursor, leg.start.values};
   if (leg.kind == Leg::Kind::hand_back) next.values.set(leg.merge->index, *value);
-  if (!leg.ends_step) {
+  if (leg.kind == Leg::Kind::decision) {
+    next.cursor.decision = from_bytes<bool>(*value);
+  } else if (!leg.ends_step) {
     ++next.cursor.level;
   } else if (leg.kind != Leg::Kind::idle) {
     ++next.cursor.step;
     next.cursor.level = 0;
   }
   add_leg(std::move(next));
+}
+
+Bytes Itinerary::decide(const Leg& leg) const {
+  BW_REQUIRE(leg.kind == Leg::Kind::decision);
+  const detail::Step& step = plan_.steps[leg.cursor.step];
+  const std::int64_t iteration = leg.cursor.iteration();
+  if (const auto* when = std::get_if<detail::When>(&step)) {
+    return to_bytes(when->holds(Moment(leg.start.values, iteration)));
+  }
+  const detail::Loop& loop = loop_of(plan_, std::get<detail::EndLoop>(step));
+  return to_bytes(loop.again(Moment(leg.start.values, iteration + 1)));
 }
 
 void Itinerary::on_schedules() {
@@ -88,6 +114,7 @@ void Itinerary::add_leg(Bookmark start) {
   int fresh_loops = 0;
   while (leg.cursor.step < plan_.steps.size() && walk(leg, fresh_loops)) {
   }
+  leg.place = leg.cursor.place();
   leg.begins_lap = fresh_loops > 0;
   classify(leg);
   legs_.push_back(std::move(leg));
@@ -97,10 +124,15 @@ void Itinerary::add_leg(Bookmark start) {
 // enclosing loops whose present iteration began in this leg.
 bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
   Cursor& cursor = leg.cursor;
-  const auto now = [&] { return Moment(leg.start.values, cursor.iteration()); };
+  if (awaits_decision(plan_, cursor)) return false;
+  const auto holds = [&](const detail::Condition& condition, detail::Decider decider) {
+    // The first iteration of a loop has no decision.
+    if (decider == detail::Decider::root) return std::exchange(cursor.decision, {}).value_or(true);
+    return condition(Moment(leg.start.values, cursor.iteration()));
+  };
   const auto iterate = [&](std::uint32_t head) {
     const auto& loop = std::get<detail::Loop>(plan_.steps[head]);
-    const bool again = loop.again(now());
+    const bool again = holds(loop.again, loop.decider);
     cursor.step = (again ? head : loop.end) + 1;
     fresh_loops += again ? 1 : 0;
     if (!again) cursor.iterations.pop_back();
@@ -108,10 +140,10 @@ bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
 
   const detail::Step& step = plan_.steps[cursor.step];
   if (const auto* work = std::get_if<detail::Work>(&step)) {
-    leg.chores.push_back({work, cursor.iteration()});
+    leg.chores.push_back({work, cursor.iteration(), cursor.place()});
     ++cursor.step;
   } else if (const auto* when = std::get_if<detail::When>(&step)) {
-    cursor.step = when->holds(now()) ? cursor.step + 1 : when->end;
+    cursor.step = holds(when->holds, when->decider) ? cursor.step + 1 : when->end;
   } else if (std::holds_alternative<detail::Loop>(step)) {
     cursor.iterations.push_back(0);
     iterate(cursor.step);
@@ -128,6 +160,10 @@ void Itinerary::classify(Leg& leg) {
   const Cursor& cursor = leg.cursor;
   if (cursor.step == plan_.steps.size()) {
     leg.kind = Leg::Kind::end;
+    return;
+  }
+  if (awaits_decision(plan_, cursor)) {
+    leg.kind = Leg::Kind::decision;
     return;
   }
   const detail::Step& step = plan_.steps[cursor.step];

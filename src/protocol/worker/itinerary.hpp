@@ -1,7 +1,8 @@
 #pragma once
 
-// Unrolls the plan into rounds. The sequence depends only on merged values and schedules, so every
-// worker arrives at the same one, and a block's whole position is a round number.
+// Unrolls the plan into rounds. The sequence depends only on what the root broadcasts and on
+// schedules, so every worker arrives at the same one, and a block's whole position is a round
+// number.
 
 #include <deque>
 
@@ -15,17 +16,20 @@ struct Leg {
   enum class Kind : std::uint8_t {
     letters,    // by `pattern`
     hand_back,  // the root gives out the result of `merge`, and every block waits for it
+    decision,   // the root broadcasts the value of a condition, and every block waits for it
     idle,       // an iteration of a loop that has no other round
     end,        // the last. If there is a `merge`, its result stays with the root
   };
   struct Chore {
     const detail::Work* work;
     std::int64_t iteration;
+    std::uint64_t place;
   };
 
   Bookmark start;
   std::vector<Chore> chores;
   Cursor cursor;            // after the chores
+  std::uint64_t place = 0;  // the cursor's
   bool begins_lap = false;  // an iteration of some loop
   Kind kind = Kind::end;
   const detail::Merge* merge = nullptr;
@@ -33,6 +37,7 @@ struct Leg {
   bool ends_step = true;             // or else the next round is of the same step
 
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
+  bool is_broadcast() const { return kind == Kind::hand_back || kind == Kind::decision; }
   bool awaits_schedule() const { return kind == Kind::letters && pattern == nullptr; }
 };
 
@@ -45,9 +50,12 @@ class Itinerary {
   const Leg& at(Round round) const { return legs_[round.value - first_.value]; }
   Round last() const { return first_ + (legs_.size() - 1); }
 
-  // Adds the round after the last, which handed back `value` if it is of that kind.
-  // Runs the plan's conditions, which may throw.
+  // Adds the round after the last, which broadcast `value` if it is of such a kind.
   void extend(const Bytes* value);
+
+  // Runs the job's condition for a round of Kind::decision, which may throw. Returns what the root
+  // is to broadcast.
+  Bytes decide(const Leg& leg) const;
 
   // Call when `schedules` has grown.
   void on_schedules();

@@ -85,6 +85,13 @@ void Worker::hand_back(Resident& block, const Leg& leg) {
   journey_->values.need({block.round, schedules_.at(leg.merge->index).fan_out});
 }
 
+void Worker::broadcast_decision(const Resident& block, const Leg& leg) {
+  if (block.id == order_.root()) {
+    on_value(journey_->values.on_made(block.round, journey_->itinerary->decide(leg)));
+  }
+  journey_->values.need({block.round, ValueTree::fan_out_for_small_values});
+}
+
 void Worker::on_value(bool is_as_before) {
   if (!is_as_before) raise_doubt("value-differs");
   residents_.wake_parked();

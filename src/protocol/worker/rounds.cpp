@@ -125,7 +125,7 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   host_.enter_callback(block.id, block.round);
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {
-    chore.work->run(state, as_block(block, leg, chore.iteration));
+    chore.work->run(state, as_block(block, leg, &chore));
   }
   if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
@@ -153,6 +153,9 @@ bool Worker::send(Resident& block, const Leg& leg) {
       break;
     case Leg::Kind::hand_back:
       hand_back(block, leg);
+      break;
+    case Leg::Kind::decision:
+      broadcast_decision(block, leg);
       break;
     case Leg::Kind::idle:
       break;
@@ -194,22 +197,26 @@ bool Worker::receive(Resident& block, const Leg& leg) {
   const Bytes* value = nullptr;
   if (leg.kind == Leg::Kind::letters) {
     take_letters(block, leg, letters);
-  } else if (leg.kind == Leg::Kind::hand_back) {
+  } else if (leg.is_broadcast()) {
     value = journey_->values.find(block.round);
     if (value == nullptr) {
       residents_.park(block);
       return false;
     }
-    stop_watch(block, leg);
+    if (leg.merge != nullptr) {
+      stop_watch(block, leg);
+      journey_->values.on_all_reached(block.round);
+    }
   }
   if (block.round == journey_->itinerary->last()) journey_->itinerary->extend(value);
   residents_.advance(block);
   return true;
 }
 
-Block Worker::as_block(const Resident& block, const Leg& leg,
-                       std::optional<std::int64_t> iteration) const {
-  const Moment moment(leg.start.values, iteration.value_or(leg.cursor.iteration()));
+Block Worker::as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore) const {
+  const Moment moment = chore != nullptr
+                            ? Moment(leg.start.values, chore->iteration, chore->place)
+                            : Moment(leg.start.values, leg.cursor.iteration(), leg.place);
   return {plan_.decomposition, block.id, block.round, moment};
 }
 

@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace bw {
-namespace {
-
-constexpr std::uint32_t fan_out_to_confirm = 8;
-
-}  // namespace
 
 void ValueTree::on_epoch(const Placement& placement, WorkerId self, BlockId root,
                          bool root_is_restored) {
@@ -23,7 +18,7 @@ void ValueTree::on_epoch(const Placement& placement, WorkerId self, BlockId root
     for (const auto& [round, value] : values_) unconfirmed_.insert(round);
   }
   for (const auto& [round, request] : std::exchange(asked_, {})) need({round, request.fan_out});
-  for (const Round round : unconfirmed_) need({round, fan_out_to_confirm});
+  for (const Round round : unconfirmed_) need({round, fan_out_for_small_values});
 }
 
 // A relay's parent is an earlier relay, so even workers that differ about the fan-out form a tree.
@@ -94,6 +89,10 @@ bool ValueTree::keep(Round round, const Bytes& value) {
   if (!is_new && known->second != value) return false;
   unconfirmed_.erase(round);
   return true;
+}
+
+void ValueTree::forget_taken_through(Round round) {
+  if (last_merged_ > Round()) forget_through(std::min(round, last_merged_ - 1));
 }
 
 void ValueTree::forget_through(Round round) {

@@ -1,9 +1,10 @@
 #pragma once
 
-// Hands merged values back. A worker needs each only once, however many blocks it has, so values
-// go down a tree of workers: one relay on each machine, and the root block's worker at the top.
-// Each asks the one above it, which makes a new tree after a failure nothing special.
-// A large value flows down in chunks, so that every level of the tree is busy at once.
+// Broadcasts merged values, and the values of conditions. A worker needs each only once, however
+// many blocks it has, so values go down a tree of workers: one relay on each machine, and the root
+// block's worker at the top. Each asks the one above it, which makes a new tree after a failure
+// nothing special. A large value flows down in chunks, so that every level of the tree is busy at
+// once.
 
 #include <map>
 #include <set>
@@ -15,6 +16,8 @@ namespace bw {
 class ValueTree {
  public:
   using Send = std::function<void(WorkerId to, PeerMessage::Body body)>;
+
+  static constexpr std::uint32_t fan_out_for_small_values = 8;
 
   ValueTree(Round start, std::uint64_t chunk_bytes, Send send)
       : forgotten_(start), chunk_bytes_(chunk_bytes), send_(std::move(send)) {}
@@ -36,6 +39,12 @@ class ValueTree {
   std::size_t bytes() const { return bytes_; }
   void forget_through(Round round);
 
+  // A merged value proves that every block has taken all earlier values. The value of a condition
+  // proves nothing, since the root waits for nobody before it decides.
+  void on_all_reached(Round merged) { last_merged_ = std::max(last_merged_, merged); }
+  // Forgets no more than that proves to be of no further use to workers below this one.
+  void forget_taken_through(Round round);
+
  private:
   // A value that has been asked of the parent.
   struct Request {
@@ -52,6 +61,7 @@ class ValueTree {
   }
 
   Round forgotten_;
+  Round last_merged_;
   std::uint64_t chunk_bytes_;
   Send send_;
   WorkerId self_;
