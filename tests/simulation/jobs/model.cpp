@@ -128,16 +128,28 @@ class Model {
   }
 
   std::uint32_t take(const detail::EndLoop& end) {
+    count_decision(std::get<detail::Loop>(plan_.steps[end.begin]).decider);
     if (std::exchange(iteration_is_idle_, false)) ++idle_rounds_;
     ++iterations_.back();
     return test_loop(end.begin);
   }
 
-  std::uint32_t take(const detail::When& when) { return when.holds(now()) ? step_ + 1 : when.end; }
+  std::uint32_t take(const detail::When& when) {
+    count_decision(when.decider);
+    return when.holds(now()) ? step_ + 1 : when.end;
+  }
+
+  // The root's answer takes a round, in which no block's callback runs.
+  void count_decision(detail::Decider decider) {
+    if (decider != detail::Decider::root) return;
+    ++idle_rounds_;
+    iteration_is_idle_ = false;
+  }
 
   std::uint32_t test_loop(std::uint32_t begin) {
     const auto& loop = std::get<detail::Loop>(plan_.steps[begin]);
-    if (loop.again(now())) {
+    const bool is_unasked = loop.decider == detail::Decider::root && iterations_.back() == 0;
+    if (is_unasked || loop.again(now())) {
       iteration_is_idle_ = true;
       return begin + 1;
     }
