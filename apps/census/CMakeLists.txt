@@ -7,6 +7,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_census STATIC ${sources})
 target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(blockwork_census PUBLIC Blockwork::io PkgConfig::census_formats
+                      Blockwork::grids
                       PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
 # The census is defined to the bit, so no fused multiply-add. The other two change no value, and
 # let loops that choose between numbers be vectorized.

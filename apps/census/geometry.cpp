@@ -47,6 +47,7 @@ bw::Coords Axes::shape() const {
 }
 
 bool Axes::periodic() const {
+  if (curvilinear) return curvilinear->periodic();
   const auto count = static_cast<double>(x.values.size());
   const double step = std::abs(x.values.back() - x.values.front()) / std::max(count - 1, 1.0);
   return spherical && std::abs(step * count - 360) <= step / 10;

@@ -2,7 +2,9 @@
 
 #include <array>
 #include <blockwork/grid.hpp>
+#include <blockwork/grids/curvilinear.hpp>
 #include <numbers>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,10 +36,15 @@ struct Axes {
   Coordinate y;
   Coordinate x;
   std::string calendar;
+  // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
+  std::vector<std::string> dates;
   bool spherical = false;
+  // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
+  std::optional<bw::CurvilinearGrid> curvilinear;
 
   bw::Coords shape() const;
   bool periodic() const;  // in x
+  void serialize(auto& archive) { archive(snapshots, time, depth, y, x, calendar, spherical); }
 };
 
 inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
@@ -54,6 +61,7 @@ struct Geometry {
   };
 
   Axes axes;
+  // On a curvilinear grid, only the sizes of these mean anything, and `width_depth`.
   std::vector<float> ax;  // undefined at an edge
   std::vector<float> ay;
   std::vector<float> cy;

@@ -9,13 +9,22 @@
 namespace census {
 namespace {
 
-// Within half a turn of the middle of the axis, so in the file's own convention.
-double mean_longitude(const Fragment& whole, const std::vector<double>& longitudes) {
-  const double sin = whole.x / whole.weight;
+// On 1-D axes, a longitude is within half a turn of their middle, so in the file's own convention.
+std::array<double, 2> mean_position(const Fragment& whole, const Axes& axes) {
+  const double x = whole.x / whole.weight;
   const double cos = whole.cos / whole.weight;
-  if (sin * sin + cos * cos < 1e-13) return undefined;  // an even ring around the globe
-  const double degrees = std::atan2(sin, cos) * (180 / std::numbers::pi);
-  return degrees + 360 * std::round(((longitudes.front() + longitudes.back()) / 2 - degrees) / 360);
+  const double y = whole.y / whole.weight;
+  if (!axes.spherical) {
+    return axes.curvilinear ? axes.curvilinear->coordinates_of({x, y, 0}) : std::array{x, y};
+  }
+  const bool is_ring = x * x + cos * cos < 1e-13;  // an even one, around the globe
+  if (axes.curvilinear) {
+    const auto [longitude, latitude] = axes.curvilinear->coordinates_of({cos, x, y});
+    return {is_ring ? undefined : longitude, latitude};
+  }
+  const double degrees = std::atan2(x, cos) * (180 / std::numbers::pi);
+  const double middle = (axes.x.values.front() + axes.x.values.back()) / 2;
+  return {is_ring ? undefined : degrees + 360 * std::round((middle - degrees) / 360), y};
 }
 
 Eddy describe(const Fragment& whole, const double* areas, const Geometry& geometry) {
@@ -31,14 +40,14 @@ Eddy describe(const Fragment& whole, const double* areas, const Geometry& geomet
     depth += *areas * geometry.width_depth[k] * depths[k];
     widest = std::max(widest, *areas);
   }
-  const double x = axes.spherical ? mean_longitude(whole, axes.x.values) : whole.x / whole.weight;
+  const auto [x, y] = mean_position(whole, axes);
   return {.first_cell = whole.first_cell,
           .cells = whole.cells,
           .rotation = whole.rotation,
           .top_level = static_cast<std::uint32_t>(top - depths.begin()),
           .bottom_level = static_cast<std::uint32_t>(bottom - depths.begin()),
           .x = static_cast<float>(x),
-          .y = static_cast<float>(whole.y / whole.weight),
+          .y = static_cast<float>(y),
           .depth = static_cast<float>(depth / weight),
           .min_w = whole.min_w,
           .mean_vorticity = static_cast<float>(whole.vorticity / whole.weight),

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "census/analysis/disjoint_sets.hpp"
+#include "census/analysis/run_weights.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -26,7 +27,10 @@ namespace {
 class Labeller {
  public:
   Labeller(const bw::Box& bounds, const Geometry& geometry)
-      : geometry_(geometry), lower_(bounds.lower), shape_(bounds.shape()) {
+      : geometry_(geometry),
+        weights_(geometry, bounds),
+        lower_(bounds.lower),
+        shape_(bounds.shape()) {
     const bw::Coords cells = geometry.axes.shape();
     for (const Axis axis : {depth_axis, y_axis, x_axis}) {
       const bool wraps = axis == x_axis && geometry.axes.periodic();
@@ -122,7 +126,7 @@ class Labeller {
 
   void add_runs(std::uint32_t level, std::uint32_t row) {
     const std::uint32_t row_begin = (level * shape_[y_axis] + row) * shape_[x_axis];
-    const double* widths = &geometry_.width_x[lower_[x_axis]];
+    const double* widths = weights_.along(row);
     for (const Core* core = cores_.data(); core->key != no_key;) {
       const std::uint32_t first_key = core->key;
       std::uint32_t key = first_key;
@@ -154,14 +158,8 @@ class Labeller {
     return std::move(sets).number();
   }
 
-  Geometry::Columns columns(std::size_t run) const {
-    const Geometry::Columns* west = &geometry_.before_column[lower_[x_axis] + places_[run].column];
-    const Geometry::Columns* east = west + (runs_[run].end - runs_[run].begin);
-    return {east->width - west->width, east->x - west->x, east->cos - west->cos};
-  }
-
   double area(std::size_t run) const {
-    return columns(run).width * geometry_.width_y[lower_[y_axis] + places_[run].row];
+    return weights_.area(places_[run].row, places_[run].column, runs_[run].end - runs_[run].begin);
   }
 
   Fragment measure(std::size_t run) const {
@@ -169,15 +167,16 @@ class Labeller {
     const std::int64_t k = lower_[depth_axis] + place.level;
     const std::int64_t j = lower_[y_axis] + place.row;
     const std::int64_t i = lower_[x_axis] + place.column;
-    const double section = geometry_.width_y[j] * geometry_.width_depth[k];
-    const Geometry::Columns sums = columns(run);
+    const std::int64_t cells = runs_[run].end - runs_[run].begin;
+    const RunWeights::Sums sums =
+        weights_.sum(place.row, place.column, cells, geometry_.width_depth[k], place.vorticity);
     return {.first_cell = (k * std::ssize(geometry_.ay) + j) * std::ssize(geometry_.ax) + i,
-            .cells = runs_[run].end - runs_[run].begin,
-            .weight = section * sums.width,
-            .x = section * sums.x,
-            .cos = section * sums.cos,
-            .y = section * sums.width * geometry_.axes.y.values[j],
-            .vorticity = section * place.vorticity,
+            .cells = cells,
+            .weight = sums.weight,
+            .x = sums.x,
+            .cos = sums.cos,
+            .y = sums.y,
+            .vorticity = sums.vorticity,
             .min_w = place.min_w,
             .rotation = runs_[run].positive() ? 1 : -1,
             .first_level = static_cast<std::int32_t>(k),
@@ -199,6 +198,7 @@ class Labeller {
   }
 
   const Geometry& geometry_;
+  RunWeights weights_;
   bw::Coords lower_;
   bw::Coords shape_;
   std::array<bool, bw::max_axes> open_below_{};

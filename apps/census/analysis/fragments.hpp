@@ -10,7 +10,7 @@ namespace census {
 struct Fragment {
   std::int64_t first_cell = INT64_MAX;  // in C order through the whole snapshot
   std::int64_t cells = 0;
-  // The sum of the cells' weights, and weighted sums. See Geometry::Columns for `x` and `cos`.
+  // The sum of the cells' weights, and weighted sums. See RunWeights::Sums for the position.
   double weight = 0;
   double x = 0;
   double cos = 0;

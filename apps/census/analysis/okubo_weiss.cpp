@@ -169,6 +169,7 @@ class Sweep {
         rows_(field.bounds.shape()[y_axis]),
         columns_(field.bounds.shape()[x_axis]) {
     std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_.begin());
+    if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
   }
 
   Slice slice(std::int64_t level) {
@@ -183,9 +184,14 @@ class Sweep {
  private:
   Candidate* finish(std::int64_t row, Rows u, Rows v, Slice& slice, Candidate* end) {
     const std::int64_t count = round_up(columns_, lanes);
-    const RowMetric metric{ax_.data(), geometry_.ay[first_row_ + row],
-                           geometry_.cy[first_row_ + row]};
-    okubo_weiss_row(u, v, metric, count, w_.data(), vorticity_.data());
+    if (metrics_) {
+      okubo_weiss_curvilinear_row(u, v, metrics_->at(row, 0), columns_, w_.data(),
+                                  vorticity_.data());
+    } else {
+      const RowMetric metric{ax_.data(), geometry_.ay[first_row_ + row],
+                             geometry_.cy[first_row_ + row]};
+      okubo_weiss_row(u, v, metric, count, w_.data(), vorticity_.data());
+    }
     if (!criteria_.threshold) add_moments(w_.data(), count, slice.moments);
     return keep_candidates(w_.data(), vorticity_.data(), words_ * 64, ceiling(slice.moments),
                            &slice.mask[row * words_], end);
@@ -207,6 +213,7 @@ class Sweep {
   std::int64_t rows_;
   std::int64_t columns_;
   std::int64_t words_ = divide_up(columns_, 64);
+  std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   // Undefined past the block's last column, and so W is too.
   std::vector<float> ax_ = std::vector<float>(words_ * 64, undefined);
   std::vector<float> w_ = ax_;

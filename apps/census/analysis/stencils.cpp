@@ -46,6 +46,33 @@ CENSUS_KERNEL void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_
   }
 }
 
+CENSUS_KERNEL void okubo_weiss_curvilinear_row(Rows u, Rows v,
+                                               const bw::CurvilinearGrid::Metrics& metrics,
+                                               std::int64_t count, float* w, float* vorticity) {
+  static_assert(lanes <= bw::CurvilinearGrid::padding);
+  const std::array<const float*, 4> d = metrics.gradient;
+  const std::int64_t padded = round_up(count, lanes);
+#pragma GCC ivdep
+  for (std::int64_t i = 0; i < (padded & -lanes); ++i) {
+    const float u_along = u.center[i + 1] - u.center[i - 1];
+    const float v_along = v.center[i + 1] - v.center[i - 1];
+    const float u_across = u.north[i] - u.south[i];
+    const float v_across = v.north[i] - v.south[i];
+    const float ux = d[0][i] * u_along + d[1][i] * u_across;
+    const float vx = d[0][i] * v_along + d[1][i] * v_across;
+    const float uy = d[2][i] * u_along + d[3][i] * u_across;
+    const float vy = d[2][i] * v_along + d[3][i] * v_across;
+    const float sn = ux - vy;
+    const float ss = vx + uy;
+    const float vort = vx - uy;
+    const float value = (sn * sn + ss * ss) - vort * vort;
+    const float finite = std::abs(value) < INFINITY ? value : undefined;
+    w[i] = std::isnan(u.center[i]) ? undefined : finite;
+    vorticity[i] = vort;
+  }
+  std::fill(w + count, w + padded, undefined);
+}
+
 // Sums deviations from a value near the mean, so that they do not cancel. Each lane has sums of its
 // own, so that the order of additions is the same at every width of vector.
 CENSUS_KERNEL void add_moments(const float* w, std::int64_t count, Moments& moments) {

@@ -2,6 +2,8 @@
 
 // Steps 2 and 3 of census.md on one row at a time. Every `count` is a multiple of `lanes`.
 
+#include <blockwork/grids/curvilinear.hpp>
+
 #include "census/analysis/slice.hpp"
 
 namespace census {
@@ -20,6 +22,10 @@ struct RowMetric {
 };
 void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
                      float* vorticity);
+
+// The same on a curvilinear grid, for any `count`. W is undefined from there to a whole vector.
+void okubo_weiss_curvilinear_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
+                                 std::int64_t count, float* w, float* vorticity);
 
 // Adds the defined values of a row.
 void add_moments(const float* w, std::int64_t count, Moments& moments);

@@ -1,0 +1,114 @@
+#pragma once
+
+// The geometry of a grid with 2-D coordinates, as docs/spec/grids.md defines it to the bit.
+// Link with Blockwork::grids.
+
+#include <array>
+#include <blockwork/array.hpp>
+#include <blockwork/grids/staggering.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+namespace bw {
+
+// A point on the unit sphere, or (x, y, 0) in metres on a plane. It is all NaN if it is missing.
+using Position = std::array<double, 3>;
+
+// The sine of an angle in degrees. Unlike std::sin, it has the same bits on every machine.
+double sin_degrees(double degrees);
+
+// The x and y of some points, as a model wrote them.
+struct Coordinates2D {
+  std::int64_t rows = 0;
+  std::int64_t columns = 0;
+
+  // The metres in one unit of x and of y, on a plane. Without them, x and y are degrees of
+  // longitude and latitude.
+  std::optional<std::array<double, 2>> metres{};
+
+  // Fills `x` and `y` in C order for a box of (row, column) inside the grid, with NaN for what is
+  // missing. It is called in any worker, for the same values every time, and may throw.
+  std::function<void(const Box& box, double* x, double* y)> read;
+
+  // Coordinates that are already in memory, in C order. Throws std::invalid_argument unless both
+  // have rows * columns values.
+  static Coordinates2D in_memory(std::int64_t rows, std::int64_t columns, std::vector<double> x,
+                                 std::vector<double> y);
+
+  // The positions in a box inside the grid, in C order. A point is missing if its x or y is, or if
+  // both equal those of a neighbor, since models write a constant where they left land out.
+  // Throws BadInput for a latitude past 90.001 degrees.
+  std::vector<Position> positions(const Box& box) const;
+};
+
+// Make it before Job::run. Its geometry is then computed when a cell is first asked for, a tile at
+// a time, into memory that all of a machine's workers share. No worker depends on another's
+// finishing, so one that dies or is stopped holds nobody up. Copies share the geometry, and threads
+// may share a grid if they may share its Coordinates2D::read.
+//
+// The last two axes of every box and array are the grid's rows and columns, and any before them
+// are carried along. A box may reach outside the grid, as ghost bounds do: columns then wrap if
+// the grid is periodic, and all else outside is NaN. Every call that takes one throws
+// std::invalid_argument if it has fewer than two axes, and passes on what reading throws.
+class CurvilinearGrid {
+ public:
+  // `points` are the cells' own. This reads only their first and last few columns, to find a seam.
+  explicit CurvilinearGrid(Coordinates2D points);
+
+  // `points` are those of a staggered u, for a model that writes no others. Unless they close
+  // around the globe, the grid has `columns` columns of cells.
+  CurvilinearGrid(Coordinates2D points, Stagger stagger, std::int64_t columns);
+
+  std::int64_t rows() const;
+  // Columns that only repeat others at the seam are not cells. So the grid's column 0 is column
+  // `first_column()` of the model's arrays.
+  std::int64_t columns() const;
+  std::int64_t first_column() const;
+  bool periodic() const;  // along its rows; the north fold of a tripolar grid is an edge
+  bool spherical() const;
+
+  // Turns, in place, components that point toward rising columns and rows into east and north ones
+  // (on a plane, along x and y). Both become NaN along the grid's edges, beside missing points and
+  // past 89 degrees. Throws std::invalid_argument if the two arrays differ in their boxes.
+  void turn(Array<float>& u, Array<float>& v) const;
+
+  // The derivatives toward east and north, for each metre, by central differences. They are NaN in
+  // the outermost rows and columns of the field's box, so give it a ghost layer.
+  std::array<Array<float>, 2> gradient(const Array<float>& field) const;
+
+  // Of each cell, in square metres.
+  Array<double> areas(const Box& box) const;
+
+  // The x and y of each cell in the input's units, with longitudes from -180 to 180.
+  std::array<Array<double>, 2> coordinates(const Box& box) const;
+
+  // The same of any point, such as a weighted mean of positions, which need not have length 1.
+  std::array<double, 2> coordinates_of(const Position& position) const;
+
+  // For kernels of one's own: pointers to the geometry of one cell. The cells of a row follow each
+  // other, and the next row is `stride` elements on. They last as long as any copy of the grid.
+  struct Metrics {
+    std::array<const float*, 4> turn;      // east = turn[0]*u + turn[1]*v; north has [2] and [3]
+    std::array<const float*, 4> gradient;  // d/dx = [0]*(e - w) + [1]*(n - s); d/dy has [2], [3]
+    const double* area;
+    const Position* position;
+    const std::uint8_t* usable;  // 0 where the position is missing, or past 89 degrees
+    std::int64_t stride;
+
+    Metrics at(std::int64_t rows_on, std::int64_t columns_on) const;
+  };
+
+  // Of the first cell of a box, and good for all of its cells. Up to `padding` floats past the
+  // end of a row may be read, and hold anything. Throws std::out_of_range if the box reaches
+  // outside the grid.
+  Metrics metrics(const Box& box) const;
+  static constexpr std::int64_t padding = 16;
+
+ private:
+  class Impl;
+  std::shared_ptr<const Impl> impl_;
+};
+
+}  // namespace bw

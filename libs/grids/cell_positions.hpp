@@ -1,0 +1,39 @@
+#pragma once
+
+#include <blockwork/grids/curvilinear.hpp>
+
+namespace bw::grids {
+
+inline double dot(const Position& a, const Position& b) {
+  return (a[0] * b[0] + a[1] * b[1]) + a[2] * b[2];
+}
+inline Position difference(const Position& a, const Position& b) {
+  return {a[0] - b[0], a[1] - b[1], a[2] - b[2]};
+}
+
+// Which of a model's columns are cells, and where each cell lies: steps 2 and 3 of the geometry in
+// docs/spec/grids.md. It keeps no positions, but computes them whenever it is asked.
+class CellPositions {
+ public:
+  CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns);
+
+  const Coordinates2D& points() const { return points_; }
+  std::int64_t columns() const { return columns_; }
+  std::int64_t first_column() const { return first_column_; }
+  bool periodic() const { return periodic_; }
+
+  // In C order. Outside the grid, columns wrap if it is periodic, and all else is missing.
+  std::vector<Position> of(const Box& cells) const;
+
+ private:
+  void find_seam();
+  std::vector<Position> wrapped_points(const Box& box) const;
+
+  Coordinates2D points_;
+  Stagger stagger_;
+  std::int64_t columns_;
+  std::int64_t first_column_ = 0;
+  bool periodic_ = false;
+};
+
+}  // namespace bw::grids

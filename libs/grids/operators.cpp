@@ -1,0 +1,98 @@
+// What a CurvilinearGrid does to whole arrays.
+
+#include <blockwork/grids/curvilinear.hpp>
+
+#include "grids/planes.hpp"
+
+namespace bw {
+namespace {
+
+using Metrics = CurvilinearGrid::Metrics;
+
+// Calls `visit(offset, metrics, count)` for each stretch of a row of `box` that lies in the grid
+// and at least `margin` cells inside the box. `offset` counts cells through the box in C order.
+void for_each_row(const CurvilinearGrid& grid, const Box& box, std::int64_t margin,
+                  const auto& visit) {
+  const grids::Planes planes(box);
+  const std::int64_t south = std::max<std::int64_t>(planes.first_row + margin, 0);
+  const std::int64_t north = std::min(planes.end_row() - margin, grid.rows());
+  if (south >= north) return;
+  const auto visit_rows = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+    const Metrics metrics = grid.metrics({{south, inside}, {north, inside + count}});
+    for (std::int64_t j = south; j < north; ++j) {
+      for (std::int64_t k = 0; k < planes.count; ++k) {
+        visit(planes.offset(k, j, column), metrics.at(j - south, 0), count);
+      }
+    }
+  };
+  grids::for_each_stretch(planes.first_column + margin, planes.end_column() - margin,
+                          grid.columns(), grid.periodic(), visit_rows);
+}
+
+GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std::int64_t count,
+                           float* __restrict east, float* __restrict north) {
+  const auto& t = metrics.turn;
+#pragma GCC ivdep
+  for (std::int64_t i = 0; i < count; ++i) {
+    const float along_row = metrics.usable[i] != 0 ? u[i] : NAN;
+    east[i] = t[0][i] * along_row + t[1][i] * v[i];
+    north[i] = t[2][i] * along_row + t[3][i] * v[i];
+  }
+}
+
+GRIDS_KERNEL void gradient_row(const float* center, std::int64_t stride, Metrics metrics,
+                               std::int64_t count, float* __restrict dx, float* __restrict dy) {
+  const auto& d = metrics.gradient;
+#pragma GCC ivdep
+  for (std::int64_t i = 0; i < count; ++i) {
+    const float along_row = center[i + 1] - center[i - 1];
+    const float along_column = center[i + stride] - center[i - stride];
+    dx[i] = d[0][i] * along_row + d[1][i] * along_column;
+    dy[i] = d[2][i] * along_row + d[3][i] * along_column;
+  }
+}
+
+}  // namespace
+
+void CurvilinearGrid::turn(Array<float>& u, Array<float>& v) const {
+  if (u.box() != v.box()) throw std::invalid_argument("u and v must be on the same cells to turn");
+  Array<float> east(u.box(), NAN);
+  Array<float> north(u.box(), NAN);
+  for_each_row(*this, u.box(), 0, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
+    turn_row(&u.values()[at], &v.values()[at], row, count, &east.values()[at], &north.values()[at]);
+  });
+  u = std::move(east);
+  v = std::move(north);
+}
+
+std::array<Array<float>, 2> CurvilinearGrid::gradient(const Array<float>& field) const {
+  std::array result{Array<float>(field.box(), NAN), Array<float>(field.box(), NAN)};
+  const std::int64_t stride = grids::Planes(field.box()).columns;
+  for_each_row(*this, field.box(), 1, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
+    gradient_row(&field.values()[at], stride, row, count, &result[0].values()[at],
+                 &result[1].values()[at]);
+  });
+  return result;
+}
+
+Array<double> CurvilinearGrid::areas(const Box& box) const {
+  Array<double> result(box, NAN);
+  for_each_row(*this, box, 0, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
+    std::copy_n(row.area, count, &result.values()[at]);
+  });
+  return result;
+}
+
+std::array<Array<double>, 2> CurvilinearGrid::coordinates(const Box& box) const {
+  std::array result{Array<double>(box, NAN), Array<double>(box, NAN)};
+  for_each_row(*this, box, 0, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
+    for (std::int64_t i = 0; i < count; ++i) {
+      const auto [x, y] = coordinates_of(row.position[i]);
+      result[0].values()[at + i] = x;
+      result[1].values()[at + i] = y;
+    }
+  });
+  return result;
+}
+
+}  // namespace bw

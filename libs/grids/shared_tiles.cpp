@@ -1,0 +1,50 @@
+#include "grids/shared_tiles.hpp"
+
+#include <sys/mman.h>
+
+#include <cerrno>
+#include <chrono>
+#include <system_error>
+#include <thread>
+
+namespace bw::grids {
+namespace {
+
+// A tile takes a millisecond or two. Its claimant has had all the time that we spent on others.
+constexpr auto max_wait = std::chrono::milliseconds(20);
+constexpr auto poll_interval = std::chrono::microseconds(100);
+
+}  // namespace
+
+SharedMapping::SharedMapping(std::size_t bytes)
+    : start_(mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                  MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
+      bytes_(bytes) {
+  if (start_ == MAP_FAILED) {
+    throw std::system_error(errno, std::generic_category(), "cannot map a grid's geometry");
+  }
+}
+
+SharedMapping::~SharedMapping() { munmap(start_, bytes_); }
+
+void SharedTiles::ensure(std::span<const std::int64_t> tiles,
+                         const std::function<void(std::int64_t)>& compute) const {
+  const auto finish = [&](std::int64_t tile) {
+    compute(tile);
+    state(tile) = State::ready;
+  };
+  // Workers that need the same tiles at once share them out by claiming one at a time.
+  for (const std::int64_t tile : tiles) {
+    State expected = State::untouched;
+    if (state(tile).compare_exchange_strong(expected, State::claimed)) finish(tile);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + max_wait;
+  for (const std::int64_t tile : tiles) {
+    while (!is_ready(tile) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(poll_interval);
+    }
+    if (!is_ready(tile)) finish(tile);
+  }
+}
+
+}  // namespace bw::grids
