@@ -108,6 +108,7 @@ class Block : public Moment {
   BlockId id() const { return id_; }
   Round round() const { return round_; }
   const Decomposition& decomposition() const { return *decomposition_; }
+  std::int64_t window() const { return decomposition_->window(); }  // 0 outside Job::each_window
   Coords position() const { return decomposition_->position(id_); }
   Box bounds() const { return decomposition_->bounds(id_); }
   Box ghost_bounds() const { return decomposition_->ghost_bounds(id_); }

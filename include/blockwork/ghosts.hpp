@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/array.hpp>
+#include <blockwork/block.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 
@@ -11,13 +12,15 @@ namespace bw::detail {
 // the grid are left as they are.
 class GhostSwap {
  public:
+  // Throws BadInput if there are ghosts along the axis of the windows.
   GhostSwap(const Decomposition& decomposition, Neighbors neighbors);
 
   const Links& links() const { return links_; }
 
   // Every array covers the block's ghost_bounds(); throws otherwise.
-  void send(BlockId block, std::span<const Cells> arrays, Drafts& drafts) const;
-  void receive(BlockId block, std::span<const Cells> arrays, std::span<const Letter> letters) const;
+  void send(const Block& block, std::span<const Cells> arrays, Drafts& drafts) const;
+  void receive(const Block& block, std::span<const Cells> arrays,
+               std::span<const Letter> letters) const;
 
  private:
   class Geometry;

@@ -4,6 +4,8 @@
 #include <blockwork/ids.hpp>
 #include <cstdint>
 #include <initializer_list>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,6 +49,15 @@ struct Box {
   friend bool operator==(const Box&, const Box&) = default;
 };
 
+// Takes a long axis, usually time, a few blocks at a time, so that a job's memory does not depend
+// on the length of that axis. See Job::each_window.
+struct Windows {
+  int axis = 0;
+  std::int64_t blocks = 1;  // along the axis, in each window
+  // If set, a block that is longer than this along the axis is divided at the multiples of it.
+  std::optional<std::int64_t> max_block_cells{};
+};
+
 // What an analyst declares. A job that has no grid gives only `.blocks = count`.
 struct Grid {
   Coords cells{};                // along each axis; by default, one for each block
@@ -55,30 +66,48 @@ struct Grid {
   std::vector<bool> periodic{};  // for each axis; by default, none is
   // For an axis, the first cell of every block after the first. By default, sizes are near equal.
   std::vector<std::vector<std::int64_t>> cuts{};
+  std::optional<Windows> windows{};
 };
 
-// A grid cut into blocks.
+// A grid cut into blocks. Immutable, and cheap to copy.
+//
+// If the grid has windows, this describes one of them. Every window has the same block ids, links
+// and merges, and an id stands for other cells in each. The last window may reach past the end of
+// the grid, and its blocks there have no cells.
 class Decomposition {
  public:
-  explicit Decomposition(Grid grid);  // BadInput if it cannot be cut as declared
+  explicit Decomposition(Grid grid);  // of the first window; BadInput if it cannot be cut so
 
-  int axes() const { return grid_.cells.size(); }
-  const Grid& grid() const { return grid_; }  // with every default filled in
+  int axes() const { return blocks_.size(); }
+  const Grid& grid() const { return *declared_; }   // all of it, with every default filled in
+  const Coords& blocks() const { return blocks_; }  // along each axis, in one window
   std::uint32_t block_count() const { return block_count_; }
+
+  // A grid without windows counts as one window.
+  std::int64_t window() const { return window_; }
+  std::int64_t window_count() const;
+  std::int64_t window_of(const Coords& cell) const;    // std::out_of_range outside the grid
+  Decomposition in_window(std::int64_t window) const;  // std::out_of_range if there is none
+  Box window_bounds() const;                           // the cells of all its blocks
 
   // In the grid of blocks. This and the bounds throw std::out_of_range if there is no such block.
   Coords position(BlockId block) const;
   // These wrap along periodic axes, and throw std::out_of_range past the ends of the others.
   BlockId block_at(const Coords& position) const;
-  BlockId owner(const Coords& cell) const;
+  BlockId owner(const Coords& cell) const;  // in whichever window has the cell
 
   Box bounds(BlockId block) const;
   // The bounds widened by the ghost layer on every side, also past the edges of the grid.
   Box ghost_bounds(BlockId block) const;
 
  private:
-  Grid grid_;
+  Coords position_in_grid(const Coords& cell) const;
+
+  std::shared_ptr<const Grid> declared_;
+  std::shared_ptr<const Grid> divided_;  // the same, after Windows::max_block_cells
+  Coords blocks_;
   std::uint32_t block_count_ = 0;
+  std::int64_t window_ = 0;
 };
 
 // The blocks along a Z-order curve, for Job::order.

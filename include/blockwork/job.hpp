@@ -54,6 +54,13 @@ class Job {
         [work](void* held, const Block& block) { detail::update(work, block, state(held)); }});
   }
 
+  // As each(), for a step that reads input, as a job with windows does in every window. Its time
+  // counts as reading, and the Rereadable files are checked once more when the job ends.
+  void read(auto work) {
+    each(work);
+    std::get<detail::Work>(plan_.steps.back()).reads = true;
+  }
+
   // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
   template <class Message>
   void exchange(const Links& links, auto send, auto receive) {
@@ -67,14 +74,13 @@ class Job {
       return std::apply(
           [&](auto... member) { return std::array{cells_of(state(held).*member)...}; }, all);
     };
-    plan_.add(detail::Exchange{
-        swap->links(),
-        [=](void* held, detail::Drafts& drafts, const Block& block) {
-          swap->send(block.id(), arrays(held), drafts);
-        },
-        [=](void* held, std::span<const detail::Letter> letters, const Block& block) {
-          swap->receive(block.id(), arrays(held), letters);
-        }});
+    plan_.add(
+        detail::Exchange{swap->links(),
+                         [=](void* held, detail::Drafts& drafts, const Block& block) {
+                           swap->send(block, arrays(held), drafts);
+                         },
+                         [=](void* held, std::span<const detail::Letter> letters,
+                             const Block& block) { swap->receive(block, arrays(held), letters); }});
   }
 
   // Combines `T value_of(State&)` of every block, once each and in the declared order, by
@@ -84,6 +90,22 @@ class Job {
   auto merge(ValueOf value_of, auto combine, MergeHints hints = {}) {
     using T = detail::ValueOf<ValueOf, State>;
     return add_merge<T>(plain_merge<T>(value_of, combine), std::move(hints));
+  }
+
+  // A merge for each group of blocks that differ only in their position along `axes`: with {0}, the
+  // blocks that cover one place at all times. `value_of` and `combine` are as in merge(), and each
+  // group takes its blocks once each and in the declared order. Then `void receive(State&, T)` is
+  // called with the group's result. Groups do not wait for each other.
+  template <class ValueOf>
+  void merge_along(std::vector<int> axes, ValueOf value_of, auto combine, auto receive,
+                   GroupMergeOptions options = {}) {
+    using T = detail::ValueOf<ValueOf, State>;
+    const auto deliver = [receive](void* held, const Bytes& bytes, const Block& block) {
+      T result = from_bytes<T>(bytes);
+      detail::update(receive, block, state(held), result);
+    };
+    plan_.add(
+        detail::GroupMerge{plain_merge<T>(value_of, combine), std::move(axes), options, deliver});
   }
 
   // A merge that also calls `void receive(State&, T before)` with `initial` and the values of all
@@ -159,6 +181,16 @@ class Job {
   // The steps that `void declare()` declares, `count` times.
   void repeat(std::int64_t count, const auto& declare) {
     const std::uint32_t loop = plan_.open_loop(count);
+    declare();
+    plan_.close_repeat(loop);
+  }
+
+  // The steps that `void declare()` declares, once for each window of the grid (Grid::windows), in
+  // order. Inside, Block::bounds are those of the present window, and may be empty in the last;
+  // outside, they are those of the first. A block keeps its state from one window to the next, and
+  // should keep little, since that is where `--commit auto` saves it and where blocks are moved.
+  void each_window(const auto& declare) {
+    const std::uint32_t loop = plan_.open_windows();
     declare();
     plan_.close_repeat(loop);
   }

@@ -16,6 +16,19 @@ struct MergeHints {
   Split split = Split::when_it_pays;
 };
 
+// Which blocks of a group are given the result of Job::merge_along.
+enum class Receivers : std::uint8_t {
+  all,
+  first,  // in the declared order
+};
+
+struct GroupMergeOptions {
+  Receivers receivers = Receivers::all;
+  // How many values are combined in one place in each round: a power of two, which changes no bit
+  // of the result. Small values go faster with more, and large ones with fewer.
+  std::uint32_t ways = 8;
+};
+
 // How one merge of the plan was run.
 struct MergeReport {
   std::uint32_t number = 0;  // among the merges that the job declared, from 1

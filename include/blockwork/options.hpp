@@ -23,6 +23,13 @@ struct Fault {
   std::uint64_t round = 0;
 };
 
+// What a job has to work with. Choose the sizes of blocks and windows from it.
+struct Resources {
+  int machines = 1;
+  int workers = 1;                 // on each machine
+  std::uint64_t memory_bytes = 0;  // of each machine
+};
+
 // How to run a job. The same for every program that is built on the library.
 struct RunOptions {
   int machines = 1;
@@ -32,6 +39,8 @@ struct RunOptions {
   std::uint32_t commit_every = 0;       // in rounds; 0 for auto
   std::string ledger = "dir";
   std::string ledger_ca, ledger_cert, ledger_key;  // files, for an etcd cluster behind https
+  // The most that one machine's processes use together. By default, most of what it has.
+  std::optional<std::uint64_t> memory_bytes;
   Recovery recovery = Recovery::replay;
   // The most that a worker spends on letters for replay, if there is memory. The default is 256.
   std::optional<std::uint32_t> replay_log_mb;
@@ -45,6 +54,9 @@ struct RunOptions {
   // Picks the run options out of a command line. Throws BadInput.
   static RunOptions parse(int argc, const char* const* argv);
   static std::string help();
+  // What these options come to, with the defaults filled in. Every machine of a job and every
+  // resume of it gets the same answer, as it must if the plan is to be the same.
+  Resources resources() const;
   void warn_of_misspellings() const;    // such as --machine, which the program may well ignore
   void exit_if_asked_for_help() const;  // prints it, if --help is the program's only argument
 };

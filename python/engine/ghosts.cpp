@@ -52,15 +52,17 @@ class Arrays {
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors) {
   const auto swap = std::make_shared<const bw::detail::GhostSwap>(job.decomposition(), neighbors);
   const auto send = [=](void* held, bw::detail::Drafts& drafts, const bw::Block& block) {
+    if (block.bounds().cells() == 0) return;
     const Arrays arrays(arrays_of, held, block);
-    swap->send(block.id(), arrays.cells(), drafts);
+    swap->send(block, arrays.cells(), drafts);
     arrays.sign(drafts);
   };
   const auto receive = [=](void* held, std::span<const Letter> letters, const bw::Block& block) {
+    if (block.bounds().cells() == 0) return;
     const Arrays arrays(arrays_of, held, block);
     std::vector<Letter> patches;
     for (const Letter& letter : letters) patches.push_back(arrays.without_signature(letter));
-    swap->receive(block.id(), arrays.cells(), patches);
+    swap->receive(block, arrays.cells(), patches);
   };
   job.plan().add(bw::detail::Exchange{swap->links(), send, receive});
 }

@@ -27,6 +27,10 @@ bool is_open(const Step& step) {
   return scope != nullptr && scope->end == still_open;
 }
 
+bool is_over_windows(const Step& step) {
+  return std::holds_alternative<Loop>(step) && std::get<Loop>(step).over_windows;
+}
+
 }  // namespace
 
 void mark_as_unset(const Bytes& array) {
@@ -82,7 +86,9 @@ void Plan::close_repeat(std::uint32_t scope) {
 
 void Plan::close_loop(std::uint32_t scope, Condition again, Decider decider) {
   auto& loop = std::get<Loop>(steps[scope]);
-  loop = {std::move(again), static_cast<std::uint32_t>(steps.size()), loop.count, decider};
+  loop.again = std::move(again);
+  loop.end = steps.size();
+  loop.decider = decider;
   add(EndLoop{scope});
 }
 
@@ -104,5 +110,28 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 }
 
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
+
+bool Plan::reads_after_loading() const {
+  return has_windows() || std::ranges::any_of(steps, [](const Step& step) {
+           return std::holds_alternative<Work>(step) && std::get<Work>(step).reads;
+         });
+}
+
+bool Plan::has_windows() const { return std::ranges::any_of(steps, is_over_windows); }
+
+std::uint32_t Plan::open_windows() {
+  const auto is_around = [](const Step& step) {
+    return is_over_windows(step) && is_open<Loop>(step);
+  };
+  if (std::ranges::any_of(steps, is_around)) {
+    throw BadInput("each_window cannot stand inside another each_window");
+  }
+  while (std::ssize(later_windows) + 1 < decomposition.window_count()) {
+    later_windows.push_back(decomposition.in_window(std::ssize(later_windows) + 1));
+  }
+  const std::uint32_t scope = open_loop(decomposition.window_count());
+  std::get<Loop>(steps[scope]).over_windows = true;
+  return scope;
+}
 
 }  // namespace bw::detail

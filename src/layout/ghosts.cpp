@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <blockwork/errors.hpp>
 #include <blockwork/ghosts.hpp>
 #include <cstring>
 
@@ -11,11 +12,11 @@ namespace {
 
 // Along one axis, consecutive cells of a block's ghost bounds that have one owner.
 struct Stretch {
-  std::int64_t owner;   // its position
-  std::int64_t lower;   // the first cell, as the block sees it
-  std::int64_t source;  // the same cell as its owner sees it, which differs across a periodic edge
-  std::int64_t length;
-  bool ghost;
+  std::int64_t owner = 0;   // its position
+  std::int64_t lower = 0;   // the first cell, as the block sees it
+  std::int64_t source = 0;  // the same cell as its owner sees it: another, across a periodic edge
+  std::int64_t length = 0;
+  bool ghost = false;
 };
 
 // Cells of one owner, and the ghost cells that mirror them.
@@ -84,8 +85,17 @@ class GhostSwap::Geometry {
       : decomposition_(std::move(decomposition)), neighbors_(neighbors) {
     const Grid& grid = decomposition_.grid();
     for (int axis = 0; axis < decomposition_.axes(); ++axis) {
-      for (std::int64_t position = 0; position < grid.blocks[axis]; ++position) {
-        stretches_[axis].push_back(stretches_of(grid, axis, position));
+      const bool has_windows = grid.windows && grid.windows->axis == axis;
+      if (has_windows && grid.ghost[axis] > 0) {
+        throw BadInput(fmt::format(
+            "ghosts cannot be swapped along axis {}, which goes by in windows: give it a ghost "
+            "width of 0, and read the cells beyond a block from the input",
+            axis));
+      }
+      for (std::int64_t position = 0; position < decomposition_.blocks()[axis]; ++position) {
+        // Along the windows' axis the cells differ in each window, and patches() fills them in.
+        stretches_[axis].push_back(has_windows ? std::vector{Stretch{.owner = position}}
+                                               : stretches_of(grid, axis, position));
       }
     }
   }
@@ -105,13 +115,19 @@ class GhostSwap::Geometry {
   }
 
   // Both ends compute the same patches in the same order, so a message holds only cells.
-  std::vector<Patch> patches(BlockId from, BlockId to) const {
+  std::vector<Patch> patches(const Decomposition& window, BlockId from, BlockId to) const {
     const Coords owner = decomposition_.position(from);
     const Coords position = decomposition_.position(to);
     std::array<std::vector<Stretch>, max_axes> owned;
     for (int axis = 0; axis < position.size(); ++axis) {
       std::ranges::copy_if(stretches_[axis][position[axis]], std::back_inserter(owned[axis]),
                            [&](const Stretch& stretch) { return stretch.owner == owner[axis]; });
+    }
+    if (const auto& windows = window.grid().windows) {
+      const Box bounds = window.bounds(to);
+      Stretch& stretch = owned[windows->axis].at(0);
+      stretch.lower = stretch.source = bounds.lower[windows->axis];
+      stretch.length = bounds.shape()[windows->axis];
     }
     std::vector<Patch> patches;
     for_each_patch({owned[0], owned[1], owned[2], owned[3]}, [&](const Coords& index) {
@@ -127,8 +143,8 @@ class GhostSwap::Geometry {
     return patches;
   }
 
-  void check_covered(BlockId block, std::span<const Cells> arrays) const {
-    const Box needed = decomposition_.ghost_bounds(block);
+  static void check_covered(const Block& block, std::span<const Cells> arrays) {
+    const Box needed = block.ghost_bounds();
     for (const Cells& array : arrays) {
       if (array.box.upper.size() == needed.upper.size() && needed.intersect(array.box) == needed) {
         continue;
@@ -144,7 +160,7 @@ class GhostSwap::Geometry {
 
   // A patch is one stretch from each axis. Calls `visit` with the index of each.
   void for_each_patch(const Choices& choices, const auto& visit) const {
-    Coords counts = decomposition_.grid().blocks;
+    Coords counts = decomposition_.blocks();
     for (int axis = 0; axis < counts.size(); ++axis) counts[axis] = std::ssize(choices[axis]);
     for_each_index(counts, [&](const Coords& index) {
       int outside = 0;
@@ -163,10 +179,11 @@ GhostSwap::GhostSwap(const Decomposition& decomposition, Neighbors neighbors)
       links_(decomposition.block_count(), [&](BlockId block) { return geometry_->owners(block); }) {
 }
 
-void GhostSwap::send(BlockId block, std::span<const Cells> arrays, Drafts& drafts) const {
-  geometry_->check_covered(block, arrays);
-  for (const BlockId to : links_.targets(block)) {
-    const std::vector<Patch> patches = geometry_->patches(block, to);
+void GhostSwap::send(const Block& block, std::span<const Cells> arrays, Drafts& drafts) const {
+  if (block.bounds().cells() == 0) return;  // and so are its neighbors, past the last window's end
+  Geometry::check_covered(block, arrays);
+  for (const BlockId to : links_.targets(block.id())) {
+    const std::vector<Patch> patches = geometry_->patches(block.decomposition(), block.id(), to);
     std::byte* out = drafts.append(to, message_bytes(patches, arrays));
     for (const Cells& array : arrays) {
       for (const Patch& patch : patches) {
@@ -179,12 +196,13 @@ void GhostSwap::send(BlockId block, std::span<const Cells> arrays, Drafts& draft
   }
 }
 
-void GhostSwap::receive(BlockId block, std::span<const Cells> arrays,
+void GhostSwap::receive(const Block& block, std::span<const Cells> arrays,
                         std::span<const Letter> letters) const {
-  geometry_->check_covered(block, arrays);
+  if (block.bounds().cells() == 0) return;
+  Geometry::check_covered(block, arrays);
   std::size_t received = 0;
   for (const auto [from, message] : Inbox<std::span<const std::byte>>(letters)) {
-    const std::vector<Patch> patches = geometry_->patches(from, block);
+    const std::vector<Patch> patches = geometry_->patches(block.decomposition(), from, block.id());
     BW_REQUIRE(message.size() == message_bytes(patches, arrays));
     const std::byte* in = message.data();
     for (const Cells& array : arrays) {
@@ -197,7 +215,7 @@ void GhostSwap::receive(BlockId block, std::span<const Cells> arrays,
     }
     ++received;
   }
-  BW_REQUIRE(received == links_.targets(block).size());
+  BW_REQUIRE(received == links_.targets(block.id()).size());
 }
 
 }  // namespace bw::detail

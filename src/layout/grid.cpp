@@ -94,6 +94,43 @@ void cut_axis(Grid& grid, int axis) {
   }
 }
 
+void check_windows(const Grid& grid) {
+  const auto [axis, blocks, max_block_cells] = *grid.windows;
+  if (axis < 0 || axis >= grid.cells.size()) {
+    throw BadInput(fmt::format("windows cannot go along axis {}: the grid has axes 0 to {}", axis,
+                               grid.cells.size() - 1));
+  }
+  if (grid.periodic[axis]) {
+    throw BadInput(fmt::format("windows cannot go along axis {}, which is periodic", axis));
+  }
+  if (blocks < 1 || max_block_cells.value_or(1) < 1) {
+    throw BadInput("a window is empty: give it at least one block of at least one cell");
+  }
+  if (max_block_cells && grid.cells[axis] / *max_block_cells > max_blocks) {
+    throw BadInput(fmt::format("there would be over {} windows: make them longer", max_blocks));
+  }
+}
+
+// Adds the cuts that Windows::max_block_cells asks for.
+Grid divide_long_blocks(Grid grid) {
+  const int axis = grid.windows->axis;
+  const std::int64_t longest = *grid.windows->max_block_cells;
+  const Axis along(grid, axis);
+  std::vector<std::int64_t> cuts;
+  for (std::int64_t block = 0; block < grid.blocks[axis]; ++block) {
+    const std::int64_t lower = along.lower(block);
+    const std::int64_t upper = along.upper(block);
+    if (block > 0) cuts.push_back(lower);
+    if (upper - lower <= longest) continue;
+    for (std::int64_t cut = (lower / longest + 1) * longest; cut < upper; cut += longest) {
+      cuts.push_back(cut);
+    }
+  }
+  grid.blocks[axis] = std::ssize(cuts) + 1;
+  grid.cuts[axis] = std::move(cuts);
+  return grid;
+}
+
 // Compares along the axis that differs in the highest bit, so no key has to fit in a word.
 bool morton_less(const Coords& a, const Coords& b) {
   int deciding = 0;
@@ -148,20 +185,53 @@ Box Box::intersect(const Box& other) const {
   return both;
 }
 
-Decomposition::Decomposition(Grid grid) : grid_(std::move(grid)) {
-  fill_defaults(grid_);
-  for (int axis = 0; axis < axes(); ++axis) cut_axis(grid_, axis);
-  block_count_ = static_cast<std::uint32_t>(grid_.blocks.product());
+Decomposition::Decomposition(Grid grid) {
+  fill_defaults(grid);
+  for (int axis = 0; axis < grid.cells.size(); ++axis) cut_axis(grid, axis);
+  if (grid.windows) check_windows(grid);
+  declared_ = divided_ = std::make_shared<const Grid>(std::move(grid));
+  const std::optional<Windows>& windows = declared_->windows;
+  if (windows && windows->max_block_cells) {
+    divided_ = std::make_shared<const Grid>(divide_long_blocks(*declared_));
+  }
+  blocks_ = divided_->blocks;
+  if (windows) blocks_[windows->axis] = std::min(blocks_[windows->axis], windows->blocks);
+  check_counts("blocks", blocks_, max_blocks);
+  block_count_ = static_cast<std::uint32_t>(blocks_.product());
+}
+
+std::int64_t Decomposition::window_count() const {
+  if (!declared_->windows) return 1;
+  const int axis = declared_->windows->axis;
+  return (divided_->blocks[axis] - 1) / blocks_[axis] + 1;
+}
+
+std::int64_t Decomposition::window_of(const Coords& cell) const {
+  const int axis = declared_->windows ? declared_->windows->axis : 0;
+  return position_in_grid(cell)[axis] / blocks_[axis];
+}
+
+Decomposition Decomposition::in_window(std::int64_t window) const {
+  if (window < 0 || window >= window_count()) {
+    throw std::out_of_range(fmt::format("there is no window {}", window));
+  }
+  Decomposition other = *this;
+  other.window_ = window;
+  return other;
+}
+
+Box Decomposition::window_bounds() const {
+  return {bounds(BlockId(0)).lower, bounds(BlockId(block_count_ - 1)).upper};
 }
 
 Coords Decomposition::position(BlockId block) const {
   if (block.value >= block_count_) {
     throw std::out_of_range(fmt::format("there is no block {}", block.value));
   }
-  Coords position = grid_.blocks;
+  Coords position = blocks_;
   std::uint32_t rest = block.value;
   for (int axis = axes() - 1; axis >= 0; --axis) {
-    const auto blocks = static_cast<std::uint32_t>(grid_.blocks[axis]);
+    const auto blocks = static_cast<std::uint32_t>(blocks_[axis]);
     position[axis] = rest % blocks;
     rest /= blocks;
   }
@@ -171,8 +241,8 @@ Coords Decomposition::position(BlockId block) const {
 BlockId Decomposition::block_at(const Coords& position) const {
   std::int64_t id = 0;
   for (int axis = 0; axis < axes(); ++axis) {
-    const std::int64_t blocks = grid_.blocks[axis];
-    const std::int64_t at = grid_.periodic[axis] ? wrap(position[axis], blocks) : position[axis];
+    const std::int64_t blocks = blocks_[axis];
+    const std::int64_t at = grid().periodic[axis] ? wrap(position[axis], blocks) : position[axis];
     if (position.size() != axes() || at < 0 || at >= blocks) {
       throw std::out_of_range(fmt::format("there is no block at {}", fmt::join(position, ",")));
     }
@@ -181,23 +251,34 @@ BlockId Decomposition::block_at(const Coords& position) const {
   return BlockId(id);
 }
 
-BlockId Decomposition::owner(const Coords& cell) const {
-  Coords position = grid_.blocks;
+// Among the blocks of all windows.
+Coords Decomposition::position_in_grid(const Coords& cell) const {
+  Coords position = blocks_;
   for (int axis = 0; axis < axes(); ++axis) {
-    const Axis along(grid_, axis);
+    const Axis along(*divided_, axis);
     if (cell.size() != axes() || !along.has(cell[axis])) {
       throw std::out_of_range(fmt::format("cell {} is outside the grid", fmt::join(cell, ",")));
     }
     position[axis] = along.owner(cell[axis]);
   }
+  return position;
+}
+
+BlockId Decomposition::owner(const Coords& cell) const {
+  Coords position = position_in_grid(cell);
+  if (const auto& windows = declared_->windows) position[windows->axis] %= blocks_[windows->axis];
   return block_at(position);
 }
 
 Box Decomposition::bounds(BlockId block) const {
-  const Coords at = position(block);
-  Box box{at, at};
+  Coords at = position(block);
+  if (const auto& windows = declared_->windows) {
+    at[windows->axis] += window_ * blocks_[windows->axis];
+  }
+  Box box{divided_->cells, divided_->cells};
   for (int axis = 0; axis < axes(); ++axis) {
-    const Axis along(grid_, axis);
+    if (at[axis] >= divided_->blocks[axis]) continue;  // past the end of the grid
+    const Axis along(*divided_, axis);
     box.lower[axis] = along.lower(at[axis]);
     box.upper[axis] = along.upper(at[axis]);
   }
@@ -207,8 +288,8 @@ Box Decomposition::bounds(BlockId block) const {
 Box Decomposition::ghost_bounds(BlockId block) const {
   Box box = bounds(block);
   for (int axis = 0; axis < axes(); ++axis) {
-    box.lower[axis] -= grid_.ghost[axis];
-    box.upper[axis] += grid_.ghost[axis];
+    box.lower[axis] -= grid().ghost[axis];
+    box.upper[axis] += grid().ghost[axis];
   }
   return box;
 }

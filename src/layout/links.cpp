@@ -13,7 +13,7 @@ namespace {
 // The steps from a block to those that touch it, along `axes` only.
 std::vector<Coords> steps_to_neighbors(const Decomposition& decomposition, Neighbors neighbors,
                                        const std::vector<int>& axes) {
-  Coords choices = decomposition.grid().blocks;
+  Coords choices = decomposition.blocks();
   for (int axis = 0; axis < choices.size(); ++axis) choices[axis] = axes.empty() ? 3 : 1;
   for (const int axis : axes) {
     if (axis < 0 || axis >= choices.size()) {
@@ -54,7 +54,8 @@ Links::Links(std::uint32_t block_count, const TargetsOf& targets_of) {
 
 Links Links::adjacent(const Decomposition& decomposition, Neighbors neighbors,
                       const std::vector<int>& axes) {
-  const Grid& grid = decomposition.grid();
+  const std::vector<bool>& periodic = decomposition.grid().periodic;
+  const Coords& blocks = decomposition.blocks();
   const std::vector<Coords> steps = steps_to_neighbors(decomposition, neighbors, axes);
   return {decomposition.block_count(), [&](BlockId block) {
             const Coords from = decomposition.position(block);
@@ -64,7 +65,7 @@ Links Links::adjacent(const Decomposition& decomposition, Neighbors neighbors,
               bool exists = true;
               for (int axis = 0; axis < to.size(); ++axis) {
                 to[axis] += from[axis];
-                exists &= grid.periodic[axis] || (to[axis] >= 0 && to[axis] < grid.blocks[axis]);
+                exists &= periodic[axis] || (to[axis] >= 0 && to[axis] < blocks[axis]);
               }
               if (exists) targets.push_back(decomposition.block_at(to));
             }

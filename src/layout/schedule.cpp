@@ -52,6 +52,17 @@ void check_schedule(const Schedule& schedule, std::uint32_t block_count) {
       fmt::join(schedule, ","), product, block_count, fmt::join(factor(block_count), ",")));
 }
 
+Schedule fit_schedule(Schedule schedule, std::uint32_t block_count) {
+  if (schedule.empty() || count_absent(schedule, block_count) == 0) return schedule;
+  std::size_t levels = 0;
+  for (std::uint32_t groups = block_count; levels == 0 || groups > 1; ++levels) {
+    schedule[levels] = std::min(schedule[levels], groups);
+    groups = (groups - 1) / schedule[levels] + 1;
+  }
+  schedule.resize(levels);
+  return schedule;
+}
+
 std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count) {
   std::uint64_t product = 1;
   for (const std::uint32_t size : schedule) product *= size;

@@ -13,6 +13,10 @@ using Schedule = std::vector<std::uint32_t>;
 // Throws BadInput, suggesting another, unless a schedule that a user gave multiplies to the count.
 void check_schedule(const Schedule& schedule, std::uint32_t block_count);
 
+// Without the levels that so few blocks have no use for. A schedule for a whole grid is so fitted
+// to one of its windows.
+Schedule fit_schedule(Schedule schedule, std::uint32_t block_count);
+
 std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count);
 
 enum class MergeKind : std::uint8_t {

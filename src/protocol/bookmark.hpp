@@ -11,6 +11,7 @@ struct Cursor {
   std::uint32_t level = 0;               // rounds of that step already run
   std::vector<std::int64_t> iterations;  // of the enclosing loops, the outermost first
   std::optional<bool> decision;          // the root's answer to the condition at `step`
+  std::optional<std::int64_t> window;    // inside a loop over windows
 
   std::int64_t iteration() const { return iterations.empty() ? 0 : iterations.back(); }
 

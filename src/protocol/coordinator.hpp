@@ -69,6 +69,7 @@ class Coordinator {
   std::optional<Record> repair(Copies& copies);
   std::size_t copies_needed(std::size_t keepers) const;
   bool is_asked_to_save() const;
+  CheckpointDriver::Situation checkpoint_situation(const Copies& copies) const;
   CheckpointPolicy::Size checkpoint_size() const;
 
   // coordinator/moves.cpp

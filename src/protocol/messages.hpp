@@ -47,6 +47,9 @@ struct Cut {
   Round round{};
   bool hold = false;    // blocks wait at `round` for the next generation
   bool urgent = false;  // at the next round, whatever `--commit N` says
+  // A round that ends inside a window stands for the last round of that window, here and in the
+  // workers' limits. Which round that is, the workers say once they have come to it.
+  bool between_windows = false;
 
   friend bool operator==(const Cut&, const Cut&) = default;
 };
@@ -80,6 +83,7 @@ struct Progress {
   std::optional<Round> slowest;   // the last round that every block has finished, if it has any
   float fraction = 1;             // of the plan that it has done
   std::optional<Round> limit;     // the answer to Cut::Stage::asking
+  std::optional<Round> saved;     // the round after which its blocks are being saved
   bool recovering = false;        // blocks are being restored, or replayed letters are awaited
   bool finished = false;          // every block has reached the end
   bool doubt = false;             // replay cannot be trusted: roll back

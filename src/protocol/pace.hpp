@@ -28,6 +28,8 @@ inline constexpr Duration disk_silence =
 inline constexpr Duration checkpoint_interval = 1min;
 inline constexpr Duration max_checkpoint_interval = 10min;
 inline constexpr Duration checkpoint_lead = 5s;
+// A checkpoint is taken inside a window once this long has passed without one between windows.
+inline constexpr Duration max_wait_for_window = 45s;
 // What even an empty checkpoint is taken to cost.
 inline constexpr Duration min_checkpoint_cost = 20ms;
 inline constexpr Duration checkpoint_cost_per_machine = 1ms;

@@ -59,6 +59,7 @@ class Worker {
   // worker/rounds.cpp: running blocks.
   void run(Resident& block);
   void load(Resident& block);
+  void count_reading_since(Time start);
   bool prepare(Resident& block, const Leg& leg);
   bool send(Resident& block, const Leg& leg);
   void finish(Resident& block, const Leg& leg);
@@ -100,6 +101,7 @@ class Worker {
   // worker/cuts.cpp: saving blocks.
   void begin_generation();
   std::optional<Round> find_limit() const;
+  bool has_passed(Round round) const;
   bool pass_cut(Resident& block, const Leg& leg);
   void save(BlockId block, Bytes state, Saved::Kind kind);
   void save_piece(const Resident& block);

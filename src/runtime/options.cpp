@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 #include <blockwork/options.hpp>
+#include <charconv>
+#include <cmath>
 #include <cstdlib>
 #include <functional>
 #include <map>
+#include <regex>
 #include <string_view>
 
 #include "runtime/system.hpp"
@@ -60,6 +63,20 @@ Fault parse_fault(Fault::Kind kind, Text text) {
   return {kind, static_cast<int>(machine), whole_number(parts[1], 0, UINT32_MAX, "a round")};
 }
 
+// Such as 512M, 1.5G or 8GiB. Units are powers of 1,024, as they are for Slurm's --mem.
+std::uint64_t parse_size(Text text, const char* option) {
+  static const std::regex form(R"((\d{1,15}(\.\d+)?) ?(([KMGT])(i?B)?|B)?)", std::regex::icase);
+  std::smatch parts;
+  double bytes = 0;
+  if (std::regex_match(text, parts, form)) {
+    const auto unit = parts[4].matched ? std::toupper(parts.str(4)[0]) : 'B';
+    std::from_chars(text.data(), text.data() + parts.length(1), bytes);
+    bytes *= std::pow(1024, std::string_view("BKMGT").find(static_cast<char>(unit)));
+  }
+  if (bytes >= 1 && bytes < 0x1p62) return static_cast<std::uint64_t>(bytes);
+  throw BadInput(fmt::format("{} takes a size, such as 512M or 8G, not '{}'", option, text));
+}
+
 const auto& setters() {
   static const std::map<std::string, std::function<void(RunOptions&, Text)>> table = {
       {"--machines",
@@ -77,6 +94,8 @@ const auto& setters() {
       {"--ledger-ca", [](RunOptions& options, Text text) { options.ledger_ca = text; }},
       {"--ledger-cert", [](RunOptions& options, Text text) { options.ledger_cert = text; }},
       {"--ledger-key", [](RunOptions& options, Text text) { options.ledger_key = text; }},
+      {"--memory",
+       [](RunOptions& options, Text text) { options.memory_bytes = parse_size(text, "--memory"); }},
       {"--recovery", set_recovery},
       {"--replay-log",
        [](RunOptions& options, Text text) {
@@ -146,6 +165,7 @@ std::string RunOptions::help() {
   return R"(Run options:
   --machines M                stand-in machines on this host (1)
   --processes P               workers on each machine (cores / M)
+  --memory SIZE               the most that one machine uses, such as 8G (most of what it has)
   --dir DIR                   the job's ledger, stores and logs (a new one, printed)
   --schedule auto|K,K,...     merge group sizes (auto)
   --commit auto|every|N       commit every N rounds (auto)

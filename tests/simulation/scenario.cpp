@@ -42,6 +42,18 @@ JobShape draw_job(Random& random, std::uint32_t machines) {
   return job;
 }
 
+// The rows of blocks become one window's, and the last window may be short.
+void add_windows(Random& random, Grid& grid) {
+  const std::int64_t rows = grid.blocks[0];
+  grid.blocks[0] = rows * random.between(1, 6);
+  if (grid.blocks[0] > rows) grid.blocks[0] -= random.below(rows);
+  grid.cells[0] = grid.blocks[0] + random.below(4);
+  grid.ghost = {0, 1};
+  grid.periodic[0] = false;
+  grid.windows = {.axis = 0, .blocks = rows};
+  if (random.one_in(3)) grid.windows->max_block_cells = 1;
+}
+
 Settings draw_settings(Random& random, const Scenario& scenario) {
   Settings settings{.fingerprint = {1, 1}};
   settings.machines = scenario.hardware.crews.size();
@@ -76,7 +88,10 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.crews.size());
+  if (seed >= first_seed_with_windows) add_windows(random, scenario.job.grid);
   scenario.settings = draw_settings(random, scenario);
+  // Only `auto` waits for the end of a window.
+  if (seed >= first_seed_with_windows && random.one_in(2)) scenario.settings.commit_every = 0;
   scenario.job_time = random.pick<Duration>({10ms, 500ms, 2s, 2s, 6s});
   if (scenario.job.stays_hot) scenario.job_time = 2s;
   if (random.one_in(8)) {

@@ -17,6 +17,9 @@ struct Scenario {
   FaultPlan faults;
 };
 
+// From this seed on, jobs also go by windows and merge along axes.
+inline constexpr std::uint64_t first_seed_with_windows = 1'000'000'000;
+
 Scenario draw_scenario(std::uint64_t seed, bool may_gather = true);
 
 std::string describe(const Scenario& scenario);

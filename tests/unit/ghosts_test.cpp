@@ -43,19 +43,21 @@ std::vector<Tile> load(const Decomposition& cut) {
 
 void swap_ghosts(const Decomposition& cut, Neighbors neighbors, std::vector<Tile>& tiles) {
   const detail::GhostSwap swap(cut, neighbors);
+  const MergedValues none;
+  const auto as_block = [&](BlockId block) { return Block(cut, block, Round(1), {none, 0}); };
   std::vector<std::vector<detail::Letter>> letters(tiles.size());
   for (const BlockId block : blocks_of(cut)) {
     const std::span<const BlockId> targets = swap.links().targets(block);
     std::vector<Bytes> bodies(targets.size());
     detail::Drafts drafts(targets, bodies);
-    swap.send(block, tiles[block.value].arrays(), drafts);
+    swap.send(as_block(block), tiles[block.value].arrays(), drafts);
     for (std::size_t i = 0; i < targets.size(); ++i) {
       ASSERT_GT(bodies[i].size(), sizeof(std::uint64_t)) << "a link that carries no cell";
       letters[targets[i].value].push_back({Round(1), block, targets[i], bodies[i]});
     }
   }
   for (const BlockId block : blocks_of(cut)) {
-    swap.receive(block, tiles[block.value].arrays(), letters[block.value]);
+    swap.receive(as_block(block), tiles[block.value].arrays(), letters[block.value]);
   }
 }
 

@@ -104,11 +104,10 @@ void add_machines(Json& history, const bw::Status& status, const Logs& logs, dou
 void add_blocks(Json& history, const bw::Status& status, const Logs& logs) {
   if (logs.profiles.empty()) return;
   const bw::Decomposition blocks(logs.profiles[0].grid);
-  const bw::Grid& grid = blocks.grid();
   for (int axis = 0; axis < blocks.axes(); ++axis) {
     Json edges = {0};
     bw::Coords position = blocks.position(bw::BlockId(0));
-    for (; position[axis] < grid.blocks[axis]; ++position[axis]) {
+    for (; position[axis] < blocks.blocks()[axis]; ++position[axis]) {
       edges.push_back(blocks.bounds(blocks.block_at(position)).upper[axis]);
     }
     history["edges"].push_back(std::move(edges));

@@ -33,6 +33,7 @@ using Condition = std::function<bool(const Moment&)>;
 struct Work {
   std::function<void(void* state, const Block&)> run;
   bool internal = false;  // the library's own
+  bool reads = false;     // input, so that its time is reported as reading
 };
 
 struct Exchange {
@@ -69,6 +70,15 @@ struct Merge {
   std::function<Dissected(const Bytes& value)> dissect{};
 };
 
+// A merge within each group of blocks that differ only in their position along `axes`. The result
+// goes to the group's own blocks, and is not one of the MergedValues.
+struct GroupMerge {
+  Merge merge;  // of which only `value_of`, `fold` and `dissect` are used
+  std::vector<int> axes;
+  GroupMergeOptions options;
+  std::function<void(void* state, const Bytes& result, const Block&)> receive;
+};
+
 // Takes messages from any block to any other, in rounds of `ways` - 1 partners.
 struct Route {
   std::uint32_t ways;
@@ -88,6 +98,7 @@ struct Loop {
   std::uint32_t end;
   std::optional<std::int64_t> count;  // if known
   Decider decider = Decider::each_worker;
+  bool over_windows = false;  // each iteration is the window of that number
 };
 struct EndLoop {
   std::uint32_t begin;
@@ -100,7 +111,7 @@ struct When {
   Decider decider = Decider::each_worker;
 };
 
-using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route>;
+using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route, GroupMerge>;
 
 std::uint32_t next_serial();
 
@@ -113,15 +124,23 @@ struct Plan {
 
   // A loop or a condition is opened before its steps are added, and closed after them.
   std::uint32_t open_loop(std::optional<std::int64_t> count = {});
+  std::uint32_t open_windows();            // BadInput inside another loop over windows
   void close_repeat(std::uint32_t scope);  // of a loop that was opened with a count
   void close_loop(std::uint32_t scope, Condition again, Decider decider);
   std::uint32_t open_when(Condition holds);
   std::uint32_t open_every(std::int64_t period);  // BadInput outside a loop, or if period < 1
   void close_when(std::uint32_t scope);
 
-  std::uint32_t serial = next_serial();  // tells the jobs of one program apart, from 1
-  Decomposition decomposition;
-  std::vector<BlockId> order;  // of merging; empty for C order
+  bool reads_after_loading() const;
+  bool has_windows() const;  // a loop over them
+  const Decomposition& decomposition_in(std::int64_t window) const {
+    return window == 0 ? decomposition : later_windows[window - 1];
+  }
+
+  std::uint32_t serial = next_serial();      // tells the jobs of one program apart, from 1
+  Decomposition decomposition;               // of the first window
+  std::vector<Decomposition> later_windows;  // once there is a loop over them
+  std::vector<BlockId> order;                // of merging; empty for C order
   PlacementHints hints;
   std::string identity;  // whatever else decides the answer
 

@@ -23,22 +23,45 @@ void CheckpointDriver::on_record(const Record& before, const Record& after) {
 
 void CheckpointDriver::consider(const Situation& situation, const Progress& total) {
   BW_REQUIRE(!open_);
+  const bool between_windows = situation.has_windows && !is_wanted_inside_window(situation, total);
   if (!situation.can_save) {
     cut_ = {.stage = Cut::Stage::never};
-  } else if (situation.to_move || is_wanted(situation, total)) {
-    cut_ = {.stage = Cut::Stage::asking, .hold = situation.to_move, .urgent = situation.urgent};
+  } else if (situation.to_move || is_wanted(situation, total, between_windows)) {
+    cut_ = {.stage = Cut::Stage::asking,
+            .hold = situation.to_move,
+            .urgent = situation.urgent,
+            .between_windows = between_windows};
     open_ = Open{now_};
   } else {
     cut_ = {};
   }
 }
 
-bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& total) const {
+bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& total,
+                                 bool between_windows) const {
   if (total.finished) return false;
   if (situation.required || situation.urgent) return true;
   if (total.recovering || total.slowest <= situation.committed) return false;
-  const std::uint64_t unsaved_rounds = total.slowest->value - situation.committed.value;
-  return situation.at_risk || policy_.is_due(situation.size, unsaved_rounds);
+  if (situation.at_risk) return true;
+  const CheckpointPolicy::Size size = expected_size(situation.size, between_windows);
+  return between_windows ? policy_.is_due_between_windows(size)
+                         : policy_.is_due(size, total.slowest->value - situation.committed.value);
+}
+
+bool CheckpointDriver::is_wanted_inside_window(const Situation& situation,
+                                               const Progress& total) const {
+  const bool cannot_wait = situation.required || situation.urgent || !policy_.may_await_window();
+  return cannot_wait && is_wanted(situation, total, false);
+}
+
+bool CheckpointDriver::is_overtaken(const Situation& situation, const Progress& total) const {
+  BW_REQUIRE(cut_.stage == Cut::Stage::saving);
+  return cut_.between_windows && !total.saved && is_wanted_inside_window(situation, total);
+}
+
+CheckpointPolicy::Size CheckpointDriver::expected_size(CheckpointPolicy::Size present,
+                                                       bool between_windows) const {
+  return {between_windows ? bytes_between_windows_ : present.bytes, present.machines};
 }
 
 void CheckpointDriver::on_answers(Round furthest) {
@@ -50,10 +73,17 @@ void CheckpointDriver::on_answers(Round furthest) {
 void CheckpointDriver::on_progress(const Progress& total,
                                    std::optional<std::uint64_t> saved_bytes) {
   BW_REQUIRE(cut_.stage == Cut::Stage::saving);
-  if (!open_->reached_at && (saved_bytes || total.slowest >= cut_.round)) open_->reached_at = now_;
+  BW_REQUIRE(cut_.between_windows ? total.saved.value_or(cut_.round) >= cut_.round
+                                  : total.saved.value_or(cut_.round) == cut_.round);
+  cut_.round = total.saved.value_or(cut_.round);
+  const bool is_round_known = total.saved || !cut_.between_windows;
+  if (!open_->reached_at && (saved_bytes || (is_round_known && total.slowest >= cut_.round))) {
+    open_->reached_at = now_;
+  }
   if (!open_->saved_at && saved_bytes) {
     open_->saved_at = now_;
     open_->saved_bytes = *saved_bytes;
+    if (cut_.between_windows) bytes_between_windows_ = *saved_bytes;
   }
 }
 

@@ -17,7 +17,8 @@ class CheckpointDriver {
     bool urgent = false;    // the job is about to be stopped
     bool to_move = false;   // blocks are to be moved, and must wait at the checkpoint
     bool at_risk = false;   // some committed blocks have no live replica
-    Round committed{};      // the last commit's round
+    bool has_windows = false;
+    Round committed{};  // the last commit's round
     CheckpointPolicy::Size size{};
   };
 
@@ -35,6 +36,11 @@ class CheckpointDriver {
   // While saving: how far it has come. `saved_bytes` is the most on one machine, once all have.
   void on_progress(const Progress& total, std::optional<std::uint64_t> saved_bytes);
 
+  // While saving: whether to give up waiting for a window's end, and take another checkpoint now.
+  bool is_overtaken(const Situation& situation, const Progress& total) const;
+
+  // Of the next checkpoint, if the blocks' states are now of size `present`.
+  CheckpointPolicy::Size expected_size(CheckpointPolicy::Size present, bool between_windows) const;
   const Cut& cut() const { return cut_; }  // what the nodes are told
   bool is_open() const { return open_.has_value(); }
   const CheckpointPolicy& policy() const { return policy_; }
@@ -48,13 +54,15 @@ class CheckpointDriver {
     std::uint64_t saved_bytes = 0;
   };
 
-  bool is_wanted(const Situation& situation, const Progress& total) const;
+  bool is_wanted(const Situation& situation, const Progress& total, bool between_windows) const;
+  bool is_wanted_inside_window(const Situation& situation, const Progress& total) const;
   CheckpointPolicy::Timing timing() const;
 
   Time now_;
   CheckpointPolicy policy_;
   Cut cut_;
-  std::optional<Open> open_;  // set while the stage is `asking` or `saving`
+  std::uint64_t bytes_between_windows_ = 0;  // as the last such checkpoint found them
+  std::optional<Open> open_;                 // set while the stage is `asking` or `saving`
 };
 
 }  // namespace bw

@@ -70,6 +70,15 @@ bool CheckpointPolicy::is_due(Size size, std::uint64_t unsaved_rounds) const {
          history_.unsaved >= std::min(cost_at_best(size), interval);
 }
 
+bool CheckpointPolicy::is_due_between_windows(Size size) const {
+  return history_.since_commit >= cost_at_best(size) * (1 / max_share_of_run - 1) ||
+         is_due(size, UINT64_MAX);
+}
+
+bool CheckpointPolicy::may_await_window() const {
+  return history_.since_commit < pace::max_wait_for_window && history_.failures_since_commit < 3;
+}
+
 // The better of the last two timings counts, so that one stall does not put off the next for long.
 Seconds CheckpointPolicy::cost(Size size) const {
   const std::vector<double>& timings = history_.seconds_per_byte;

@@ -34,6 +34,10 @@ class CheckpointPolicy {
 
   // `unsaved_rounds` is how far the slowest block is beyond the last commit.
   bool is_due(Size size, std::uint64_t unsaved_rounds) const;
+  // Little is saved between windows, and the blocks do not wait for it, so it is done more often.
+  bool is_due_between_windows(Size size) const;
+  // False if windows are too long to be waited for, or failures too frequent for one to finish.
+  bool may_await_window() const;
   Seconds cost(Size size) const;
   const CheckpointHistory& history() const { return history_; }
 

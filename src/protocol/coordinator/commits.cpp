@@ -29,10 +29,17 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
   }
   const std::size_t needed = copies_needed(copies.keepers());
   if (needed == 0) return std::nullopt;
-  // A cut of `--commit N` is announced up to N rounds ahead. Only a new generation can drop it.
-  if (context_.settings.commit_every > 1 && !cut().urgent && total->slowest < cut().round &&
-      !total->finished && is_asked_to_save()) {
-    context_.host.note("cut-dropped", "for an earlier one, since the job is about to be stopped");
+  // A cut of `--commit N` is announced up to N rounds ahead, and one between windows up to a window
+  // ahead. Only a new generation can drop it.
+  const bool is_too_far_to_stop = context_.settings.commit_every > 1 && !cut().urgent &&
+                                  total->slowest < cut().round && !total->finished &&
+                                  is_asked_to_save();
+  if (is_too_far_to_stop ||
+      (cut().between_windows && checkpoints_.is_overtaken(checkpoint_situation(copies), *total))) {
+    context_.host.note("cut-dropped",
+                       is_asked_to_save()
+                           ? "for an earlier one, since the job is about to be stopped"
+                           : "for an earlier one, since the window is too long");
     Record next = record();
     next.generation = next.generation + 1;
     return next;
@@ -59,27 +66,30 @@ void Coordinator::agree_on_cut(const Copies& copies, const Progress& total) {
     return context_.host.note("cut", fmt::format("after round {}", cut().round.value));
   }
   if (!roll_.absences(view()).silent.empty()) return;
+  CheckpointDriver::Situation situation = checkpoint_situation(copies);
+  situation.to_move = situation.can_save && move_pays(total);
+  checkpoints_.consider(situation, total);
+}
+
+CheckpointDriver::Situation Coordinator::checkpoint_situation(const Copies& copies) const {
   const auto& commit = record().commit;
   const auto has_no_replica = [&](const Part& part) {
     return copies.holders(part.manifest).empty();
   };
-  const bool can_save = copies_needed(copies.keepers()) > 0;
-  const CheckpointDriver::Situation situation{
-      .can_save = can_save,
-      .required = context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable),
-      .urgent = is_asked_to_save(),
-      .to_move = can_save && move_pays(total),
-      .at_risk = commit && std::ranges::any_of(commit->parts, has_no_replica),
-      .committed = commit ? commit->round : Round(),
-      .size = checkpoint_size()};
-  checkpoints_.consider(situation, total);
+  return {.can_save = copies_needed(copies.keepers()) > 0,
+          .required = context_.settings.commit_every > 0 || (!commit && !context_.plan.rereadable),
+          .urgent = is_asked_to_save(),
+          .at_risk = commit && std::ranges::any_of(commit->parts, has_no_replica),
+          .has_windows = context_.plan.has_windows(),
+          .committed = commit ? commit->round : Round(),
+          .size = checkpoint_size()};
 }
 
 // The announced cut, once every part has enough holders. Until then it sends for copies.
 std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed,
                                               const Progress& total) {
-  Commit commit{record().generation, cut().round, needed > 1, {}};
-  bool all_saved = true;
+  Commit commit{.generation = record().generation, .replicated = needed > 1};
+  bool all_saved = total.saved.has_value();
   bool all_secure = true;
   std::uint64_t saved_bytes = 0;
   for (const auto& [machine, report] : current_reports()) {
@@ -92,6 +102,7 @@ std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed
     }
   }
   checkpoints_.on_progress(total, all_saved ? std::optional(saved_bytes) : std::nullopt);
+  commit.round = cut().round;
   return all_saved && all_secure ? std::optional(std::move(commit)) : std::nullopt;
 }
 

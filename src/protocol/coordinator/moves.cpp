@@ -44,7 +44,8 @@ bool Coordinator::move_pays(const Progress& total) {
 
   const Seconds gain((load.busiest_seconds - within_reach) * load.laps_left);
   // Each try raises the bar, so that a cause which moving cannot cure costs little.
-  const Seconds commit_cost = checkpoints_.policy().cost(checkpoint_size());
+  const Seconds commit_cost = checkpoints_.policy().cost(
+      checkpoints_.expected_size(checkpoint_size(), context_.plan.has_windows()));
   return gain > commit_cost * commits_to_repay * (1 << std::min(moves_tried_, most_doublings));
 }
 

@@ -37,6 +37,7 @@ std::optional<Record> Coordinator::choose_schedules() {
 
     MergeHints hints = merge->hints;
     if (hints.schedule.empty()) hints.schedule = context_.settings.schedule;
+    hints.schedule = fit_schedule(hints.schedule, context_.block_count());
     const MergeChoice choice =
         CostModel(facts_of(plan, *merge, sample), *network, view().placement, plan.order)
             .choose(hints);

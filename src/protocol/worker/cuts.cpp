@@ -19,6 +19,7 @@ constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
 void Worker::begin_generation() {
   for (Resident& block : residents_.all()) block.in_cut = false;
   blocks_in_cut_ = 0;
+  progress_.saved.reset();
   told_all_saved_ = false;
   if (!journey_) return;
   if (!journey_->result.empty()) save(bookmark_id(plan_), journey_->result, Saved::Kind::result);
@@ -34,7 +35,7 @@ std::optional<Round> Worker::find_limit() const {
   const std::uint64_t every = settings_.commit_every;
   const bool must_save_input = !commit_ && !plan_.rereadable;
   if (cut_.stage == Cut::Stage::saving) {
-    BW_REQUIRE(blocks_in_cut_ > 0 || !journey_ || journey_->furthest <= cut_.round);
+    BW_REQUIRE(blocks_in_cut_ > 0 || !has_passed(cut_.round));
     if (cut_.hold || must_save_input) return cut_.round;
     return every > 0 ? std::optional(cut_.round + every) : std::nullopt;
   }
@@ -51,9 +52,23 @@ std::optional<Round> Worker::find_limit() const {
   return cut_.stage == Cut::Stage::asking ? std::optional(next) : std::nullopt;
 }
 
+// Whether some block has gone beyond the place where a checkpoint after `round` would be taken.
+bool Worker::has_passed(Round round) const {
+  if (!journey_) return false;
+  for (Round later = journey_->furthest; later > round; later = later - 1) {
+    if (!cut_.between_windows) return true;
+    if (later < residents_.slowest()) break;  // the itinerary may have forgotten it
+    if (!journey_->itinerary->at(later).starts_inside_window()) return true;
+  }
+  return false;
+}
+
 // Whether the block may begin its round.
 bool Worker::pass_cut(Resident& block, const Leg& leg) {
-  if (cut_.stage == Cut::Stage::saving && block.round == cut_.round + 1 && !block.in_cut) {
+  if (cut_.between_windows && leg.starts_inside_window()) return true;
+  if (cut_.stage == Cut::Stage::saving && block.round > cut_.round && !block.in_cut) {
+    BW_REQUIRE(progress_.saved.value_or(block.round - 1) == block.round - 1);
+    progress_.saved = block.round - 1;
     if (unwritten_bytes_ > most_unwritten_bytes) return false;
     save(block.id, encode(block), Saved::Kind::state);
     if (block.id == order_.root())

@@ -135,6 +135,7 @@ bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
     const bool again = holds(loop.again, loop.decider);
     cursor.step = (again ? head : loop.end) + 1;
     fresh_loops += again ? 1 : 0;
+    if (loop.over_windows) cursor.window = again ? std::optional(cursor.iteration()) : std::nullopt;
     if (!again) cursor.iterations.pop_back();
   };
 
@@ -148,6 +149,11 @@ bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
     cursor.iterations.push_back(0);
     iterate(cursor.step);
   } else if (const auto* end = std::get_if<detail::EndLoop>(&step); end && fresh_loops == 0) {
+    if (std::get<detail::Loop>(plan_.steps[end->begin]).over_windows) {
+      // A window's last work frees its memory, so it must come before a checkpoint between windows.
+      if (!leg.chores.empty()) return false;
+      leg.follows_window = true;
+    }
     ++cursor.iterations.back();
     iterate(end->begin);
   } else {
@@ -190,6 +196,9 @@ const Patterns* Itinerary::rounds_at(std::uint32_t step) {
   }
   if (const auto* route = std::get_if<detail::Route>(&plan_.steps[step])) {
     return &(rounds_[step] = rounds_of(*route, order_.size()));
+  }
+  if (const auto* merge = std::get_if<detail::GroupMerge>(&plan_.steps[step])) {
+    return &(rounds_[step] = rounds_of(*merge, plan_.decomposition, order_));
   }
   const auto& merge = std::get<detail::Merge>(plan_.steps[step]);
   const auto schedule = schedules_.find(merge.index);

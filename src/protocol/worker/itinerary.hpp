@@ -17,7 +17,7 @@ struct Leg {
     letters,    // by `pattern`
     hand_back,  // the root gives out the result of `merge`, and every block waits for it
     decision,   // the root broadcasts the value of a condition, and every block waits for it
-    idle,       // an iteration of a loop that has no other round
+    idle,       // an iteration of a loop that has no other round, or the last work of a window
     end,        // the last. If there is a `merge`, its result stays with the root
   };
   struct Chore {
@@ -28,14 +28,16 @@ struct Leg {
 
   Bookmark start;
   std::vector<Chore> chores;
-  Cursor cursor;            // after the chores
-  std::uint64_t place = 0;  // the cursor's
-  bool begins_lap = false;  // an iteration of some loop
+  Cursor cursor;                // after the chores
+  std::uint64_t place = 0;      // the cursor's
+  bool begins_lap = false;      // an iteration of some loop
+  bool follows_window = false;  // a window has ended with the round before
   Kind kind = Kind::end;
   const detail::Merge* merge = nullptr;
   const Pattern* pattern = nullptr;  // null for letters while `merge` has no schedule
   bool ends_step = true;             // or else the next round is of the same step
 
+  bool starts_inside_window() const { return start.cursor.window && !follows_window; }
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
   bool is_broadcast() const { return kind == Kind::hand_back || kind == Kind::decision; }
   bool awaits_schedule() const { return kind == Kind::letters && pattern == nullptr; }

@@ -45,6 +45,8 @@ using Patterns = std::vector<std::unique_ptr<const Pattern>>;
 
 Patterns rounds_of(const detail::Exchange& exchange);
 Patterns rounds_of(const detail::Route& route, std::uint32_t block_count);
+Patterns rounds_of(const detail::GroupMerge& merge, const Decomposition& decomposition,
+                   const BlockOrder& order);
 
 // Starts with every block carrying its own value.
 Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order);

@@ -106,11 +106,15 @@ void Worker::load(Resident& block) {
     const BlockId run_end = view_->placement.find(block.id).blocks.end;
     block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0),
                                         run_end.value - block.id.value - 1));
-    progress_.read_seconds += std::chrono::duration<double>(host_.now() - start).count();
+    count_reading_since(start);
     if (unloaded_blocks_ == 1) host_.check_input();
   }
   --unloaded_blocks_;
   block.phase = Phase::ready;
+}
+
+void Worker::count_reading_since(Time start) {
+  progress_.read_seconds += std::chrono::duration<double>(host_.now() - start).count();
 }
 
 // This, send() and receive() return whether the block has gone on to its next phase.
@@ -125,7 +129,9 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   host_.enter_callback(block.id, block.round);
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {
+    const Time start = chore.work->reads ? host_.now() : Time();
     chore.work->run(state, as_block(block, leg, &chore));
+    if (chore.work->reads) count_reading_since(start);
   }
   if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
@@ -184,6 +190,7 @@ void Worker::finish(Resident& block, const Leg& leg) {
     if (!piece.empty()) block.data.carried.push_back(std::move(piece));
     save_piece(block);
   }
+  if (finished_blocks_ + 1 == residents_.size() && plan_.reads_after_loading()) host_.check_input();
   block.phase = Phase::finished;
   ++finished_blocks_;
 }
@@ -217,7 +224,7 @@ Block Worker::as_block(const Resident& block, const Leg& leg, const Leg::Chore* 
   const Moment moment = chore != nullptr
                             ? Moment(leg.start.values, chore->iteration, chore->place)
                             : Moment(leg.start.values, leg.cursor.iteration(), leg.place);
-  return {plan_.decomposition, block.id, block.round, moment};
+  return {plan_.decomposition_in(leg.cursor.window.value_or(0)), block.id, block.round, moment};
 }
 
 [[gnu::flatten]] inline void Worker::post(Letter&& letter) {

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <numeric>
 
-#include "protocol/block_order.hpp"
+#include "protocol/block_groups.hpp"
 
 namespace bw::check {
 namespace {
@@ -136,25 +137,42 @@ class Examiner {
   double rounding_ = 0;
 };
 
+// In the declared order. Unless the merge goes `along` some axes, all blocks are one group.
+std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
+                                                  const detail::GroupMerge* along,
+                                                  const MergeInput& input) {
+  std::vector<int> all_axes(plan.decomposition.axes());
+  std::iota(all_axes.begin(), all_axes.end(), 0);
+  const BlockGroups groups(plan.decomposition, along != nullptr ? along->axes : all_axes,
+                           BlockOrder(plan));
+  std::vector<std::vector<Partial>> values;
+  for (BlockId first; first.value < plan.decomposition.block_count(); first = first + 1) {
+    if (groups.rank_of(first) > 0) continue;
+    values.emplace_back();
+    for (const BlockId block : groups.group_of(first)) {
+      values.back().push_back({block, block, input.values.at(block)});
+    }
+  }
+  return values;
+}
+
 }  // namespace
 
 std::vector<Remark> examine_merges(const detail::Plan& plan,
                                    const std::map<std::uint64_t, MergeInput>& inputs) {
-  const BlockOrder order(plan);
   std::map<std::uint32_t, Remark> by_step;
   for (const auto& [serial, input] : inputs) {
     if (by_step.contains(input.step) && by_step[input.step].kind != rounding) continue;
-    std::vector<Partial> values;
-    for (std::uint32_t position = 0; position < order.size(); ++position) {
-      const BlockId block = order.at(position);
-      values.push_back({block, block, input.values.at(block)});
-    }
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
-    Examiner examiner(std::get<detail::Merge>(plan.steps[input.step]));
+    const detail::Step& step = plan.steps[input.step];
+    const auto* along = std::get_if<detail::GroupMerge>(&step);
+    Examiner examiner(along != nullptr ? along->merge : std::get<detail::Merge>(step));
     std::optional<Remark> flaw;
     try {
-      flaw = examiner.flaw_in(std::move(values));
+      for (std::vector<Partial>& values : values_by_group(plan, along, input)) {
+        if (!flaw) flaw = examiner.flaw_in(std::move(values));
+      }
     } catch (const std::exception& error) {
       flaw = {grouping, fmt::format("fails when neighboring values are grouped another way: {}",
                                     error.what())};

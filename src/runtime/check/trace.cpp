@@ -114,6 +114,11 @@ struct Tracer {
     }
   }
 
+  void operator()(detail::GroupMerge& merge) const {
+    (*this)(merge.merge);
+    merge.receive = plain(Callback::outcome, merge.receive);
+  }
+
   void wrap_gather(detail::Plan& wrapped) const {
     wrapped.gather = [*this](void* held, const Block& block) {
       Bytes piece;
@@ -130,7 +135,8 @@ bool is_declared(const detail::Step& step) {
   if (const auto* merge = std::get_if<detail::Merge>(&step)) return !merge->internal;
   if (const auto* work = std::get_if<detail::Work>(&step)) return !work->internal;
   return std::holds_alternative<detail::Exchange>(step) ||
-         std::holds_alternative<detail::Route>(step);
+         std::holds_alternative<detail::Route>(step) ||
+         std::holds_alternative<detail::GroupMerge>(step);
 }
 
 }  // namespace

@@ -45,7 +45,8 @@ class Author {
       if (index == odd_one) misbehave();
       if (index == 0 && shape_.stays_hot) hot_loop();
       if (index == count - 1 && shape_.lingers) linger();
-      any_step();
+      const bool goes_by_windows = has_windows() && (index == count / 2 || random_.one_in(6));
+      goes_by_windows ? each_window() : any_step();
     }
     if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(10)) affine_merge();
     if (shape_.flaw == Flaw::rolls_dice) merge_rolls();
@@ -84,6 +85,9 @@ class Author {
     for (const Kind& kind : kinds) {
       if (!kind.nests || depth_ < 2) urn.insert(urn.end(), kind.weight, &kind);
     }
+    // Only in the seeds that have windows, so that older seeds still draw the plans that they did.
+    static constexpr Kind along{&Author::merge_along, 6, false};
+    if (has_windows()) urn.insert(urn.end(), along.weight, &along);
     (this->*random_.pick(urn)->declare)();
     if (shape_.flaw == Flaw::rolls_dice && random_.one_in(2)) roll_dice();
   }
@@ -112,7 +116,10 @@ class Author {
   }
 
   void swap_ghosts() {
-    job_.each([](Tile& tile, const Block& block) { tile.field[block.bounds().lower] = tile.loud; });
+    job_.each([](Tile& tile, const Block& block) {
+      if (tile.field.box() != block.ghost_bounds()) tile.field = Array(block.ghost_bounds(), 0UL);
+      if (block.bounds().cells() > 0) tile.field[block.bounds().lower] = tile.loud;
+    });
     job_.swap_ghosts(&Tile::field, random_.pick({Neighbors::faces, Neighbors::all}));
     job_.each([](Tile& tile) { tile.loud = digest(tile.field); });
   }
@@ -142,6 +149,16 @@ class Author {
     remember(job_.merge(value_of, [](Words& earlier, const Words& later) {
       earlier.insert(earlier.end(), later.begin(), later.end());
     }));
+  }
+
+  void merge_along() {
+    const auto value_of = [](Tile& tile) {
+      return Affine{mix(tile.loud, ++tile.silent) | 1, mix(tile.silent, tile.loud)};
+    };
+    const auto receive = [](Tile& tile, Affine all) { tile.loud = mix(tile.loud, digest(all)); };
+    const auto axes = random_.pick<std::vector<int>>({{0}, {1}, {1}, {1, 0}});
+    const Receivers receivers = random_.pick({Receivers::all, Receivers::all, Receivers::first});
+    job_.merge_along(axes, value_of, compose, receive, {receivers, random_.pick({2U, 2U, 4U, 8U})});
   }
 
   static void fill(Tile& tile, std::span<Affine> array) {
@@ -200,6 +217,21 @@ class Author {
 
   void repeat() {
     job_.repeat(random_.between(0, depth_ == 0 ? 6 : 2), [&] { body(); });
+  }
+
+  bool has_windows() const { return shape_.grid.windows.has_value(); }
+
+  // The ballast is there only inside a window, as a job's input would be.
+  void each_window() {
+    job_.each_window([&] {
+      job_.read([bytes = shape_.ballast_bytes](Tile& tile, const Block& block) {
+        tile.loud = mix(tile.loud, digest(block.bounds()));
+        tile.ballast.resize(bytes);
+      });
+      body();
+      if (random_.one_in(2)) body();
+      if (random_.one_in(2)) job_.each([](Tile& tile) { tile.ballast.clear(); });
+    });
   }
 
   void hot_loop() {

@@ -107,6 +107,33 @@ class Model {
     return step_ + 1;
   }
 
+  // Each group by itself, again from left to right.
+  std::uint32_t take(const detail::GroupMerge& along) {
+    std::vector<Bytes> values;
+    for_each_block(Kind::value, [&](void* state, const Block& block) {
+      values.push_back(along.merge.value_of(state, block));
+    });
+    const auto group_of = [&](BlockId block) {
+      Coords position = plan_.decomposition.position(block);
+      for (const int axis : along.axes) position[axis] = 0;
+      return plan_.decomposition.block_at(position);
+    };
+    std::map<BlockId, std::pair<BlockId, Bytes>> groups;  // the first member, and the total
+    for (std::size_t place = 0; place < values.size(); ++place) {
+      const Bytes& value = values[at(place).value];
+      const auto [group, is_new] = groups.try_emplace(group_of(at(place)), at(place), value);
+      Bytes& total = group->second.second;
+      if (!is_new) total = along.merge.fold(std::array{total, value});
+    }
+    for_each_block(Kind::conclude, [&](void* state, const Block& block) {
+      const auto& [first, total] = groups.at(group_of(block.id()));
+      if (along.options.receivers == Receivers::all || block.id() == first) {
+        along.receive(state, total, block);
+      }
+    });
+    return step_ + 1;
+  }
+
   // Element i goes to place i * blocks / count.
   void share_out(const detail::ArrayMerge& array, const Bytes& whole) {
     std::map<BlockId, std::pair<std::size_t, std::size_t>> shares;
@@ -129,7 +156,11 @@ class Model {
 
   std::uint32_t take(const detail::EndLoop& end) {
     count_decision(std::get<detail::Loop>(plan_.steps[end.begin]).decider);
-    if (std::exchange(iteration_is_idle_, false)) ++idle_rounds_;
+    // A window's last work is not left for the first round of the next.
+    const bool ends_in_work = std::get<detail::Loop>(plan_.steps[end.begin]).over_windows &&
+                              idle_rounds_ == 0 && !history_.empty() &&
+                              history_.back().kind == Kind::work;
+    if (std::exchange(iteration_is_idle_, false) || ends_in_work) ++idle_rounds_;
     ++iterations_.back();
     return test_loop(end.begin);
   }
@@ -149,7 +180,9 @@ class Model {
   std::uint32_t test_loop(std::uint32_t begin) {
     const auto& loop = std::get<detail::Loop>(plan_.steps[begin]);
     const bool is_unasked = loop.decider == detail::Decider::root && iterations_.back() == 0;
-    if (is_unasked || loop.again(now())) {
+    const bool again = is_unasked || loop.again(now());
+    if (loop.over_windows) window_ = plan_.decomposition.in_window(again ? iterations_.back() : 0);
+    if (again) {
       iteration_is_idle_ = true;
       return begin + 1;
     }
@@ -171,10 +204,11 @@ class Model {
     return plan_.order.empty() ? BlockId(place) : plan_.order[place];
   }
   Moment now() const { return {values_, iterations_.back()}; }
-  Block block(BlockId id) const { return {plan_.decomposition, id, Round(), now()}; }
+  Block block(BlockId id) const { return {window_, id, Round(), now()}; }
 
   const DeclaredJob& job_;
   const detail::Plan& plan_;
+  Decomposition window_ = plan_.decomposition;
   std::vector<detail::State> states_;
   std::uint32_t step_ = 0;
   std::vector<std::int64_t> iterations_{0};
@@ -206,6 +240,15 @@ std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
   return levels + (merge.array->keep ? choice.split_levels < levels : choice.split_levels > 0);
 }
 
+// Up a tree and down again.
+std::size_t rounds_in(const detail::Plan& plan, const detail::GroupMerge& along) {
+  std::int64_t members = 1;
+  for (const int axis : along.axes) members *= plan.decomposition.blocks()[axis];
+  std::size_t levels = 1;
+  for (std::int64_t far = along.options.ways; far < members; far *= along.options.ways) ++levels;
+  return 2 * levels;
+}
+
 }  // namespace
 
 History run_model(const Declare& declare, const JobShape& shape, const Rolls& rolls) {
@@ -225,6 +268,10 @@ std::vector<Round> number_rounds(const History& history, const detail::Plan& pla
     if (phase.kind == Kind::receive) done = done + 1;
     if (phase.kind != Kind::value) continue;
 
+    if (const auto* along = std::get_if<detail::GroupMerge>(&plan.steps[phase.step])) {
+      done = done + rounds_in(plan, *along);
+      continue;
+    }
     const auto& merge = std::get<detail::Merge>(plan.steps[phase.step]);
     if (!schedules.contains(merge.index)) break;
     done = done + rounds_in(plan, merge, schedules.at(merge.index)) + 1;  // and the way back

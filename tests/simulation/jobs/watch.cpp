@@ -73,6 +73,15 @@ void wrap(detail::Merge& merge, std::uint32_t step, Watcher show) {
   }
 }
 
+void wrap(detail::GroupMerge& along, std::uint32_t step, Watcher show) {
+  wrap(along.merge, step, show);
+  along.receive = [=, receive = along.receive](void* state, const Bytes& result,
+                                               const Block& block) {
+    show({Kind::conclude, step, block, state});
+    receive(state, result, block);
+  };
+}
+
 // Loops and conditions touch no block.
 void wrap(auto& /*step*/, std::uint32_t /*index*/, Watcher /*show*/) {}
 

@@ -1,0 +1,69 @@
+// Where `--commit auto` takes its checkpoints in a job that goes by windows.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+constexpr std::uint64_t exchanges_in_window = 20;
+constexpr std::uint64_t rounds_in_window = exchanges_in_window + 1;  // its last work takes one
+constexpr std::size_t window_bytes = 10'000;
+
+// The blocks hold much inside a window, and next to nothing between two.
+DeclaredJob windowed_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
+    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
+  };
+  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
+    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
+  };
+  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
+  job.each_window([&] {
+    job.read([](Tile& tile) { tile.ballast.resize(window_bytes); });
+    job.repeat(exchanges_in_window, [&] { job.exchange<std::uint64_t>(links, send, receive); });
+    job.each([](Tile& tile) { tile.ballast = {}; });
+  });
+  return {job.plan()};
+}
+
+struct Commits : Observer {
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after)) rounds.push_back(after.commit->round.value);
+  }
+  std::vector<std::uint64_t> rounds;
+};
+
+std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration window_time,
+                                            double seconds_to_save_window) {
+  Scenario scenario{.seed = 1,
+                    .job = {.grid = {.blocks = {windows, 3}, .windows = Windows()}},
+                    .declare = windowed_job,
+                    .job_time = windows * window_time};
+  scenario.hardware.crews.assign(3, 1);
+  scenario.settings.machines = 3;
+  scenario.settings.save_bytes_per_second = window_bytes / seconds_to_save_window;
+  sim::Run run(scenario, false);
+  Commits commits;
+  run.world().add_observer(commits);
+  const Outcome outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  return commits.rounds;
+}
+
+TEST(Story, AutoCommitsAfterEveryWindowHoweverCostlyTheInsideOfOneIs) {
+  const std::vector<std::uint64_t> rounds = committed_rounds(10, 4s, 10);
+  ASSERT_GE(rounds.size(), 9);
+  for (std::size_t i = 0; i < rounds.size(); ++i) EXPECT_EQ(rounds[i], (i + 1) * rounds_in_window);
+}
+
+TEST(Story, AutoDoesNotWaitForTheEndOfAWindowThatTakesManyMinutes) {
+  const std::vector<std::uint64_t> rounds = committed_rounds(2, 10min, 0.1);
+  EXPECT_GE(std::ranges::count_if(rounds, [](auto round) { return round < rounds_in_window; }), 4);
+}
+
+}  // namespace
+}  // namespace bw::sim
