@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <blockwork/io/calendar.hpp>
+#include <cmath>
+#include <map>
+#include <regex>
+
+namespace bw {
+namespace {
+
+constexpr std::int64_t day_seconds = 86'400;
+constexpr std::int64_t max_year = 999'999;
+
+struct Date {
+  std::int64_t year;
+  std::int64_t month;
+  std::int64_t day;
+  friend auto operator<=>(const Date&, const Date&) = default;
+};
+
+enum class Calendar : std::uint8_t { mixed, gregorian, julian, no_leap, all_leap, days_360 };
+
+// The standard calendar is Julian up to 1582-10-04, and goes on with this date.
+constexpr Date first_gregorian_date{1582, 10, 15};
+
+// Days since the start of year 0 (for the mixed calendar, the Gregorian year 0).
+std::int64_t day_number(const Date& date, Calendar calendar) {
+  if (calendar == Calendar::days_360) return date.year * 360 + (date.month - 1) * 30 + date.day - 1;
+  const bool was_julian = calendar == Calendar::mixed && date < first_gregorian_date;
+  // The years whose February lies before the date.
+  const std::int64_t years = date.year + (date.month > 2 ? 1 : 0);
+  const auto multiples_of = [&](std::int64_t n) { return (years + n - 1) / n; };
+  std::int64_t leap_days = multiples_of(4) - multiples_of(100) + multiples_of(400);
+  if (calendar == Calendar::julian || was_julian) leap_days = multiples_of(4);
+  if (calendar == Calendar::no_leap) leap_days = 0;
+  if (calendar == Calendar::all_leap) leap_days = years;
+  constexpr std::array days_before{0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334};
+  return date.year * 365 + leap_days + days_before[date.month - 1] + date.day - 1 -
+         (was_julian ? 2 : 0);
+}
+
+// The last date that does not come after the day. Each field is found by bisection.
+Date date_of(std::int64_t day, Calendar calendar) {
+  Date date{0, 1, 1};
+  for (auto [field, end] : {std::pair<std::int64_t*, std::int64_t>{&date.year, max_year + 2},
+                            {&date.month, 13},
+                            {&date.day, 32}}) {
+    const bool after_gap =
+        calendar == Calendar::mixed && day >= day_number(first_gregorian_date, calendar);
+    if (after_gap && field == &date.day) date = std::max(date, first_gregorian_date);
+    for (std::int64_t last_good = *field; end - last_good > 1; *field = last_good) {
+      *field = (last_good + end) / 2;
+      (day_number(date, calendar) <= day ? last_good : end) = *field;
+    }
+  }
+  return date;
+}
+
+std::string lowered(std::string text) {
+  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  return text;
+}
+
+std::optional<Calendar> calendar_named(const std::string& name) {
+  static const std::map<std::string, Calendar> calendars{
+      {"", Calendar::mixed},          {"standard", Calendar::mixed},
+      {"gregorian", Calendar::mixed}, {"proleptic_gregorian", Calendar::gregorian},
+      {"julian", Calendar::julian},   {"360_day", Calendar::days_360},
+      {"noleap", Calendar::no_leap},  {"no_leap", Calendar::no_leap},
+      {"365_day", Calendar::no_leap}, {"all_leap", Calendar::all_leap},
+      {"366_day", Calendar::all_leap}};
+  const auto found = calendars.find(lowered(name));
+  return found == calendars.end() ? std::nullopt : std::optional(found->second);
+}
+
+// Months and years have a fixed length only in some calendars.
+std::optional<double> seconds_in(std::string unit, Calendar calendar) {
+  static const std::map<std::string, double> units{{"nanosecond", 1e-9},
+                                                   {"microsecond", 1e-6},
+                                                   {"millisecond", 1e-3},
+                                                   {"second", 1},
+                                                   {"sec", 1},
+                                                   {"s", 1},
+                                                   {"minute", 60},
+                                                   {"min", 60},
+                                                   {"hour", 3600},
+                                                   {"hr", 3600},
+                                                   {"h", 3600},
+                                                   {"day", day_seconds},
+                                                   {"d", day_seconds}};
+  if (unit.size() > 2 && unit.ends_with('s')) unit.pop_back();
+  if (unit == "month" && calendar == Calendar::days_360) return 30 * day_seconds;
+  const auto found = units.find(unit);
+  return found == units.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace
+
+std::optional<std::string> format_date(double value, const std::string& units,
+                                       const std::string& calendar_name) {
+  static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,6})-(\d\d?)-(\d\d?))"
+                                  R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
+                                  R"( *(?:z|utc|gmt|([+-]?)(\d\d?)(?::?(\d\d))?)? *)");
+  constexpr std::size_t max_units_length = 100;
+  const std::string text = lowered(units.substr(0, max_units_length));
+  const std::optional<Calendar> calendar = calendar_named(calendar_name);
+  std::smatch parts;
+  if (!calendar || !std::regex_match(text, parts, pattern)) return std::nullopt;
+  const auto whole = [&](int part) { return parts[part].matched ? std::stoll(parts[part]) : 0; };
+  const Date origin{whole(2), whole(3), whole(4)};
+  const std::optional<double> unit = seconds_in(parts[1], *calendar);
+  if (!unit || origin.month < 1 || origin.month > 12 || origin.day < 1) return std::nullopt;
+
+  const std::int64_t zone = (parts[8] == "-" ? -60 : 60) * (whole(9) * 60 + whole(10));
+  const double elapsed = value * *unit + (parts[7].matched ? std::stod(parts[7]) : 0);
+  if (!(std::abs(elapsed) < 1e14)) return std::nullopt;
+  const std::int64_t seconds = day_number(origin, *calendar) * day_seconds + whole(5) * 3600 +
+                               whole(6) * 60 - zone + std::llround(elapsed);
+  const std::int64_t clock = (seconds % day_seconds + day_seconds) % day_seconds;
+  const std::int64_t day = (seconds - clock) / day_seconds;
+  const Date date = date_of(day, *calendar);
+  if (day_number(date, *calendar) != day || date.year > max_year) return std::nullopt;
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}", date.year, date.month, date.day,
+                     clock / 3600, clock / 60 % 60, clock % 60);
+}
+
+}  // namespace bw
