@@ -155,6 +155,10 @@ int synth_main(const std::vector<std::string>& words) {
   app.add_option("-o,--output", output, "the file to write")->required();
   add_seed(app, seed);
   app.add_option("--snapshots", snapshots, "A:B: only those from A up to, but not including, B");
+  std::string grid = "rectilinear";
+  app.add_option("--grid", grid, "rectilinear, or curvilinear: a C-grid around a displaced pole")
+      ->capture_default_str()
+      ->check(CLI::IsMember({"rectilinear", "curvilinear"}));
   arguments::parse(app, words);
 
   const bw::Coords shape = parse_shape(size, "synth");
@@ -165,7 +169,9 @@ int synth_main(const std::vector<std::string>& words) {
           fmt::format("--snapshots takes A:B with 0 <= A < B <= {}", count));
   bw::check_writable(output);
   bw::write_by_rename(output, [&](const std::string& path) {
-    write_field(*make_synthetic(shape, seed), range[0], range[1], path);
+    write_field(*make_synthetic(shape, seed),
+                grid == "curvilinear" ? SynthGrid::curvilinear : SynthGrid::rectilinear, range[0],
+                range[1], path);
   });
   return 0;
 }

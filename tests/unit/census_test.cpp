@@ -266,7 +266,7 @@ TEST(CensusFetcher, HoldsOnlySomeGrainsAheadWhereEveryCutSplitsOne) {
 
 TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
   const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
-  write_field(*make_synthetic({1, 1, 8, 8}, 1), 0, 1, path);
+  write_field(*make_synthetic({1, 1, 8, 8}, 1), SynthGrid::rectilinear, 0, 1, path);
   const std::unique_ptr<Source> source = open_netcdf({path}, {"u", "v"});
   const Velocities nothing;
   const std::unique_ptr<Reader> reader = source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0, nothing);

@@ -15,7 +15,13 @@ void write_netcdf(const Catalog& catalog, const Axes& axes, const std::string& p
 // As a PNG.
 void write_map(const Catalog& catalog, Source& source, bool zero_is_land, const std::string& path);
 
+enum class SynthGrid : std::uint8_t {
+  rectilinear,
+  curvilinear,  // a C-grid around a displaced pole, named and staggered as MOM6 has it
+};
+
 // The snapshots of a synthetic source from `first` up to, but not including, `end`.
-void write_field(Source& source, std::int64_t first, std::int64_t end, const std::string& path);
+void write_field(Source& source, SynthGrid grid, std::int64_t first, std::int64_t end,
+                 const std::string& path);
 
 }  // namespace census
