@@ -25,8 +25,8 @@ void for_each_row(const CurvilinearGrid& grid, const Box& box, std::int64_t marg
       }
     }
   };
-  grids::for_each_stretch(planes.first_column + margin, planes.end_column() - margin,
-                          grid.columns(), grid.periodic(), visit_rows);
+  for_each_stretch(planes.first_column + margin, planes.end_column() - margin, grid.columns(),
+                   grid.periodic(), visit_rows);
 }
 
 GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std::int64_t count,

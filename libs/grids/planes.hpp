@@ -1,7 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <blockwork/grid.hpp>
+#include <blockwork/grids/seam.hpp>
 #include <stdexcept>
 
 // Compiles a function for each width of vector. All give the same bits. The choice among them
@@ -39,21 +39,5 @@ struct Planes {
   std::int64_t rows = 0;
   std::int64_t columns = 0;
 };
-
-// Calls `visit(column, inside, count)` for each stretch of the columns from `first` up to `end`
-// that lies in a grid of `width` columns, where it starts at `inside`.
-void for_each_stretch(std::int64_t first, std::int64_t end, std::int64_t width, bool periodic,
-                      const auto& visit) {
-  if (!periodic) {
-    first = std::max<std::int64_t>(first, 0);
-    end = std::min(end, width);
-  }
-  while (first < end) {
-    const std::int64_t inside = (first % width + width) % width;
-    const std::int64_t count = std::min(end - first, width - inside);
-    visit(first, inside, count);
-    first += count;
-  }
-}
 
 }  // namespace bw::grids

@@ -6,9 +6,11 @@ from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._grid import Grid
 from ._job import Job, Result
+from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
 
 __all__ = [
     "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
     "Postbox", "Result", "arguments", "census",
+    "CurvilinearGrid", "faces_to_cells",
 ]

@@ -17,6 +17,7 @@ using Job = bw::Job<State>;
 using Callback = const nb::callable&;
 
 void bind_grid(nb::module_& module);
+void bind_model_grids(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);

@@ -38,6 +38,7 @@ NB_MODULE(_engine, module) {
   nanobind::set_leak_warnings(false);
   nanobind::register_exception_translator(engine::translate);
   engine::bind_grid(module);
+  engine::bind_model_grids(module);
   auto job = engine::bind_plan(module);
   engine::bind_merges(module, job);
   engine::bind_launch(module, job);

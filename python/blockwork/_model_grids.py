@@ -1,0 +1,137 @@
+"""The staggered and curvilinear grids of ocean models, as docs/spec/grids.md defines them.
+
+The last two axes of every array are the grid's rows and columns. Any before them are carried along.
+"""
+
+from collections.abc import Sequence
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _engine
+from ._errors import BadInput
+
+Pair = tuple[NDArray[Any], NDArray[Any]]
+_METRES = {"degrees": None, "m": (1.0, 1.0), "km": (1e3, 1e3)}
+
+
+def _filled(values: ArrayLike, dtype: type) -> NDArray[Any]:
+    """NaN for what a masked array hides, as netCDF4 returns them."""
+    return np.ascontiguousarray(np.ma.filled(np.ma.asarray(values, dtype), np.nan))
+
+
+def _planes(field: ArrayLike) -> tuple[NDArray[Any], tuple[int, ...]]:
+    """The field with one leading axis, and the leading axes that it had."""
+    values = _filled(field, np.float32)
+    if values.ndim < 2:
+        raise ValueError("a field on a model grid has at least two axes")
+    leading = values.shape[:-2]
+    return values.reshape(int(np.prod(leading)), *values.shape[-2:]), leading
+
+
+def _unfold(pair: Pair, leading: tuple[int, ...]) -> Pair:
+    first, second = (values.reshape(*leading, *values.shape[-2:]) for values in pair)
+    return first, second
+
+
+def _stagger(name: str) -> Any:
+    if name not in ("none", "after", "before"):
+        raise BadInput(f"a stagger is 'none', 'after' or 'before', not {name!r}")
+    return getattr(_engine.Stagger, name)
+
+
+def faces_to_cells(u: ArrayLike, v: ArrayLike, stagger: Literal["after", "before"]) -> Pair:
+    """Averages the velocities on the faces of a C-grid to its cells.
+
+    Args:
+        u, v: the flow through the faces between columns, and between rows. Both start at the same
+            row and column. A face whose value is not finite is closed.
+        stagger: "after" if `u[j, i]` and `v[j, i]` are on the faces of cell (j, i) toward i+1 and
+            j+1 (NEMO, ROMS, MOM6); "before" if toward i-1 and j-1 (MITgcm, symmetric MOM6).
+
+    Returns:
+        u and v in float32, with the rows of `u` and the columns of `v`. They are NaN on land, which
+        is where all four faces are closed or 0, or where one lies outside its array. So a block
+        should pass arrays that include its ghosts.
+
+    Example:
+        >>> u, v = faces_to_cells([[1, 3]], [[0], [4]], "before")
+        >>> float(u[0, 0]), float(v[0, 0])
+        (2.0, 2.0)
+    """
+    (along_x, leading), (along_y, _) = _planes(u), _planes(v)
+    shape = along_x.shape[1], along_y.shape[2]
+    return _unfold(_engine.faces_to_cells(along_x, along_y, _stagger(stagger), (0, 0), shape),
+                   leading)
+
+
+class CurvilinearGrid:
+    """The geometry of a grid with 2-D coordinates, with the same bits as the census uses.
+
+    Make it before `job.run()`. Each part of the geometry is computed when it is first needed, once
+    for all of a machine's workers.
+
+    Methods take `lower`, the position of an array's first cell in the grid, of which only the last
+    two numbers count. An array may reach outside the grid, as one with ghosts does: columns then
+    wrap if the grid is periodic, and all else outside is NaN.
+
+    Args:
+        x, y: 2-D longitudes and latitudes, or lengths. NaN marks a missing point.
+        units: "degrees", or "m" or "km" for a plane.
+        stagger: "after" or "before" if x and y are those of u's faces, and not of the cells.
+        columns: the number of cells in a row, if that differs from the number of u's faces.
+
+    Attributes:
+        shape: the rows and columns of cells. Columns that only repeat others at a seam are left out.
+        columns: the slice that picks the cells out of the model's last axis.
+        periodic: whether the rows close around the globe.
+
+    Example:
+        >>> y, x = np.mgrid[:5, :6]
+        >>> grid = CurvilinearGrid(2 * x, 3 * y, units="km")
+        >>> float(grid.areas()[2, 2])
+        6000000.0
+    """
+
+    def __init__(self, x: ArrayLike, y: ArrayLike, units: str = "degrees", stagger: str = "none",
+                 columns: int | None = None) -> None:
+        x, y = _filled(x, np.float64), _filled(y, np.float64)
+        if x.ndim != 2 or x.shape != y.shape:
+            raise BadInput(f"x and y must be 2-D and alike in shape, not {x.shape} and {y.shape}")
+        if units not in _METRES:
+            raise BadInput(f"units must be 'degrees', 'm' or 'km', not {units!r}")
+        self._grid = _engine.CurvilinearGrid(x, y, _METRES[units], _stagger(stagger),
+                                             columns or x.shape[1])
+        self.shape: tuple[int, int] = self._grid.rows(), self._grid.columns()
+        self.columns = slice(self._grid.first_column(), self._grid.first_column() + self.shape[1])
+        self.periodic: bool = self._grid.periodic()
+
+    def turn(self, u: ArrayLike, v: ArrayLike, lower: Sequence[int] = (0, 0)) -> Pair:
+        """East and north components, from those toward rising columns and rows.
+
+        They are NaN along the grid's edges, beside missing points, and past 89 degrees.
+        """
+        (along_x, leading), (along_y, _) = _planes(u), _planes(v)
+        return _unfold(self._grid.turn(along_x, along_y, tuple(lower[-2:])), leading)
+
+    def gradient(self, field: ArrayLike, lower: Sequence[int] = (0, 0)) -> Pair:
+        """The derivatives toward east and north, for each metre, by central differences.
+
+        They are NaN in the field's outermost rows and columns, so give it a ghost layer.
+        """
+        values, leading = _planes(field)
+        return _unfold(self._grid.gradient(values, tuple(lower[-2:])), leading)
+
+    def areas(self, bounds: Sequence[slice] | None = None) -> NDArray[np.float64]:
+        """In square metres, of the whole grid or of the rows and columns of `block.bounds`."""
+        return self._grid.areas(*self._rectangle(bounds))[0]
+
+    def coordinates(self, bounds: Sequence[slice] | None = None) -> Pair:
+        """The x and y of the cells, with longitudes from -180 to 180. `bounds` is as in `areas`."""
+        return _unfold(self._grid.coordinates(*self._rectangle(bounds)), ())
+
+    def _rectangle(self, bounds: Sequence[slice] | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        rows, columns = (range(along.start or 0, size if along.stop is None else along.stop)
+                         for along, size in zip((bounds or [slice(None)] * 2)[-2:], self.shape))
+        return (rows.start, columns.start), (len(rows), len(columns))

@@ -1,0 +1,91 @@
+// Curvilinear and staggered grids. An array comes with the row and column of its first cell, and
+// has three axes: all that came before y and x are one.
+
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/array.h>
+#include <nanobind/stl/optional.h>
+
+#include <blockwork/grids/curvilinear.hpp>
+
+#include "engine.hpp"
+
+namespace engine {
+namespace {
+
+using Pair = std::array<std::int64_t, 2>;
+using Map = nb::ndarray<const double, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
+using Field = nb::ndarray<const float, nb::ndim<3>, nb::c_contig, nb::device::cpu>;
+using Grid = bw::CurvilinearGrid;
+
+bw::Box box_of(std::size_t planes, const Pair& lower, const Pair& shape) {
+  return {{0, lower[0], lower[1]},
+          {static_cast<std::int64_t>(planes), lower[0] + shape[0], lower[1] + shape[1]}};
+}
+
+bw::Array<float> copy_of(const Field& field, const Pair& lower) {
+  bw::Array<float> array(
+      box_of(field.shape(0), lower, {field.shape_ptr()[1], field.shape_ptr()[2]}));
+  std::copy_n(field.data(), field.size(), array.values().data());
+  return array;
+}
+
+template <class T>
+nb::object to_numpy(bw::Array<T> array) {
+  auto* held = new bw::Array<T>(std::move(array));
+  const nb::capsule owner(held, [](void* p) noexcept { delete static_cast<bw::Array<T>*>(p); });
+  const bw::Coords cells = held->box().shape();
+  const std::vector<std::size_t> shape(cells.begin(), cells.end());
+  return nb::cast(nb::ndarray<nb::numpy, T>(held->values().data(), 3, shape.data(), owner));
+}
+
+template <class T>
+nb::tuple to_numpy(std::array<bw::Array<T>, 2> pair) {
+  return nb::make_tuple(to_numpy(std::move(pair[0])), to_numpy(std::move(pair[1])));
+}
+
+void make_grid(Grid* self, const Map& x, const Map& y,
+               const std::optional<std::array<double, 2>>& metres, bw::Stagger stagger,
+               std::int64_t columns) {
+  bw::Coordinates2D points = bw::Coordinates2D::in_memory(x.shape_ptr()[0], x.shape_ptr()[1],
+                                                          {x.data(), x.data() + x.size()},
+                                                          {y.data(), y.data() + y.size()});
+  points.metres = metres;
+  new (self) Grid(std::move(points), stagger, columns);
+}
+
+}  // namespace
+
+void bind_model_grids(nb::module_& module) {
+  nb::enum_<bw::Stagger>(module, "Stagger")
+      .value("none", bw::Stagger::none)
+      .value("after", bw::Stagger::after)
+      .value("before", bw::Stagger::before);
+  module.def("faces_to_cells", [](const Field& u, const Field& v, bw::Stagger stagger,
+                                  const Pair& lower, const Pair& shape) {
+    return to_numpy(bw::faces_to_cells(copy_of(u, lower), copy_of(v, lower), stagger,
+                                       box_of(u.shape(0), lower, shape)));
+  });
+  nb::class_<Grid>(module, "CurvilinearGrid")
+      .def("__init__", make_grid, nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg())
+      .def("rows", &Grid::rows)
+      .def("columns", &Grid::columns)
+      .def("first_column", &Grid::first_column)
+      .def("periodic", &Grid::periodic)
+      .def("turn",
+           [](const Grid& self, const Field& u, const Field& v, const Pair& lower) {
+             std::array turned{copy_of(u, lower), copy_of(v, lower)};
+             self.turn(turned[0], turned[1]);
+             return to_numpy(std::move(turned));
+           })
+      .def("gradient",
+           [](const Grid& self, const Field& field, const Pair& lower) {
+             return to_numpy(self.gradient(copy_of(field, lower)));
+           })
+      .def("areas", [](const Grid& self, const Pair& lower,
+                       const Pair& shape) { return to_numpy(self.areas(box_of(1, lower, shape))); })
+      .def("coordinates", [](const Grid& self, const Pair& lower, const Pair& shape) {
+        return to_numpy(self.coordinates(box_of(1, lower, shape)));
+      });
+}
+
+}  // namespace engine
