@@ -6,7 +6,7 @@ namespace bw {
 
 bool is_news(const Progress& now, const Progress& before) {
   const auto key = [](const Progress& p) {
-    return std::tuple(p.generation, p.limit, p.saved, p.recovering, p.finished, p.doubt,
+    return std::tuple(p.generation, p.limit, p.window_end, p.recovering, p.finished, p.doubt,
                       p.unreachable.size(), p.samples.size(), p.failure.has_value());
   };
   return key(now) != key(before);
@@ -19,7 +19,7 @@ void combine(Progress& total, const Progress& more) {
     total.fraction = more.fraction;
   }
   total.limit = total.limit && more.limit ? std::max(total.limit, more.limit) : std::nullopt;
-  total.saved = std::max(total.saved, more.saved);
+  total.window_end = std::max(total.window_end, more.window_end);
   total.recovering = total.recovering || more.recovering;
   total.finished = total.finished && more.finished;
   total.doubt = total.doubt || more.doubt;

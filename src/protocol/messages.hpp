@@ -79,15 +79,15 @@ inline constexpr std::uint64_t overhead_bytes_per_block = 512;
 
 // What a worker has to tell, or all the workers of a machine taken together.
 struct Progress {
-  Generation generation;          // the rest is about this one
-  std::optional<Round> slowest;   // the last round that every block has finished, if it has any
-  float fraction = 1;             // of the plan that it has done
-  std::optional<Round> limit;     // the answer to Cut::Stage::asking
-  std::optional<Round> saved;     // the round after which its blocks are being saved
-  bool recovering = false;        // blocks are being restored, or replayed letters are awaited
-  bool finished = false;          // every block has reached the end
-  bool doubt = false;             // replay cannot be trusted: roll back
-  std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
+  Generation generation;            // the rest is about this one
+  std::optional<Round> slowest;     // the last round that every block has finished, if it has any
+  float fraction = 1;               // of the plan that it has done
+  std::optional<Round> limit;       // the answer to Cut::Stage::asking
+  std::optional<Round> window_end;  // the round of a Cut::between_windows, once a block is there
+  bool recovering = false;          // blocks are being restored, or replayed letters are awaited
+  bool finished = false;            // every block has reached the end
+  bool doubt = false;               // replay cannot be trusted: roll back
+  std::uint64_t state_bytes = 0;    // an estimate, for pricing a commit
   double read_seconds = 0;
   std::optional<Load> load;  // once it has been steady for some laps
   MergeTimes merge_times;

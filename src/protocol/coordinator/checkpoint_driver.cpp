@@ -56,7 +56,7 @@ bool CheckpointDriver::is_wanted_inside_window(const Situation& situation,
 
 bool CheckpointDriver::is_overtaken(const Situation& situation, const Progress& total) const {
   BW_REQUIRE(cut_.stage == Cut::Stage::saving);
-  return cut_.between_windows && !total.saved && is_wanted_inside_window(situation, total);
+  return cut_.between_windows && !total.window_end && is_wanted_inside_window(situation, total);
 }
 
 CheckpointPolicy::Size CheckpointDriver::expected_size(CheckpointPolicy::Size present,
@@ -73,10 +73,9 @@ void CheckpointDriver::on_answers(Round furthest) {
 void CheckpointDriver::on_progress(const Progress& total,
                                    std::optional<std::uint64_t> saved_bytes) {
   BW_REQUIRE(cut_.stage == Cut::Stage::saving);
-  BW_REQUIRE(cut_.between_windows ? total.saved.value_or(cut_.round) >= cut_.round
-                                  : total.saved.value_or(cut_.round) == cut_.round);
-  cut_.round = total.saved.value_or(cut_.round);
-  const bool is_round_known = total.saved || !cut_.between_windows;
+  BW_REQUIRE(!total.window_end || (cut_.between_windows && total.window_end >= cut_.round));
+  cut_.round = total.window_end.value_or(cut_.round);
+  const bool is_round_known = total.window_end || !cut_.between_windows;
   if (!open_->reached_at && (saved_bytes || (is_round_known && total.slowest >= cut_.round))) {
     open_->reached_at = now_;
   }

@@ -89,7 +89,7 @@ CheckpointDriver::Situation Coordinator::checkpoint_situation(const Copies& copi
 std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed,
                                               const Progress& total) {
   Commit commit{.generation = record().generation, .replicated = needed > 1};
-  bool all_saved = total.saved.has_value();
+  bool all_saved = total.window_end || !cut().between_windows;
   bool all_secure = true;
   std::uint64_t saved_bytes = 0;
   for (const auto& [machine, report] : current_reports()) {

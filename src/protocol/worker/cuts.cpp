@@ -19,7 +19,7 @@ constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
 void Worker::begin_generation() {
   for (Resident& block : residents_.all()) block.in_cut = false;
   blocks_in_cut_ = 0;
-  progress_.saved.reset();
+  progress_.window_end.reset();
   told_all_saved_ = false;
   if (!journey_) return;
   if (!journey_->result.empty()) save(bookmark_id(plan_), journey_->result, Saved::Kind::result);
@@ -67,8 +67,8 @@ bool Worker::has_passed(Round round) const {
 bool Worker::pass_cut(Resident& block, const Leg& leg) {
   if (cut_.between_windows && leg.starts_inside_window()) return true;
   if (cut_.stage == Cut::Stage::saving && block.round > cut_.round && !block.in_cut) {
-    BW_REQUIRE(progress_.saved.value_or(block.round - 1) == block.round - 1);
-    progress_.saved = block.round - 1;
+    if (cut_.between_windows && !progress_.window_end) progress_.window_end = block.round - 1;
+    BW_REQUIRE(block.round - 1 == progress_.window_end.value_or(cut_.round));
     if (unwritten_bytes_ > most_unwritten_bytes) return false;
     save(block.id, encode(block), Saved::Kind::state);
     if (block.id == order_.root())
