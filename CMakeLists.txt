@@ -42,6 +42,7 @@ add_subdirectory(apps)
 add_subdirectory(examples)
 add_subdirectory(bench/merges EXCLUDE_FROM_ALL)
 add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
+add_subdirectory(bench/transport EXCLUDE_FROM_ALL)
 include(cmake/install.cmake)
 
 # A plain `make` does not install GoogleTest.

@@ -33,7 +33,7 @@ blockwork:
 everything:
 	$(call need,build python etcd bundle test)
 	$(call configure,build)
-	ninja -C build -j $(JOBS) all merge_bench storage_bench huge_merge
+	ninja -C build -j $(JOBS) all merge_bench storage_bench tls_bench huge_merge
 
 demo: blockwork
 	$(call need,python)
@@ -69,7 +69,7 @@ test-thread:
 	$(call need,build etcd test)
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
-	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog'
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10

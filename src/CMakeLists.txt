@@ -16,9 +16,10 @@ add_layer(core xxhash fmt::fmt)
 add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol Threads::Threads CURL::libcurl OpenSSL::Crypto)
-add_layer(runtime blockwork_storage sodium)
+add_layer(transport blockwork_storage OpenSSL::SSL sodium)
+add_layer(runtime blockwork_transport)
 # Asio 1.22 otherwise picks its allocator by the order of includes, and frees with the wrong one.
-target_compile_definitions(blockwork_runtime PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
+target_compile_definitions(blockwork_transport PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 
 # What a job inside this tree links: all layers, but only the public headers.
 add_library(blockwork INTERFACE)

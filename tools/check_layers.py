@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 # Each may use only those before it.
-LAYERS = ["core", "layout", "protocol", "storage", "runtime"]
+LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime"]
 
 # The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
 PURE_LAYERS = ["layout", "protocol"]

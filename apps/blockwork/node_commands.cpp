@@ -2,8 +2,8 @@
 
 #include "commands.hpp"
 #include "runtime/launcher/job_dir.hpp"
-#include "runtime/net/sockets.hpp"
 #include "runtime/words.hpp"
+#include "transport/sockets.hpp"
 
 namespace command {
 namespace {

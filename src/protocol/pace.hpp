@@ -37,6 +37,19 @@ inline constexpr Duration checkpoint_cost_per_machine = 1ms;
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 
+// A connection breaks if the peer's kernel answers none of its packets for this long. For control
+// messages between nodes, the timeout of an open connection is `silence`.
+inline constexpr Duration node_connect_timeout = 1250ms;
+inline constexpr Duration worker_connect_timeout = 3500ms;
+inline constexpr Duration unacknowledged_timeout = 3s;
+// A handshake that is not answered is begun again, and the next is given twice as long.
+inline constexpr Duration min_handshake_timeout = 2s;
+inline constexpr Duration max_handshake_timeout = 16s;
+// After failing to accept or make a connection for a reason that may pass.
+inline constexpr Duration accept_retry = 50ms;
+// How often a receiver probes an idle connection, to clear away those from dead machines.
+inline constexpr std::chrono::seconds keep_alive_of_receiver = 60s;
+
 }  // namespace pace
 
 // What is known of full links: on one machine, or the worst of the whole job. Heartbeats queue

@@ -58,14 +58,6 @@ void flush_streams() {
 
 }  // namespace
 
-void throw_errno(std::string_view doing) {
-  const int error = errno;
-  const char* remedy = "";
-  if (error == EMFILE || error == ENFILE) remedy = "; raise the limit on open files (ulimit -n)";
-  if (error == EAGAIN) remedy = "; raise the limit on processes (ulimit -u), or use fewer";
-  throw JobFailed(fmt::format("cannot {}: {}{}", doing, std::strerror(error), remedy));
-}
-
 std::pair<Fd, Fd> socket_pair(int type) {
   std::array<int, 2> ends{};
   checked(socketpair(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()),

@@ -14,6 +14,7 @@
 #include <string>
 #include <utility>
 
+#include "core/system_error.hpp"
 #include "storage/file.hpp"
 
 namespace bw {
@@ -23,15 +24,6 @@ using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 using storage::Durable;
 using storage::Fd;
-
-// Throws JobFailed for errno, naming the limit to raise if one was hit.
-[[noreturn]] void throw_errno(std::string_view doing);
-
-template <class T>
-T checked(T result, std::string_view doing) {
-  if (result < 0) throw_errno(doing);
-  return result;
-}
 
 std::pair<Fd, Fd> socket_pair(int type);
 

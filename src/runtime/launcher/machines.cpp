@@ -8,7 +8,8 @@
 
 #include <csignal>
 
-#include "runtime/net/sockets.hpp"
+#include "transport/sockets.hpp"
+#include "transport/tls.hpp"
 
 namespace bw {
 namespace {
@@ -82,6 +83,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   }
   std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
 
+  prepare_tls(job.secret);
   Fd theirs;
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());

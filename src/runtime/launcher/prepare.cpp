@@ -80,10 +80,12 @@ void check_limits(const JobFile& file) {
     throw BadInput(fmt::format("this job needs {} {}, but the limit is {}; raise it, or use fewer",
                                need, what, limit.rlim_max));
   };
-  constexpr rlim_t threads_per_node = 8;
+  constexpr rlim_t threads_per_node = 9;
+  constexpr rlim_t threads_per_worker = 3;
   check(RLIMIT_NOFILE, 64 + file.processes + 2 * file.machines, "open files (ulimit -n)");
   check(RLIMIT_NPROC,
-        2 * workers_on_host(file) + threads_per_node * (file.node ? 1 : file.machines),
+        threads_per_worker * workers_on_host(file) +
+            threads_per_node * (file.node ? 1 : file.machines),
         "processes and threads (ulimit -u)");
 }
 

@@ -7,10 +7,10 @@
 #include <csignal>
 
 #include "protocol/node.hpp"
+#include "runtime/machine/blob_checker.hpp"
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/workers.hpp"
-#include "runtime/net/dialer.hpp"
-#include "runtime/net/listener.hpp"
+#include "transport/tcp/tcp_transport.hpp"
 
 namespace bw {
 namespace {
@@ -45,8 +45,8 @@ class NodeProcess final : public NodeHost {
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
         ledger_(open_ledger(job.ledger, post())),
-        listener_(io_, job.secret, node_name(self_.address), std::move(listening),
-                  [this](const Bytes& body) { node_.on_message(from_bytes<NodeMessage>(body)); }),
+        transport_(io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
+                   [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); }),
         workers_(io_, job, machine, gauge_[0],
                  {[this](std::uint16_t slot, FromWorker message) {
                     node_.on_worker_message(slot, std::move(message));
@@ -91,12 +91,12 @@ class NodeProcess final : public NodeHost {
       });
       return;
     }
-    std::shared_ptr<Dialer>& dialer = dialers_[{node, lane}];
-    if (!dialer) dialer = dial(node, lane);
-    Frame frame = make_frame(job_.secret.job(), message);
-    if (dialer->queued_bytes() > most_queued_bytes(lane, frame.bytes())) return;
+    std::unique_ptr<Connection>& connection = connections_[{node, lane}];
+    if (!connection) connection = connect(node, lane);
+    Frame frame = make_frame(message);
+    if (connection->queued_bytes() > most_queued_bytes(lane, frame.bytes())) return;
     const bool is_one_of_many = std::holds_alternative<BlobGiven>(message);
-    dialer->send(std::move(frame), is_one_of_many ? Haste::batched : Haste::at_once);
+    connection->send(std::move(frame), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
  private:
@@ -104,18 +104,25 @@ class NodeProcess final : public NodeHost {
     return [this](std::function<void()> completion) { asio::post(io_, std::move(completion)); };
   }
 
-  // Gives up early: a fresh connection finds a healed network sooner than TCP's backoff would.
-  // Control messages are repeated anyway, but whoever asked for a blob that is lost waits long.
-  std::shared_ptr<Dialer> dial(const Address& node, Lane lane) {
-    const Dialer::Target target{.endpoint = tcp_endpoint(node.host, node.port),
-                                .name = node_name(node),
-                                .stream = self_.boot.value + static_cast<std::uint64_t>(lane),
-                                .connect_patience = 1250ms,
-                                .patience = lane == Lane::control ? 1500ms : 3000ms,
-                                .probed_while_idle = lane == Lane::bulk};
-    return Dialer::dial(io_, job_.secret, gauge_[0], target, [this, node, lane](std::string_view) {
-      dialers_.erase({node, lane});
+  std::unique_ptr<Connection> connect(const Address& node, Lane lane) {
+    const Destination to{node_name(node), node.host, node.port,
+                         lane == Lane::control ? Traffic::control : Traffic::bulk};
+    return transport_.connect(to, [this, node, lane](std::string_view) {
+      connections_.erase({node, lane});
       node_.on_broken(node, lane);
+    });
+  }
+
+  // A blob that does not match its hash counts as one that the sender does not have.
+  void receive(NodeMessage message) {
+    const auto* given = std::get_if<BlobGiven>(&message);
+    if (given == nullptr || !given->blob) return node_.on_message(std::move(message));
+    check_blob(io_, *given->blob, given->hash, [this, checked = *given](bool matches) mutable {
+      if (!matches) {
+        note("blob-damaged", "a replica from another machine did not match its hash");
+        checked.blob.reset();
+      }
+      node_.on_message(std::move(checked));
     });
   }
 
@@ -168,8 +175,8 @@ class NodeProcess final : public NodeHost {
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;
   std::unique_ptr<Ledger> ledger_;
-  Listener listener_;
-  std::map<std::pair<Address, Lane>, std::shared_ptr<Dialer>> dialers_;
+  TcpTransport transport_;
+  std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;
   Workers workers_;
   std::optional<Clock::time_point> leave_at_;
   Node node_;

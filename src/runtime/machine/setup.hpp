@@ -6,9 +6,9 @@
 
 #include "protocol/settings.hpp"
 #include "runtime/machine/meter.hpp"
-#include "runtime/net/secret.hpp"
 #include "runtime/system.hpp"
 #include "storage/storage.hpp"
+#include "transport/secret.hpp"
 
 namespace bw {
 

@@ -13,8 +13,8 @@
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
 #include "runtime/memory.hpp"
-#include "runtime/net/dialer.hpp"
-#include "runtime/net/listener.hpp"
+#include "transport/local/unix_transport.hpp"
+#include "transport/tcp/tcp_transport.hpp"
 
 namespace bw {
 namespace {
@@ -35,15 +35,15 @@ class WorkerProcess final : public WorkerHost {
       : job_(job),
         life_(life),
         vitals_(vitals),
-        gauge_(gauge),
         tripwires_(job.tripwires),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
                   [] { return half_of_memory_is_free(); }),
         meter_(*machine.meters, machine.marks[slot]),
-        node_(std::make_shared<Channel>(io_, job.secret.job())),
-        remote_(io_, job.secret, worker_name(life, slot), std::move(sockets.remote), from_peer()),
-        local_(io_, job.secret, worker_name(life, slot), std::move(sockets.local), from_peer()),
+        node_(std::make_shared<Channel>(io_)),
+        remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
+                from_peer()),
+        local_(io_, std::move(sockets.local), from_peer()),
         worker_(job.plan, job.settings, life, slot, *this) {
     node_->open(adopt(io_, std::move(sockets.node)),
                 {[this](const Bytes& body) { worker_.on_node_message(from_bytes<ToWorker>(body)); },
@@ -72,25 +72,22 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override {
-    std::shared_ptr<Dialer>& dialer = dialers_[{machine.crew.life, slot}];
-    if (!dialer) dialer = dial(machine, slot);
-    if (machine.crew.life != life_) dialer->throttle(throttled_);
-    dialer->send(make_frame(job_.secret.job(), message));
+    std::unique_ptr<Connection>& connection = connections_[{machine.crew.life, slot}];
+    if (!connection) connection = connect(machine, slot);
+    connection->throttle(throttled_);
+    connection->send(make_frame(message), Haste::at_once);
   }
 
   void throttle(bool on) override { throttled_ = on; }
 
   void hang_up(Life life) override {
-    auto peer = dialers_.lower_bound({life, 0});
-    for (; peer != dialers_.end() && peer->first.first == life; peer = dialers_.erase(peer)) {
-      peer->second->close();
-    }
+    connections_.erase(connections_.lower_bound({life, 0}),
+                       connections_.upper_bound({life, UINT16_MAX}));
   }
 
   void tell_node(FromWorker message) override {
     const bool is_one_of_many = std::holds_alternative<Saved>(message);
-    node_->send(make_frame(job_.secret.job(), message),
-                is_one_of_many ? Haste::batched : Haste::at_once);
+    node_->send(make_frame(message), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
   void enter_callback(BlockId block, Round round) override {
@@ -128,36 +125,33 @@ class WorkerProcess final : public WorkerHost {
     return [this](const Bytes& body) { worker_.on_peer_message(from_bytes<PeerMessage>(body)); };
   }
 
-  std::shared_ptr<Dialer> dial(const Member& machine, std::uint16_t slot) {
+  std::unique_ptr<Connection> connect(const Member& machine, std::uint16_t slot) {
     const Life life = machine.crew.life;
-    const std::string name = worker_name(life, slot);
-    const Endpoint endpoint =
-        life == life_ ? local_endpoint(name)
-                      : tcp_endpoint(machine.node.address.host, machine.crew.ports.at(slot));
-    return Dialer::dial(io_, job_.secret, gauge_, {endpoint, name, stream_},
-                        [this, life, slot, peer = machine.node.name](std::string_view why) {
-                          note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
-                          dialers_.erase({life, slot});
-                          worker_.on_broken(life);
-                        });
+    const Destination to{worker_name(life, slot), machine.node.address.host,
+                         machine.crew.ports.at(slot)};
+    Transport& transport = life == life_ ? static_cast<Transport&>(local_) : remote_;
+    return transport.connect(
+        to, [this, life, slot, peer = machine.node.name](std::string_view why) {
+          note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
+          connections_.erase({life, slot});
+          worker_.on_broken(life);
+        });
   }
 
   Heap heap_;
   const JobSetup& job_;
   Life life_;
   Vitals& vitals_;
-  CrowdingGauge& gauge_;
   std::span<const Tripwire> tripwires_;
   EventLog log_;
   LogPool log_pool_;
   Meter meter_;
   Clock::duration earned_spin_{};
-  std::uint64_t stream_ = random_number();
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
-  Listener remote_;
-  Listener local_;
-  std::map<std::pair<Life, std::uint16_t>, std::shared_ptr<Dialer>> dialers_;
+  TcpTransport remote_;
+  UnixTransport local_;
+  std::map<std::pair<Life, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
   Worker worker_;
 };

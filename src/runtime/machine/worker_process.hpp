@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/machine/setup.hpp"
-#include "runtime/net/crowding_gauge.hpp"
+#include "transport/crowding_gauge.hpp"
 
 namespace bw {
 

@@ -44,7 +44,7 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
   });
   machine_.pids[1 + slot] = pid;
 
-  const auto channel = std::make_shared<Channel>(io_, job_.secret.job());
+  const auto channel = std::make_shared<Channel>(io_);
   processes_.push_back({pid, channel});
   channel->open(adopt(io_, std::move(ours)), {[this, slot](const Bytes& body) {
                                                 handlers_.on_message(slot,
@@ -61,7 +61,7 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
 
 void Workers::tell(std::uint16_t slot, const ToWorker& message) {
   if (slot >= processes_.size() || processes_[slot].hung_up) return;
-  processes_[slot].channel->send(make_frame(job_.secret.job(), message));
+  processes_[slot].channel->send(make_frame(message));
 }
 
 void Workers::kill_all() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/machine/worker_process.hpp"
-#include "runtime/net/channel.hpp"
+#include "transport/channel.hpp"
 
 namespace bw {
 

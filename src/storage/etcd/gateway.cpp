@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/fork_guard.hpp"
 #include "core/require.hpp"
 
 namespace bw::storage {
@@ -39,6 +40,7 @@ void explain_bad_certificate(const std::string& url, const char* why) {
 
 struct Gateway::Curl {
   explicit Curl(const LedgerPlace& place) {
+    const ForkGuard guard;
     static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
     multi = curl_multi_init();
     easy = curl_easy_init();
@@ -70,6 +72,7 @@ struct Gateway::Curl {
   }
   Curl(const Curl&) = delete;
   ~Curl() {
+    const ForkGuard guard;
     curl_easy_cleanup(easy);
     curl_multi_cleanup(multi);
     curl_slist_free_all(headers);
@@ -79,13 +82,17 @@ struct Gateway::Curl {
     reply.clear();
     curl_multi_add_handle(multi, easy);
     int running = 0;
-    while (curl_multi_perform(multi, &running) == CURLM_OK && running > 0 && !abandoned &&
-           Clock::now() < deadline) {
+    const auto advance = [&] {
+      const ForkGuard guard;
+      return curl_multi_perform(multi, &running);
+    };
+    while (advance() == CURLM_OK && running > 0 && !abandoned && Clock::now() < deadline) {
       constexpr int poll_ms = 20;
       curl_multi_poll(multi, nullptr, 0, poll_ms, nullptr);
     }
     const CURLMsg* finished = curl_multi_info_read(multi, &running);
     const CURLcode result = finished != nullptr ? finished->data.result : CURLE_OPERATION_TIMEDOUT;
+    const ForkGuard guard;
     curl_multi_remove_handle(multi, easy);
     return result;
   }

@@ -2,10 +2,12 @@
 
 #include <deque>
 
-#include "runtime/net/crowding_gauge.hpp"
-#include "runtime/net/sockets.hpp"
+#include "transport/crowding_gauge.hpp"
+#include "transport/sockets.hpp"
 
 namespace bw {
+
+using namespace std::chrono_literals;
 
 // Tells a cut from a busy peer and from a crowded link, by what the kernel knows of one connection.
 // A peer that is busy or stopped still acknowledges, if only to say that it has no room. A crowded
@@ -15,14 +17,14 @@ namespace bw {
 // It counts looks rather than time, so that a pause of our own proves nothing about the peer.
 class PathWatch {
  public:
-  static constexpr Clock::duration look_interval = 250ms;
+  static constexpr Duration look_interval = 250ms;
 
   enum class Path : std::uint8_t { idle, busy, cut };
 
   PathWatch(Endpoint peer, CrowdingGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
 
   // `patience` is for packets that go unanswered on a network that is not crowded.
-  Path look(Socket& socket, Clock::duration patience);
+  Path look(Socket& socket, Duration patience);
 
   // The peer has been heard.
   void forgive();
@@ -31,17 +33,17 @@ class PathWatch {
   // A new connection, made only to see whether the peer's kernel answers.
   struct Knock {
     Fd socket;
-    Clock::duration made_after;  // this long without an answer
+    Duration made_after;  // this long without an answer
   };
 
-  void knock(Clock::duration patience);
+  void knock(Duration patience);
   void hear_knocks();
 
   Endpoint peer_;
   CrowdingGauge& gauge_;
-  Clock::duration in_flight_{};   // for how long there have been packets on their way
-  Clock::duration unanswered_{};  // and none acknowledged
-  Clock::duration starved_{};     // how much of that the peer is known to have been reachable
+  Duration in_flight_{};   // for how long there have been packets on their way
+  Duration unanswered_{};  // and none acknowledged
+  Duration starved_{};     // how much of that the peer is known to have been reachable
   std::deque<Knock> knocks_;
 };
 

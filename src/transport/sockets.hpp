@@ -2,11 +2,14 @@
 
 #include <asio/generic/stream_protocol.hpp>
 #include <asio/io_context.hpp>
+#include <chrono>
 #include <string>
 
-#include "runtime/system.hpp"
+#include "storage/file.hpp"
 
 namespace bw {
+
+using storage::Fd;
 
 // TCP between machines, and Unix sockets inside one.
 using Socket = asio::generic::stream_protocol::socket;
@@ -45,6 +48,6 @@ void set_throttle(Socket& socket, bool on);
 
 // Has the kernel probe an idle peer after this long, and end the connection after a few go
 // unanswered. A stopped peer's kernel still answers. 0 turns it off.
-void keep_alive(Socket& socket, std::chrono::seconds interval);
+void keep_alive(int socket, std::chrono::seconds interval);
 
 }  // namespace bw

@@ -1,4 +1,4 @@
-#include "runtime/net/path_watch.hpp"
+#include "transport/tcp/path_watch.hpp"
 
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
@@ -11,7 +11,7 @@ constexpr int knocks_for_each_patience = 12;
 constexpr int least_backlog_bytes = 32 << 10;
 
 // Knocks that are answered only after a longer gap show a cut that has healed, and no crowding.
-constexpr Clock::duration longest_gap_between_answers = 750ms;
+constexpr Duration longest_gap_between_answers = 750ms;
 
 std::optional<tcp_info> tcp_info_of(int socket) {
   tcp_info info{};
@@ -30,13 +30,13 @@ bool is_unanswered(const tcp_info& info) {
 
 }  // namespace
 
-PathWatch::Path PathWatch::look(Socket& socket, Clock::duration patience) {
+PathWatch::Path PathWatch::look(Socket& socket, Duration patience) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
   if (!info) return Path::idle;  // a Unix socket cannot be cut
 
   // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
-  in_flight_ = info->tcpi_unacked > 0 ? in_flight_ + look_interval : Clock::duration();
-  gauge_.measure(std::min<Clock::duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
+  in_flight_ = info->tcpi_unacked > 0 ? in_flight_ + look_interval : Duration();
+  gauge_.measure(std::min<Duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
 
   if (is_unanswered(*info)) {
     unanswered_ += look_interval;
@@ -59,7 +59,7 @@ void PathWatch::forgive() {
 }
 
 // At every look while knocks are answered. Those that are not are spaced out, and only a few kept.
-void PathWatch::knock(Clock::duration patience) {
+void PathWatch::knock(Duration patience) {
   const bool is_due = knocks_.empty() || unanswered_ - knocks_.back().made_after >=
                                              patience / knocks_for_each_patience;
   if (!is_due) return;
@@ -73,7 +73,7 @@ void PathWatch::knock(Clock::duration patience) {
 }
 
 void PathWatch::hear_knocks() {
-  const Clock::duration longest_gap = gauge_.worst().stretched(longest_gap_between_answers);
+  const Duration longest_gap = gauge_.worst().stretched(longest_gap_between_answers);
   std::erase_if(knocks_, [&](const Knock& knock) {
     const std::optional<tcp_info> info = tcp_info_of(knock.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;

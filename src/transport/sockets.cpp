@@ -1,4 +1,4 @@
-#include "runtime/net/sockets.hpp"
+#include "transport/sockets.hpp"
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
@@ -6,6 +6,8 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/local/stream_protocol.hpp>
 #include <blockwork/errors.hpp>
+
+#include "core/system_error.hpp"
 
 namespace bw {
 namespace {
@@ -100,14 +102,14 @@ void set_throttle(Socket& socket, bool on) {
   if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);  // the kernel sizes it again
 }
 
-void keep_alive(Socket& socket, std::chrono::seconds interval) {
+void keep_alive(int socket, std::chrono::seconds interval) {
   const int seconds = static_cast<int>(interval.count());
   if (seconds > 0) {
-    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, seconds);
-    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPINTVL, seconds);
-    set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPCNT, 8);
+    set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, seconds);
+    set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, seconds);
+    set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 8);
   }
-  set_option(socket.native_handle(), SOL_SOCKET, SO_KEEPALIVE, seconds > 0 ? 1 : 0);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, seconds > 0 ? 1 : 0);
 }
 
 }  // namespace bw

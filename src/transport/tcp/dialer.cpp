@@ -1,30 +1,34 @@
-#include "runtime/net/dialer.hpp"
+#include "transport/tcp/dialer.hpp"
 
 #include <asio/ip/tcp.hpp>
-#include <asio/read.hpp>
+
+#include "transport/tcp/handshake.hpp"
 
 namespace bw {
 namespace {
 
-constexpr Clock::duration longest_redial_delay = 500ms;
+constexpr Duration longest_redial_delay = 500ms;
 
 }  // namespace
 
 std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
-                                     CrowdingGauge& gauge, Target target, OnBroken on_broken) {
-  auto dialer =
-      std::make_shared<Dialer>(io, secret, gauge, std::move(target), std::move(on_broken));
+                                     CrowdingGauge& gauge, Target target, NextCaller next_caller,
+                                     Transport::OnBroken on_broken) {
+  auto dialer = std::make_shared<Dialer>(io, secret, gauge, std::move(target),
+                                         std::move(next_caller), std::move(on_broken));
   dialer->connect();
   return dialer;
 }
 
 Dialer::Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, Target target,
-               OnBroken on_broken)
+               NextCaller next_caller, Transport::OnBroken on_broken)
     : secret_(secret),
+      gauge_(gauge),
       target_(std::move(target)),
+      next_caller_(std::move(next_caller)),
       on_broken_(std::move(on_broken)),
       socket_(io),
-      channel_(std::make_shared<Channel>(io, secret.job())),
+      channel_(std::make_shared<Channel>(io)),
       redial_timer_(io),
       watch_timer_(io),
       path_(target_.endpoint, gauge) {}
@@ -67,51 +71,42 @@ void Dialer::connect() {
 
 void Dialer::on_connected(const asio::error_code& error) {
   if (error) return give_up(error.message());
-  stage_ = Stage::greeting;
+  // TCP connects a socket to itself if it happens to draw the port of a dead listener.
+  if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
+  stage_ = Stage::handshake;
+  handshake_waited_ = {};
   path_.forgive();
-  if (target_.endpoint.protocol().family() == AF_UNIX) {
-    widen_send_buffer(socket_.native_handle());
-  } else {
-    // TCP connects a socket to itself if it happens to draw the port of a dead listener.
-    if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
-    asio::error_code ignored;
-    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-    keep_alive(socket_, 1s);  // or a cut would not show while we only wait
-  }
-  receive(asio::buffer(challenge_), &Dialer::on_challenge);
+  asio::error_code ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  keep_alive(socket_.native_handle(), 1s);  // or a cut would not show while we only wait
+  tls_ = TlsSession::for_dialer(secret_, next_caller_(), target_.name);
+  shake_hands();
 }
 
-void Dialer::receive(asio::mutable_buffer into, void (Dialer::*next)()) {
-  asio::async_read(socket_, into,
-                   [self = shared_from_this(), next](const auto& error, std::size_t) {
-                     if (self->stage_ == Stage::closed) return;
-                     error ? self->redial() : (*self.*next)();
-                   });
+void Dialer::shake_hands() {
+  const bool is_connected = continue_handshake(socket_, *tls_);
+  if (tls_->stage() == TlsSession::Stage::failed) return give_up("someone else answered");
+  if (!is_connected) return redial();
+  if (tls_->stage() == TlsSession::Stage::open) return on_open();
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const asio::error_code& error) {
+    if (!error && self->stage_ == Stage::handshake) self->shake_hands();
+  });
 }
 
-void Dialer::on_challenge() {
-  hello_ = {.stream = target_.stream, .nonce = random_nonce()};
-  hello_.proof = secret_.prove(Role::dialer, target_.name, challenge_, hello_);
-  asio::error_code error;
-  if (socket_.send(asio::buffer(&hello_, sizeof hello_), 0, error) < sizeof hello_) return redial();
-  receive(asio::buffer(proof_), &Dialer::on_proof);
-}
-
-void Dialer::on_proof() {
-  if (!same_proof(proof_, secret_.prove(Role::listener, target_.name, challenge_, hello_))) {
-    return give_up("someone else answered");
-  }
+void Dialer::on_open() {
   stage_ = Stage::open;
-  if (!target_.probed_while_idle) keep_alive(socket_, 0s);
+  if (!target_.probed_while_idle) keep_alive(socket_.native_handle(), 0s);
   if (throttled_) set_throttle(socket_, true);
-  channel_->open(std::move(socket_), {.on_end = [weak = weak_from_this()](std::string_view why) {
-                   if (const auto self = weak.lock()) self->give_up(why);
-                 }});
+  const auto on_end = [weak = weak_from_this()](std::string_view why) {
+    if (const auto self = weak.lock()) self->give_up(why);
+  };
+  channel_->open(std::move(socket_), {.on_end = on_end}, std::exchange(tls_, std::nullopt));
 }
 
-// A listener drops a greeting that takes long, as ours does when a callback holds us up. No frame
-// has been written, so none is lost. If the listener has died instead, the next try is refused.
+// A listener that strangers crowd drops handshakes. No frame has been written, so none is lost. If
+// the listener has died instead, the next try is refused.
 void Dialer::redial() {
+  stage_ = Stage::waiting_to_redial;
   asio::error_code ignored;
   socket_.close(ignored);
   redial_timer_.expires_after(redial_delay_);
@@ -136,6 +131,14 @@ void Dialer::look() {
       path_.look(open ? channel_->socket() : socket_,
                  stage_ == Stage::connecting ? target_.connect_patience : target_.patience);
   if (path == PathWatch::Path::cut) return give_up("no answer");
+  // A stranger who has taken a dead listener's port must not hold us once the listener is back.
+  if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {
+    handshake_waited_ += PathWatch::look_interval;
+    if (handshake_waited_ >= gauge_.worst().stretched(handshake_timeout_)) {
+      handshake_timeout_ = std::min(2 * handshake_timeout_, pace::max_handshake_timeout);
+      redial();
+    }
+  }
   // What is still queued here will be written with no further call of `send`.
   if (!open || path != PathWatch::Path::idle || queued_bytes() > 0) watch();
 }

@@ -1,4 +1,4 @@
-#include "runtime/net/crowding_gauge.hpp"
+#include "transport/crowding_gauge.hpp"
 
 namespace bw {
 

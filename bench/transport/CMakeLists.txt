@@ -1,0 +1,2 @@
+add_executable(tls_bench tls_bench.cpp)
+target_link_libraries(tls_bench PRIVATE blockwork_transport)

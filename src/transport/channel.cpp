@@ -1,0 +1,155 @@
+#include "transport/channel.hpp"
+
+#include <asio/post.hpp>
+#include <climits>
+
+namespace bw {
+namespace {
+
+constexpr std::uint64_t most_batched_bytes = 64 << 10;
+
+// Bytes are encrypted and decrypted this many at a time, while they are in the processor's cache.
+constexpr std::size_t chunk_bytes = 112 << 10;
+
+// Shared by all of a thread's channels, so that an idle one holds no buffer.
+std::span<std::byte> read_buffer() {
+  thread_local std::vector<std::byte> buffer(chunk_bytes);
+  return buffer;
+}
+
+bool should_try_again(int error) {
+  return error == EAGAIN || error == EINTR || error == ENOBUFS || error == ENOMEM;
+}
+
+// Straight to sendmsg: Asio gathers only 64 pieces at a time, and would complete through its queue.
+ssize_t send_pieces(Socket& socket, std::span<iovec> pieces) {
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  return sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+void Channel::open(Socket socket, Handlers handlers, std::optional<TlsSession> tls) {
+  socket_ = std::move(socket);
+  handlers_ = std::move(handlers);
+  tls_ = std::move(tls);
+  read_when_ready();  // reading is also how a sender hears of the end at once
+  write();
+}
+
+void Channel::close() {
+  asio::error_code ignored;
+  socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+  socket_.close(ignored);
+  writable_ = false;
+  queue_ = {};
+  records_ = {};
+}
+
+void Channel::end(std::string_view why) {
+  if (!socket_.is_open()) return;
+  close();
+  handlers_.on_end(why);
+}
+
+void Channel::read_when_ready() {
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const asio::error_code&) {
+    if (self->socket_.is_open()) self->read();
+  });
+}
+
+void Channel::read() {
+  try {
+    for (std::size_t total = 0; total < turn_bytes && socket_.is_open();) {
+      const ssize_t count = read_once();
+      if (count == 0) return end("End of file");
+      if (count < 0 && !should_try_again(errno)) return end(std::strerror(errno));
+      if (std::cmp_less(count, chunk_bytes)) break;
+      total += count;
+    }
+  } catch (const Malformed& damage) {
+    return end(damage.what());
+  }
+  if (socket_.is_open()) read_when_ready();
+}
+
+// Returns what recvmsg does. Without TLS, the rest of a large body lands straight in its place.
+ssize_t Channel::read_once() {
+  const std::span<std::byte> body = tls_ ? std::span<std::byte>() : parser_.rest_of_body();
+  const std::span<std::byte> buffer = read_buffer();
+  std::array<iovec, 2> places = {{{body.data(), body.size()}, {buffer.data(), buffer.size()}}};
+  msghdr message{.msg_iov = places.data(), .msg_iovlen = places.size()};
+  const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  if (count <= 0) return count;
+  if (!handlers_.on_body) throw Malformed("the receiver spoke");
+
+  const FrameParser::OnBody deliver = [this](const Bytes& whole) {
+    if (socket_.is_open()) handlers_.on_body(whole);
+  };
+  if (tls_) {
+    tls_->decrypt(buffer.first(count), parser_, deliver);
+  } else {
+    const std::size_t in_place = std::min<std::size_t>(count, body.size());
+    parser_.filled(in_place, deliver);
+    parser_.feed(buffer.first(count - in_place), deliver);
+  }
+  return count;
+}
+
+void Channel::send(Frame frame, Haste haste) {
+  queue_.push(std::move(frame));
+  if (!writable_) return;
+  if (haste == Haste::at_once || queued_bytes() >= most_batched_bytes) return write();
+  if (std::exchange(batching_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    self->batching_ = false;
+    if (self->writable_) self->write();
+  });
+}
+
+void Channel::write_when_ready() {
+  writable_ = false;
+  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](const asio::error_code&) {
+    if (self->socket_.is_open()) self->write();
+  });
+}
+
+void Channel::write() {
+  writable_ = true;
+  for (std::size_t total = 0; queued_bytes() > 0;) {
+    if (total >= turn_bytes) return write_when_ready();
+    const ssize_t written = tls_ ? write_records() : write_pieces();
+    if (written >= 0) {
+      total += written;
+      continue;
+    }
+    if (should_try_again(errno)) return write_when_ready();
+    writable_ = false;
+    asio::post(socket_.get_executor(),
+               [self = shared_from_this(), error = errno] { self->end(std::strerror(error)); });
+    return;
+  }
+}
+
+ssize_t Channel::write_pieces() {
+  std::array<iovec, IOV_MAX> pieces;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const std::size_t count = std::min(queue_.pieces().size(), pieces.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    pieces[i] = {queue_.pieces()[i].data(), queue_.pieces()[i].size()};
+  }
+  const ssize_t written = send_pieces(socket_, {pieces.data(), count});
+  if (written > 0) queue_.drop(written);
+  return written;
+}
+
+ssize_t Channel::write_records() {
+  if (records_.empty()) records_ = tls_->encrypt(queue_, chunk_bytes);
+  iovec whole{records_.data(), records_.size()};
+  const ssize_t written = send_pieces(socket_, {&whole, 1});
+  if (written <= 0) return written;
+  const std::size_t left = records_.size() - written;
+  records_ = left == 0 ? Bytes() : records_.slice(written, left);
+  return written;
+}
+
+}  // namespace bw

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transport/frame.hpp"
+#include "transport/sockets.hpp"
+#include "transport/tls.hpp"
+
+namespace bw {
+
+// Frames over one stream socket. Frames that are sent before it is opened wait for that.
+// Handlers run only from the io_context, and never after close().
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  struct Handlers {
+    FrameParser::OnBody on_body;  // may throw Malformed, which ends the stream; null to only send
+    std::function<void(std::string_view why)> on_end;
+  };
+
+  // The most that is read or written before timers and other sockets get their turn. So a frame of
+  // gigabytes does not cost a node its heartbeats.
+  static constexpr std::size_t turn_bytes = 4 << 20;
+
+  explicit Channel(asio::io_context& io) : socket_(io) {}
+
+  // A socket that leaves the machine needs a session that is open, and then carries frames one way.
+  void open(Socket socket, Handlers handlers, std::optional<TlsSession> tls = std::nullopt);
+  void close();  // drops whatever is queued, here and in the kernel
+
+  void send(Frame frame, Haste haste = Haste::at_once);
+  std::uint64_t queued_bytes() const { return queue_.bytes() + records_.size(); }
+  Socket& socket() { return socket_; }
+
+ private:
+  void read_when_ready();
+  void read();
+  ssize_t read_once();
+  void write_when_ready();
+  void write();
+  ssize_t write_pieces();
+  ssize_t write_records();
+  void end(std::string_view why);
+
+  Socket socket_;
+  Handlers handlers_;
+  std::optional<TlsSession> tls_;
+  FrameParser parser_;
+  FrameQueue queue_;
+  Bytes records_;  // encrypted, but not yet written
+  bool writable_ = false;
+  bool batching_ = false;
+};
+
+}  // namespace bw

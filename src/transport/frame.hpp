@@ -1,0 +1,85 @@
+#pragma once
+
+// How a message crosses a stream: its length, then its serialized form. There is no checksum, since
+// TLS authenticates every byte between machines. No I/O here.
+
+#include <blockwork/serialize.hpp>
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+namespace bw {
+
+using FrameLength = std::uint64_t;
+
+// A frame's bytes, in pieces: large Bytes inside the message are referred to, not copied.
+class Frame {
+ public:
+  // `written` has room for the length, followed by a Writer's output.
+  Frame(const Bytes& written, Writer::Splices splices);
+
+  std::uint64_t bytes() const { return bytes_; }
+  std::vector<Bytes> take_pieces() && { return std::move(pieces_); }
+
+ private:
+  std::vector<Bytes> pieces_;
+  std::uint64_t bytes_;
+};
+
+Frame make_frame(const auto& message) {
+  Writer::Splices splices;
+  Writer measure(nullptr, &splices);
+  measure(message);
+  const Bytes written(sizeof(FrameLength) + measure.size());
+  Writer(written.data() + sizeof(FrameLength), &splices)(message);
+  return {written, std::move(splices)};
+}
+
+// A batched frame waits for the io_context's next turn, so that many share one system call.
+enum class Haste : std::uint8_t { at_once, batched };
+
+// Frames that wait to be written, as one stream of bytes.
+class FrameQueue {
+ public:
+  void push(Frame frame);
+
+  bool empty() const { return bytes_ == 0; }
+  std::uint64_t bytes() const { return bytes_; }
+  const std::deque<Bytes>& pieces() const { return pieces_; }
+
+  // Both take bytes from the front, which must be there.
+  void drop(std::size_t count);
+  void move_to(std::span<std::byte> out);
+
+ private:
+  std::deque<Bytes> pieces_;  // none is empty
+  std::uint64_t bytes_ = 0;
+};
+
+// Cuts a stream into the bodies of its frames, each in a buffer of its own.
+class FrameParser {
+ public:
+  using OnBody = std::function<void(const Bytes&)>;
+
+  // A longer body is refused. By default the limit is the machine's memory.
+  FrameParser();
+  explicit FrameParser(std::uint64_t max_body_bytes) : max_body_bytes_(max_body_bytes) {}
+
+  // Takes the next bytes of the stream. Throws Malformed, after which the stream is useless.
+  void feed(std::span<const std::byte> bytes, const OnBody& on_body);
+
+  // What is still missing of the body that has begun, if one has. To spare a large body a copy, put
+  // the next bytes of the stream there, and say how many they were.
+  std::span<std::byte> rest_of_body() { return {body_.data() + filled_, body_.size() - filled_}; }
+  void filled(std::size_t count, const OnBody& on_body);
+
+ private:
+  std::uint64_t max_body_bytes_;
+  std::array<std::byte, sizeof(FrameLength)> length_{};
+  std::size_t length_filled_ = 0;  // all of it while a body is being filled
+  Bytes body_;
+  std::size_t filled_ = 0;
+};
+
+}  // namespace bw

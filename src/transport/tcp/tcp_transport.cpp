@@ -1,0 +1,64 @@
+#include "transport/tcp/tcp_transport.hpp"
+
+#include "transport/tcp/dialer.hpp"
+
+namespace bw {
+namespace {
+
+// Nodes give up early: a fresh connection finds a healed network sooner than TCP's backoff would.
+// Control messages are repeated anyway, but whoever asked for a blob that is lost waits long.
+Dialer::Target target_for(const Destination& to) {
+  const bool joins_workers = to.traffic == Traffic::rounds;
+  return {
+      .endpoint = tcp_endpoint(to.host, to.port),
+      .name = to.name,
+      .connect_patience = joins_workers ? pace::worker_connect_timeout : pace::node_connect_timeout,
+      .patience = to.traffic == Traffic::control ? pace::silence : pace::unacknowledged_timeout,
+      .probed_while_idle = to.traffic == Traffic::bulk};
+}
+
+// A dialer lives on until its handlers have run, so it cannot be the connection itself.
+class TcpConnection final : public Connection {
+ public:
+  explicit TcpConnection(std::shared_ptr<Dialer> dialer) : dialer_(std::move(dialer)) {}
+  ~TcpConnection() override { dialer_->close(); }
+
+  void send(Frame frame, Haste haste) override { dialer_->send(std::move(frame), haste); }
+  std::uint64_t queued_bytes() const override { return dialer_->queued_bytes(); }
+  void throttle(bool on) override { dialer_->throttle(on); }
+
+ private:
+  std::shared_ptr<Dialer> dialer_;
+};
+
+}  // namespace
+
+TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge,
+                           std::string name, Fd listening, FrameParser::OnBody on_body)
+    : io_(io),
+      secret_(secret),
+      gauge_(gauge),
+      name_(std::move(name)),
+      on_body_(std::move(on_body)),
+      acceptor_(io, secret, name_, std::move(listening), [this](Socket socket, TlsSession tls) {
+        on_open(std::move(socket), std::move(tls));
+      }) {}
+
+std::unique_ptr<Connection> TcpTransport::connect(const Destination& to, OnBroken on_broken) {
+  const std::uint64_t stream = first_stream_ + static_cast<std::uint64_t>(to.traffic);
+  const auto next_caller = [this, stream] { return Caller{name_, stream, ++attempts_}; };
+  return std::make_unique<TcpConnection>(
+      Dialer::dial(io_, secret_, gauge_, target_for(to), next_caller, std::move(on_broken)));
+}
+
+void TcpTransport::on_open(Socket socket, TlsSession tls) {
+  const Caller caller = tls.caller();
+  Incoming& incoming = incoming_[caller.stream];
+  if (caller.attempt < incoming.attempt) return;    // its dialer gave it up while it was on its way
+  if (incoming.channel) incoming.channel->close();  // or its last frames could follow newer ones
+  incoming = {caller.attempt, std::make_shared<Channel>(io_)};
+  const auto on_end = [this, stream = caller.stream](std::string_view) { incoming_.erase(stream); };
+  incoming.channel->open(std::move(socket), {on_body_, on_end}, std::move(tls));
+}
+
+}  // namespace bw

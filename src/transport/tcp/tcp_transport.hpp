@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "transport/channel.hpp"
+#include "transport/crowding_gauge.hpp"
+#include "transport/tcp/acceptor.hpp"
+#include "transport/transport.hpp"
+
+namespace bw {
+
+// Between machines: one TCP connection for each direction, under TLS. Frames come only from
+// processes that know the job's secret. It lives for as long as its io_context runs.
+class TcpTransport final : public Transport {
+ public:
+  // `name` is what the other processes know this one by.
+  TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, std::string name,
+               Fd listening, FrameParser::OnBody on_body);
+
+  std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
+
+ private:
+  struct Incoming {
+    std::uint64_t attempt = 0;
+    std::shared_ptr<Channel> channel;
+  };
+
+  void on_open(Socket socket, TlsSession tls);
+
+  asio::io_context& io_;
+  const Secret& secret_;
+  CrowdingGauge& gauge_;
+  std::string name_;
+  FrameParser::OnBody on_body_;
+  std::uint64_t first_stream_ = random_number();  // we have one stream for each kind of Traffic
+  std::uint64_t attempts_ = 0;
+  std::map<std::uint64_t, Incoming> incoming_;  // by stream
+  Acceptor acceptor_;
+};
+
+}  // namespace bw
