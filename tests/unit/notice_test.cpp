@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/net/sockets.hpp"
+#include "runtime/system.hpp"
+#include "transport/sockets.hpp"
 
 namespace bw {
 namespace {
