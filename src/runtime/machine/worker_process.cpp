@@ -43,7 +43,7 @@ class WorkerProcess final : public WorkerHost {
         node_(std::make_shared<Channel>(io_)),
         remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
                 from_peer()),
-        local_(io_, std::move(sockets.local), from_peer()),
+        local_(io_, job.secret, std::move(sockets.local), from_peer()),
         worker_(job.plan, job.settings, life, slot, *this) {
     node_->open(adopt(io_, std::move(sockets.node)),
                 {[this](const Bytes& body) { worker_.on_node_message(from_bytes<ToWorker>(body)); },

@@ -22,7 +22,7 @@ struct WorkerSockets {
   Fd local;   // listening for those of its own life
 };
 
-// What a worker proves itself to be, and the name of its local socket.
+// What other workers know it by.
 std::string worker_name(Life life, std::uint16_t slot);
 
 // The whole of a worker process. Returns when its node has gone.

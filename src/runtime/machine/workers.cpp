@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "transport/local/unix_transport.hpp"
+
 namespace bw {
 namespace {
 
@@ -36,9 +38,9 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
   auto [ours, theirs] = socket_pair(SOCK_STREAM);
   widen_send_buffer(ours.get());
   widen_send_buffer(theirs.get());
-  WorkerSockets sockets{std::move(theirs),
-                        listen_on(network.listen, {network.first_port, network.last_port}),
-                        listen_on(local_endpoint(worker_name(life_, slot)))};
+  WorkerSockets sockets{
+      std::move(theirs), listen_on(network.listen, {network.first_port, network.last_port}),
+      listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot)))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
     run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_);
   });

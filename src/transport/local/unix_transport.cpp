@@ -1,5 +1,7 @@
 #include "transport/local/unix_transport.hpp"
 
+#include <fmt/format.h>
+
 #include "protocol/pace.hpp"
 #include "transport/channel.hpp"
 
@@ -57,14 +59,20 @@ class UnixConnection final : public Connection {
 
 }  // namespace
 
-UnixTransport::UnixTransport(asio::io_context& io, Fd listening, FrameParser::OnBody on_body)
-    : io_(io), on_body_(std::move(on_body)), acceptor_(io), retry_timer_(io) {
+Endpoint UnixTransport::address_of(const Secret& secret, const std::string& name) {
+  const Secret::Key key = secret.key_for("the address of " + name);
+  return local_endpoint(fmt::format("blockwork-{:02x}", fmt::join(key, "")));
+}
+
+UnixTransport::UnixTransport(asio::io_context& io, const Secret& secret, Fd listening,
+                             FrameParser::OnBody on_body)
+    : io_(io), secret_(secret), on_body_(std::move(on_body)), acceptor_(io), retry_timer_(io) {
   acceptor_.assign({AF_UNIX, 0}, listening.release());
   accept();
 }
 
 std::unique_ptr<Connection> UnixTransport::connect(const Destination& to, OnBroken on_broken) {
-  return std::make_unique<UnixConnection>(io_, local_endpoint(to.name), std::move(on_broken));
+  return std::make_unique<UnixConnection>(io_, address_of(secret_, to.name), std::move(on_broken));
 }
 
 void UnixTransport::accept() {
