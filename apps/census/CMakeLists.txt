@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libpng)
+pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf libpng)
 find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 

@@ -11,7 +11,7 @@
 
 #include "arguments/arguments.hpp"
 #include "census/cut.hpp"
-#include "census/input/netcdf_source.hpp"
+#include "census/input/file_source.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/output/writers.hpp"
 #include "census/plan.hpp"
@@ -69,7 +69,7 @@ struct Request {
 
   void describe(CLI::App& app) {
     app.footer(bw::RunOptions::help());
-    app.add_option("FILE", files, "NetCDF files, joined along time in this order");
+    app.add_option("FILE", files, "NetCDF files or Zarr stores, joined along time in this order");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
     app.add_option("--map", map, "a PNG of the last eddies and all tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
@@ -125,9 +125,8 @@ int main(bw::RunOptions options) {
   const std::unique_ptr<Source> source =
       request.synthetic
           ? make_synthetic(parse_shape(*request.synthetic, "--synthetic"), request.seed)
-          : open_netcdf(request.files, request.names);
-  const Survey survey{*source, request.files, request.criteria,
-                      cut_grid(*source, request.criteria, blocks)};
+          : open_files(bw::Dataset(request.files), request.names);
+  const Survey survey{*source, request.criteria, cut_grid(*source, request.criteria, blocks)};
 
   run_survey(survey, std::move(options), [&](const Catalog& catalog, bw::Result& result) {
     const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;

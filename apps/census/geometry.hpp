@@ -44,7 +44,6 @@ struct Axes {
 
   bw::Coords shape() const;
   bool periodic() const;  // in x
-  void serialize(auto& archive) { archive(snapshots, time, depth, y, x, calendar, spherical); }
 };
 
 inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;

@@ -9,7 +9,6 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/analysis/stages.hpp"
-#include "census/input/fetcher.hpp"
 #include "census/routes.hpp"
 #include "census/weights.hpp"
 
@@ -20,8 +19,7 @@ namespace {
 struct Tile {
   Rim rim;
   Batch batch;
-  // These three have an entry for each of the block's snapshots.
-  std::vector<Velocities> fetched;
+  // These two have an entry for each of the block's snapshots.
   std::vector<std::vector<Slice>> slices;
   std::vector<Labelled> labelled;
   // The snapshots of which it is the collector.
@@ -73,22 +71,31 @@ class Plan {
  private:
   void load() {
     // Blocks that share chunks stay together, which saves more than an even load would.
-    bw::PlacementHints hints{.stripe = fetcher_.stripe()};
+    bw::PlacementHints hints{.stripe = splits_chunks() ? job_.decomposition().block_count() : 0};
     if (hints.stripe == 0)
       hints.weights =
           weigh_blocks(survey_.source, job_.decomposition(), survey_.criteria.zero_is_land);
     job_.hint(std::move(hints));
     const auto make = [this](const bw::Block& block) {
-      Tile tile{.fetched = fetcher_.fetch(block)};
+      Tile tile;
       if (stages_.single) read_rim_of(0, tile, block);
       return tile;
     };
-    job_.load(make, bw::Rereadable{survey_.files});
+    job_.load(make, survey_.source.rereadable());
+  }
+
+  bool splits_chunks() const {
+    for (int axis = 0; axis < bw::max_axes; ++axis) {
+      for (const std::int64_t first : job_.decomposition().grid().cuts[axis]) {
+        if (first % survey_.source.grain()[axis] != 0) return true;
+      }
+    }
+    return false;
   }
 
   void read_rim_of(std::int64_t batch, Tile& tile, const bw::Block& block) const {
-    tile.rim = read_rim(survey_.source, tile.fetched, block, ghost_links_,
-                        Snapshots::of(block, batch, stages_.batches));
+    tile.rim =
+        read_rim(survey_.source, block, ghost_links_, Snapshots::of(block, batch, stages_.batches));
   }
 
   // One swap brings the ghosts for all the smoothing passes and the gradient.
@@ -104,8 +111,7 @@ class Plan {
       const bw::Box bounds = block.bounds();
       const Snapshots batch = Snapshots::of(block, block.iteration(), stages_.batches);
       for (std::int64_t t = batch.first; t < batch.end; ++t) {
-        const Velocities fetched = std::move(tile.fetched[t - bounds.lower[time_axis]]);
-        const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t, fetched);
+        const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t);
         const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t),
                           stages_.ghost_width};
         tile.slices.push_back(okubo_weiss(field, geometry_, survey_.criteria));
@@ -117,8 +123,8 @@ class Plan {
 
   void find_candidates_in_stages() {
     const auto unpack = [this](Tile& tile, const bw::Block& block) {
-      tile.batch = Batch(survey_.source, tile.fetched, block.bounds(),
-                         survey_.criteria.zero_is_land, block.iteration(), stages_.batches);
+      tile.batch = Batch(survey_.source, block.bounds(), survey_.criteria.zero_is_land,
+                         block.iteration(), stages_.batches);
     };
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
       for (auto& [to, patches] : tile.batch.rim(block, ghost_links_))
@@ -270,7 +276,6 @@ class Plan {
   Geometry geometry_;
   bw::Job<Tile> job_;
   bw::Links ghost_links_ = ghost_links(job_.decomposition());
-  Fetcher fetcher_{survey_.source, job_.decomposition()};
 };
 
 }  // namespace

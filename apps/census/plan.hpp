@@ -12,7 +12,6 @@ namespace census {
 
 struct Survey {
   Source& source;
-  std::vector<std::string> files;  // that the source reads
   Criteria criteria;
   bw::Grid grid;
 };

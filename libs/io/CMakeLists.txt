@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(io_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libzstd blosc liblz4)
+pkg_check_modules(io_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libzstd blosc liblz4 libisal)
 find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 
@@ -7,7 +7,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_io STATIC ${sources})
 add_library(Blockwork::io ALIAS blockwork_io)
 target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)
-set(dependencies PkgConfig::io_formats fmt::fmt Threads::Threads xxhash)
+set(dependencies PkgConfig::io_formats fmt::fmt Threads::Threads xxhash bz2 sz)
 target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork PRIVATE ${dependencies})
 # Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let
 # loops that choose between numbers be vectorized.

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <atomic>
+#include <blockwork/input.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -11,38 +14,36 @@ namespace bw::io {
 // Throws BadInput with the line "PATH: REASON".
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
 
-// Tells whether a file is still the one that was inspected.
-struct FileStamp {
-  std::int64_t bytes = 0;
-  std::int64_t modified_ns = 0;
-
-  static FileStamp of(const std::string& path);  // throws BadInput
-  friend bool operator==(const FileStamp&, const FileStamp&) = default;
-};
-
 // A file that is open for reading. Any thread may use it. Failures throw BadInput.
 class InputFile {
  public:
   static std::shared_ptr<const InputFile> open(const std::string& path);
   static std::shared_ptr<const InputFile> open_if_present(const std::string& path);  // or null
-  // The process keeps the files that it used last open, so that it opens each of them once. Throws
-  // if the file no longer has this stamp.
+  // The process keeps the files that it used last open, so that it opens each of them once. It
+  // takes this stamp on trust, until check_reads() or until it closes the file.
   static std::shared_ptr<const InputFile> open_cached(const std::string& path, FileStamp stamp);
+  // Opens it afresh, and keeps it for open_cached. Null if it is absent.
+  static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
+  // Throws if a file from open_cached() has changed that was read since the last call.
+  static void check_reads();
 
-  InputFile(std::string path, int descriptor);
+  InputFile(std::string path, int descriptor, std::optional<FileStamp> trusted = std::nullopt);
   InputFile(const InputFile&) = delete;
   InputFile& operator=(const InputFile&) = delete;
   ~InputFile();
 
   const std::string& path() const { return path_; }
-  FileStamp stamp() const { return stamp_; }  // when it was opened
+  FileStamp stamp() const { return stamp_; }
   std::int64_t size() const { return stamp_.bytes; }
+  bool is_directory() const { return is_directory_; }
 
   // Fills `out`, or throws.
   void read(std::int64_t offset, std::span<std::byte> out) const;
   std::string read(std::int64_t offset, std::int64_t bytes) const;
 
+  void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
+  void check_if_read() const;  // since the last check, if its stamp was taken on trust
   // Reports damage, unless the file has changed, which is then the better explanation.
   [[noreturn]] void damaged(const std::string& what) const;
 
@@ -50,6 +51,9 @@ class InputFile {
   std::string path_;
   int descriptor_;
   FileStamp stamp_;
+  bool is_directory_ = false;
+  bool is_trusted_ = false;
+  mutable std::atomic<bool> has_unchecked_reads_ = false;
 };
 
 }  // namespace bw::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
 #include <blockwork/io/encoding.hpp>
 #include <memory>
@@ -11,7 +12,6 @@ namespace bw::io {
 
 struct FileIndex;
 struct Storage;
-class ChunkLocator;
 
 // Where the stored bytes of a chunk are.
 struct ChunkLocation {
@@ -28,11 +28,11 @@ struct ChunkLocation {
 class StoredArray {
  public:
   StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable);
-  ~StoredArray();
 
   // A hash of the path, the stamp and the variable's name, so it is the same on every machine.
   std::uint64_t id() const { return id_; }
   const FileIndex& file() const { return *file_; }
+  std::size_t variable() const { return variable_; }  // its place in the file
   const Encoding& encoding() const;
   const Coords& shape() const { return shape_; }
 
@@ -54,6 +54,8 @@ class StoredArray {
 
   // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
   void load(std::int64_t chunk, std::span<std::byte> out) const;
+  // Some bytes of a decoded chunk. If it can, it reads only those.
+  Bytes load_range(std::int64_t chunk, std::int64_t offset, std::int64_t bytes) const;
 
   // The three steps of load(), for callers that run them on different threads or machines. The
   // first may read a piece of the file's chunk index, which it then remembers. None of them is for
@@ -65,10 +67,13 @@ class StoredArray {
               std::span<std::byte> out) const;
 
  private:
+  ChunkLocation locate_stored(const Coords& position) const;
   void fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const;
-  [[noreturn]] void damaged(std::int64_t chunk, const std::string& why) const;
+  [[noreturn]] void damaged(const InputFile& file, std::int64_t chunk,
+                            const std::string& why) const;
 
   std::shared_ptr<const FileIndex> file_;
+  std::size_t variable_;
   const std::string& name_;
   const Storage& storage_;
   std::uint64_t id_ = 0;
@@ -76,7 +81,6 @@ class StoredArray {
   Coords chunk_shape_;
   Coords chunk_counts_;
   Coords strides_;
-  std::unique_ptr<ChunkLocator> locator_;
 };
 
 // One chunk of one stored array.

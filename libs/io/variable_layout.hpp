@@ -40,7 +40,8 @@ struct VariableLayout {
   std::vector<Segment> segments;
   int join_axis = 0;
 
-  // The segments that have cells of the box. Both throw std::out_of_range.
+  // These throw std::out_of_range for a box that reaches outside the variable.
+  void check_contains(const Box& box) const;
   std::span<const Segment> segments_in(const Box& box) const;
   std::vector<ChunkPart> chunks_in(const Box& box) const;
 };

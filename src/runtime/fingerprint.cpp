@@ -75,8 +75,12 @@ Hash stamp_of_input(const detail::Plan& plan) {
 }
 
 Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Hash input) {
+  std::vector<FileStamp> inspected;
+  if (plan.rereadable) {
+    for (const auto& [path, stamp] : plan.rereadable->inspected) inspected.push_back(stamp);
+  }
   return hash_of(to_bytes(fingerprint_of(plan), program_contents(), options.arguments,
-                          options.schedule, input));
+                          options.schedule, input, inspected));
 }
 
 }  // namespace bw

@@ -76,9 +76,15 @@ def test_truncated_files(refused, tmp_path, format, records):
 @pytest.mark.parametrize("place", [1, 20, 38])
 def test_the_first_fault_among_many_files_is_named(refused, tmp_path, place):
     swirls((2, 2, 12, 17)).write(tmp_path / "other.nc")
-    files = ["ocean.nc"] * 39 + ["absent.nc"]
-    files[place] = "other.nc"
-    assert "other.nc does not match ocean.nc" in refused(f"census {' '.join(files)} -o c.csv")
+    swirls((2, 2, 13, 16)).write(tmp_path / "last.nc")
+    (tmp_path / "empty.nc").touch()
+    files = [f"{day}.nc" for day in range(40)]
+    for file in files:
+        (tmp_path / file).symlink_to("ocean.nc")
+    for first, last, says in [("other.nc", "last.nc", "other.nc does not match 0.nc"),
+                              ("empty.nc", "absent.nc", "empty.nc: ")]:
+        files[place], files[-1] = first, last
+        assert says in refused(f"census {' '.join(files)} -o c.csv")
 
 
 def test_a_damaged_chunk(jobs):

@@ -15,8 +15,7 @@
 #include "census/analysis/stages.hpp"
 #include "census/analysis/stencils.hpp"
 #include "census/cut.hpp"
-#include "census/input/fetcher.hpp"
-#include "census/input/netcdf_source.hpp"
+#include "census/input/file_source.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
 #include "census/output/decimal.hpp"
@@ -118,7 +117,7 @@ TEST(CensusRuns, OverlapsCountCellsOfTheSameRotationOnly) {
   EXPECT_EQ(bw::to_bytes(overlaps), bw::to_bytes(std::vector<Overlap>{{1, 0, 7}, {2, 1, 1}}));
 }
 
-// Only has a shape, and counts the boxes and the grains that it is asked to fetch.
+// Only has a shape.
 class Chunked : public Source {
  public:
   Chunked(const bw::Coords& shape, const bw::Coords& grain)
@@ -129,27 +128,7 @@ class Chunked : public Source {
     return ocean_->encodings(t);
   }
   bw::Coords grain() const override { return grain_; }
-  std::vector<std::vector<Velocities>> fetch(std::span<const bw::Box> boxes) override {
-    batches.push_back(boxes.size());
-    std::set<std::array<std::int64_t, 3>> touched;
-    for (const bw::Box& box : boxes) {
-      const auto first = [&](Axis axis) { return box.lower[axis] / grain_[axis]; };
-      const auto end = [&](Axis axis) { return divide_up(box.upper[axis], grain_[axis]); };
-      for (std::int64_t t = first(time_axis); t < end(time_axis); ++t) {
-        for (std::int64_t k = first(depth_axis); k < end(depth_axis); ++k) {
-          for (std::int64_t j = first(y_axis); j < end(y_axis); ++j) touched.insert({t, k, j});
-        }
-      }
-    }
-    rows_of_grains += std::ssize(touched);
-    return Source::fetch(boxes);
-  }
-  std::unique_ptr<Reader> open(const bw::Box&, std::int64_t, const Velocities&) override {
-    return nullptr;
-  }
-
-  std::vector<std::size_t> batches;
-  std::int64_t rows_of_grains = 0;
+  std::unique_ptr<Reader> open(const bw::Box&, std::int64_t) override { return nullptr; }
 
  private:
   std::unique_ptr<Source> ocean_;
@@ -160,7 +139,11 @@ TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
   for (const bw::Coords grain : {bw::Coords{1, 1, 1, 1}, {1, 1, 2400, 3600}, {2, 5, 343, 515}}) {
     Chunked source({4, 42, 2400, 3600}, grain);
     const bw::Decomposition decomposition(cut_grid(source, {}, std::nullopt));
-    EXPECT_EQ(Fetcher(source, decomposition).stripe(), 0);
+    for (int axis = 0; axis < bw::max_axes; ++axis) {
+      for (const std::int64_t first : decomposition.grid().cuts[axis]) {
+        EXPECT_EQ(first % grain[axis], 0);
+      }
+    }
     EXPECT_GE(decomposition.block_count(), 64);
     EXPECT_LE(decomposition.block_count(), 1024);
   }
@@ -207,72 +190,14 @@ TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
   }
 }
 
-TEST(CensusFetcher, FetchesSharersTogetherButNoneOfAnotherWorker) {
-  Chunked source({2, 4, 64, 64}, {1, 1, 64, 64});
-  const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{2, 1, 4, 4}));
-  Fetcher fetcher(source, decomposition);
-  EXPECT_EQ(fetcher.stripe(), decomposition.block_count());
-  const bw::MergedValues none;
-  for (std::uint32_t id = 10; id <= 20; ++id) {
-    fetcher.fetch({decomposition, bw::BlockId(id), bw::Round(0), {none, 0}, 20 - id});
-  }
-  EXPECT_EQ(source.batches, (std::vector<std::size_t>{6, 5}));
-}
-
-// How many times each grain is fetched, on average, when the blocks go where the census asks.
-double fetches_of_each_grain(const bw::Coords& cells, const bw::Coords& grain,
-                             const bw::Coords& blocks, std::span<const bw::Capacity> machines) {
-  Chunked source(cells, grain);
-  const bw::Decomposition decomposition(cut_grid(source, {}, blocks));
-  Fetcher fetcher(source, decomposition);
-  const bw::MergedValues none;
-  const bw::Placement placement =
-      bw::place(decomposition.block_count(), {.stripe = fetcher.stripe()}, machines, {}, {});
-  for (const bw::Placement::Run& run : placement.runs) {
-    for (bw::BlockId id = run.blocks.first; id < run.blocks.end; id = id + 1) {
-      fetcher.fetch(
-          {decomposition, id, bw::Round(0), {none, 0}, run.blocks.end.value - id.value - 1});
-    }
-  }
-  double needed = 1;
-  for (const Axis axis : {time_axis, depth_axis, y_axis}) {
-    needed *= static_cast<double>(divide_up(cells[axis], grain[axis]));
-  }
-  return static_cast<double>(source.rows_of_grains) / needed;
-}
-
-TEST(CensusFetcher, FetchesAGrainOnceThoughNoCutFallsOnItsEdge) {
-  const std::array<bw::Capacity, 1> two_workers{{{bw::MachineId(0), 2}}};
-  const bw::Coords desk{16, 16, 1024, 2048};
-  EXPECT_EQ(fetches_of_each_grain(desk, {1, 3, 342, 683}, {16, 1, 8, 8}, two_workers), 1);
-  EXPECT_EQ(fetches_of_each_grain(desk, {1, 7, 341, 720}, {16, 4, 8, 8}, two_workers), 1);
-  EXPECT_LE(fetches_of_each_grain(desk, {1, 1, 100, 100}, {16, 1, 8, 8}, two_workers), 1.125);
-}
-
-TEST(CensusFetcher, FetchesFewGrainsTwiceThoughAMachineBeginsInsideASnapshot) {
-  const std::array<bw::Capacity, 3> machines{
-      {{bw::MachineId(0), 2}, {bw::MachineId(1), 2}, {bw::MachineId(2), 2}}};
-  EXPECT_LE(fetches_of_each_grain({64, 1, 720, 1440}, {1, 1, 720, 1440}, {64, 1, 4, 4}, machines),
-            (64 + 5) / 64.0);
-}
-
-TEST(CensusFetcher, HoldsOnlySomeGrainsAheadWhereEveryCutSplitsOne) {
-  Chunked source({1000, 1, 64, 64}, {7, 1, 64, 64});
-  const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{10, 1, 1, 1}));
-  const bw::MergedValues none;
-  Fetcher(source, decomposition).fetch({decomposition, bw::BlockId(0), bw::Round(0), {none, 0}, 9});
-  EXPECT_EQ(source.batches, std::vector<std::size_t>{1});
-}
-
 TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
   const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
   write_field(*make_synthetic({1, 1, 8, 8}, 1), SynthGrid::rectilinear, 0, 1, path);
-  const std::unique_ptr<Source> source = open_netcdf({path}, {"u", "v"});
-  const Velocities nothing;
-  const std::unique_ptr<Reader> reader = source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0, nothing);
-  EXPECT_NO_THROW(reader->verify());
+  const std::unique_ptr<Source> source = open_files(bw::Dataset({path}), {"u", "v"});
+  const std::function<void()> check = source->rereadable().check_reads.at(0);
+  source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0)->read(0, {0, 0, 8, 8});
   std::ofstream(path, std::ios::app).put(0);
-  EXPECT_THROW(reader->verify(), bw::BadInput);
+  EXPECT_THROW(check(), bw::BadInput);
   std::filesystem::remove(path);
 }
 

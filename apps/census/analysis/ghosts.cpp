@@ -101,13 +101,12 @@ Snapshots Snapshots::of(const bw::Block& block, std::int64_t batch, std::int64_t
   return {start(batch), start(batch + 1)};
 }
 
-Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
-             const bw::Links& links, Snapshots snapshots) {
+Rim read_rim(Source& source, const bw::Block& block, const bw::Links& links, Snapshots snapshots) {
   const bw::Box bounds = block.bounds();
   const RimRects rects(block, links);
   Rim rim;
   for (std::int64_t t = snapshots.first; t < snapshots.end; ++t) {
-    const auto reader = source.open(bounds, t, fetched[t - bounds.lower[time_axis]]);
+    const auto reader = source.open(bounds, t);
     rects.copy(*reader, source.encodings(t), bounds, t, rim);
   }
   return rim;

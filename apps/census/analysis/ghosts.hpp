@@ -46,7 +46,6 @@ struct Snapshots {
   static Snapshots of(const bw::Block& block, std::int64_t batch, std::int64_t batches);
 };
 
-Rim read_rim(Source& source, std::span<const Velocities> fetched, const bw::Block& block,
-             const bw::Links& links, Snapshots snapshots);
+Rim read_rim(Source& source, const bw::Block& block, const bw::Links& links, Snapshots snapshots);
 
 }  // namespace census

@@ -243,7 +243,6 @@ std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
   for (std::int64_t k = field.bounds.lower[depth_axis]; k < field.bounds.upper[depth_axis]; ++k) {
     slices.push_back(sweep.slice(k));
   }
-  field.own.verify();
   return slices;
 }
 

@@ -74,8 +74,8 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
           .single = smooth < width && batches == 1};
 }
 
-Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bounds,
-             bool zero_is_land, std::int64_t index, std::int64_t batches)
+Batch::Batch(Source& source, const bw::Box& bounds, bool zero_is_land, std::int64_t index,
+             std::int64_t batches)
     : box_(bounds) {
   const std::int64_t levels = bounds.shape()[depth_axis];
   const std::int64_t slices = bounds.shape()[time_axis] * levels;
@@ -90,14 +90,12 @@ Batch::Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bound
   for (std::int64_t slice = first_slice_; slice < end;) {
     const std::int64_t t = slice / levels;
     const std::int64_t snapshot = bounds.lower[time_axis] + t;
-    const std::unique_ptr<Reader> reader = source.open(bounds, snapshot, fetched[t]);
+    const std::unique_ptr<Reader> reader = source.open(bounds, snapshot);
     for (; slice < std::min(end, (t + 1) * levels); ++slice) {
       const std::int64_t before = (slice - first_slice_) * rect.cells();
       unpack_rect(*reader, source.encodings(snapshot), bounds.lower[depth_axis] + slice % levels,
                   rect, zero_is_land, {&values_[0][before], &values_[1][before]});
     }
-    reader->verify();
-    if (slice % levels == 0) fetched[t] = {};
   }
 }
 

@@ -27,9 +27,9 @@ class Batch {
  public:
   Batch() = default;
 
-  // Unpacks a batch, which may be empty, and frees what was fetched for the snapshots that it ends.
-  Batch(Source& source, std::span<Velocities> fetched, const bw::Box& bounds, bool zero_is_land,
-        std::int64_t index, std::int64_t batches);
+  // Unpacks a batch, which may be empty.
+  Batch(Source& source, const bw::Box& bounds, bool zero_is_land, std::int64_t index,
+        std::int64_t batches);
 
   std::int64_t first_slice() const { return first_slice_; }
 

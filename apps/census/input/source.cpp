@@ -35,21 +35,14 @@ void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std
   }
 }
 
-std::vector<std::vector<Velocities>> Source::fetch(std::span<const bw::Box> boxes) {
-  std::vector<std::vector<Velocities>> nothing;
-  for (const bw::Box& box : boxes) nothing.emplace_back(box.shape()[time_axis]);
-  return nothing;
-}
-
 std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_land) {
   const std::int64_t columns = axes().shape()[x_axis];
-  const Velocities nothing;
   std::vector<float> u(columns);
   std::vector<float> v(columns);
   std::vector<float> sea;
   for (const auto [level, row] : lines) {
     const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
-    unpack_rect(*open(box, 0, nothing), encodings(0), level, Rect::of(box), zero_is_land,
+    unpack_rect(*open(box, 0), encodings(0), level, Rect::of(box), zero_is_land,
                 {u.data(), v.data()});
     for (const float east : u) sea.push_back(std::isnan(east) ? 0 : 1);
   }

@@ -2,12 +2,15 @@
 
 #include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
+#include <blockwork/input.hpp>
+#include <blockwork/io/encoding.hpp>
 #include <memory>
 
 #include "census/geometry.hpp"
-#include "census/input/encoding.hpp"
 
 namespace census {
+
+using bw::Encoding;
 
 // The cells of a box in one snapshot, in C order and still encoded.
 using Velocities = Components<bw::Bytes>;
@@ -52,15 +55,12 @@ class Reader {
 
   // Valid until the next call.
   virtual Components<Plane> read(std::int64_t level, const Rect& rect) = 0;
-
-  // Throws bw::BadInput if the input has changed, so that what was read cannot be trusted.
-  virtual void verify() const {}
 };
 
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
 //
-// Fresh memory costs more than the census's arithmetic, so a block keeps a copy of its cells only
-// if they are costly to get. Otherwise they are used where they lie, or made as they are needed.
+// Fresh memory costs more than the census's arithmetic, so no block keeps a copy of its cells. They
+// are used where they lie in the dataset's cache, or made as they are needed.
 class Source {
  public:
   virtual ~Source() = default;
@@ -71,12 +71,13 @@ class Source {
   // The shape of the pieces that can only be read whole.
   virtual bw::Coords grain() const { return {1, 1, 1, 1}; }
 
-  // What a block has to keep of each snapshot of each box. A grain that boxes share is read once.
-  virtual std::vector<std::vector<Velocities>> fetch(std::span<const bw::Box> boxes);
+  virtual bw::Rereadable rereadable() const { return {}; }
 
-  // `fetched` outlives the reader.
-  virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
-                                       const Velocities& fetched) = 0;
+  virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;
+
+  // Hints that a box will be read soon, and that this block has read it for the last time.
+  virtual void prefetch(const bw::Box& /*box*/) {}
+  virtual void release(const bw::Box& /*box*/) {}
 
   // A cheap guess at how much sea there is, in any unit, in each column of each of these rows of
   // the first snapshot. Empty if there is no cheap way.

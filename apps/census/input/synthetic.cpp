@@ -352,8 +352,7 @@ class Synthetic : public Source {
   const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const override {
     return encodings_;
   }
-  std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot,
-                               const Velocities& /*fetched*/) override {
+  std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
     return std::make_unique<Painter>(ocean_, Rect::of(box), snapshot);
   }
 

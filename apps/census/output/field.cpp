@@ -46,7 +46,7 @@ void write_displaced_coordinates(NetcdfFile& file, const Axes& axes,
 
 Velocities read_cells(Source& source, const bw::Box& box) {
   const std::int64_t t = box.lower[time_axis];
-  return copy_rects(*source.open(box, t, {}), source.encodings(t), box,
+  return copy_rects(*source.open(box, t), source.encodings(t), box,
                     std::array{Rect::of(box)})[0];
 }
 

@@ -129,8 +129,7 @@ class Map {
     const std::int64_t last = axes_.snapshots - 1;
     const std::int64_t count = shape[x_axis];
     const bw::Box box{{last, 0, 0, 0}, {last + 1, 1, shape[y_axis], count}};
-    const Velocities fetched = source.fetch(std::array{box})[0][0];
-    const std::unique_ptr<Reader> reader = source.open(box, last, fetched);
+    const std::unique_ptr<Reader> reader = source.open(box, last);
     const std::vector<std::int64_t> columns = x_.cells(width_);
     std::vector<float> u(count);
     std::vector<float> v(count);

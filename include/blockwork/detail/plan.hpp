@@ -4,6 +4,7 @@
 
 #include <blockwork/block.hpp>
 #include <blockwork/detail/dissect.hpp>
+#include <blockwork/input.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 #include <blockwork/options.hpp>
@@ -13,11 +14,6 @@
 #include <variant>
 
 namespace bw {
-
-// Declares that loading a block again gives the same state, so that the input is never copied.
-struct Rereadable {
-  std::vector<std::string> files{};  // must not change while the job runs, or before a resume
-};
 
 // What a job knows about its blocks before they are placed.
 struct PlacementHints {

@@ -2,7 +2,7 @@
 
 #include <blockwork/array.hpp>
 #include <blockwork/block.hpp>
-#include <blockwork/detail/plan.hpp>
+#include <blockwork/input.hpp>
 #include <blockwork/io/encoding.hpp>
 #include <map>
 #include <memory>
@@ -19,6 +19,7 @@ struct Attribute {
   DataType type = DataType::other;
   std::string text;
   std::vector<double> numbers;
+  std::vector<std::int64_t> integers;  // the same if they are whole, as a double may be inexact
   friend bool operator==(const Attribute&, const Attribute&) = default;
 };
 using Attributes = std::map<std::string, Attribute>;
@@ -123,6 +124,10 @@ class Variable {
   void read_unpacked(const detail::Cells& values, const Box& box) const;
   // The stored values in this processor's byte order. Throws BadInput unless they have this type.
   void read_stored(const detail::Cells& values, const Box& box, DataType type) const;
+
+  // The same values as read(), for a small box that is read once, such as a row. Of a variable that
+  // is not compressed it reads little more than these cells, and it leaves nothing in any cache.
+  Array<float> sample(const Box& box) const;
 
   // The stored cells of a box, as pieces that cover it once.
   std::vector<Piece> view(const Box& box) const;

@@ -25,6 +25,11 @@ std::string abridged(std::string_view text) {
                      text.substr(start_of_character(text.size() - bytes_at_each_end)));
 }
 
+void check_reads(const detail::Plan& plan) {
+  if (!plan.rereadable) return;
+  for (const std::function<void()>& check : plan.rereadable->check_reads) check();
+}
+
 }  // namespace
 
 using Phase = Resident::Phase;
@@ -107,7 +112,10 @@ void Worker::load(Resident& block) {
     block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0),
                                         run_end.value - block.id.value - 1));
     count_reading_since(start);
-    if (unloaded_blocks_ == 1) host_.check_input();
+    if (unloaded_blocks_ == 1) {
+      host_.check_input();
+      check_reads(plan_);
+    }
   }
   --unloaded_blocks_;
   block.phase = Phase::ready;
@@ -190,7 +198,10 @@ void Worker::finish(Resident& block, const Leg& leg) {
     if (!piece.empty()) block.data.carried.push_back(std::move(piece));
     save_piece(block);
   }
-  if (finished_blocks_ + 1 == residents_.size() && plan_.reads_after_loading()) host_.check_input();
+  if (finished_blocks_ + 1 == residents_.size()) {
+    if (plan_.reads_after_loading()) host_.check_input();
+    check_reads(plan_);
+  }
   block.phase = Phase::finished;
   ++finished_blocks_;
 }

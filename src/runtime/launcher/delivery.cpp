@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "protocol/outcome.hpp"
+#include "runtime/input.hpp"
 
 namespace bw {
 namespace {
@@ -102,6 +103,8 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, bool
     if (is_delivered(ledger)) return std::nullopt;
   }
   if (holders.size() < 2) say("no second machine could keep it, so the result has only one copy");
+  // The workers have checked what they read, except for any that died.
+  check_inspected_input(job.setup.plan);
   write_output(result);
   if (node) record_delivery(ledger, node->name);
   return result;

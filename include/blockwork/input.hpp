@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace bw {
+
+// Tells whether a file is still as it was. That of a directory sums up all the files beneath it.
+struct FileStamp {
+  std::int64_t bytes = 0;
+  std::int64_t modified_ns = 0;  // for a directory, a hash of its files' names and stamps
+
+  // Asks about several at a time, since remote storage is slow to answer. Throws BadInput, naming
+  // the first that is missing.
+  static std::vector<FileStamp> of(std::span<const std::string> paths);
+
+  friend bool operator==(const FileStamp&, const FileStamp&) = default;
+};
+
+// Declares that loading a block again gives the same state, so that the input is never copied. The
+// input must not change while the job runs, or before a resume; if it does, the job fails.
+struct Rereadable {
+  // Every worker checks each of these once it has loaded its blocks.
+  std::vector<std::string> files{};
+
+  // A reader such as Variable sets these two instead, which spares the file system most of that.
+  // The files are checked once, before the output is written. Each worker calls `check_reads` when
+  // it has loaded its blocks and when they have finished, and it throws BadInput if a file that
+  // this process has read has changed.
+  std::vector<std::pair<std::string, FileStamp>> inspected{};
+  std::vector<std::function<void()>> check_reads{};
+
+  // For a job with several inputs: `u.rereadable() + v.rereadable()`.
+  friend Rereadable operator+(Rereadable all, const Rereadable& more) {
+    all.files.insert(all.files.end(), more.files.begin(), more.files.end());
+    all.inspected.insert(all.inspected.end(), more.inspected.begin(), more.inspected.end());
+    all.check_reads.insert(all.check_reads.end(), more.check_reads.begin(), more.check_reads.end());
+    return all;
+  }
+};
+
+}  // namespace bw

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <blockwork/grid.hpp>
+#include <memory>
+#include <span>
+#include <vector>
+
+namespace bw::io {
+
+// One step by which a writer turned a chunk's cells into its stored bytes.
+struct Codec {
+  enum class Kind : std::uint8_t {
+    transpose,  // its parameters are the axes, in the order in which they are stored
+    shuffle,    // its parameter is the size of an element
+    fletcher32,
+    crc32c,
+    zlib,
+    gzip,
+    zstd,
+    blosc,
+    lz4,  // a block that follows its decoded size, as numcodecs writes it
+    bzip2,
+    szip,  // its parameters are those of HDF5's filter
+  };
+  Kind kind = Kind::zlib;
+  std::vector<std::uint32_t> parameters{};
+};
+
+// Undoes the codecs, the last first, leaving out those whose bit is set in `skipped`. `out` has the
+// size of the chunk. Throws Malformed, with the reason, unless the result fills it exactly.
+void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Coords& chunk_shape,
+                  std::span<const std::byte> stored, std::span<std::byte> out);
+
+// Returns the bytes before the CRC-32C that ends them. Throws Malformed if it does not match.
+std::span<const std::byte> verify_crc32c(std::span<const std::byte> bytes);
+
+// Memory that a thread uses again for each chunk, since fresh pages cost more than decoding them.
+class Scratch {
+ public:
+  std::span<std::byte> take(std::size_t bytes) {  // not zeroed; valid until the next call
+    if (bytes > capacity_) {
+      capacity_ = 0;
+      data_.reset();
+      data_ = std::make_unique_for_overwrite<std::byte[]>(bytes + bytes / 8);
+      capacity_ = bytes + bytes / 8;
+    }
+    return {data_.get(), bytes};
+  }
+
+ private:
+  std::unique_ptr<std::byte[]> data_;
+  std::size_t capacity_ = 0;
+};
+
+}  // namespace bw::io

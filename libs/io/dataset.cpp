@@ -1,0 +1,155 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/io/dataset.hpp>
+#include <set>
+
+#include "io/inspection.hpp"
+#include "io/rereadable.hpp"
+#include "io/variable_layout.hpp"
+
+namespace bw {
+namespace {
+
+std::optional<int> time_axis_of(const DataFile& file, const VariableInfo& variable) {
+  const std::vector<std::string>& dimensions = variable.dimensions;
+  for (int axis = 0; axis < std::ssize(dimensions); ++axis) {
+    if (file.is_time(dimensions[axis])) return axis;
+  }
+  const std::vector<std::string>& unlimited = file.index().unlimited_dimensions;
+  if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
+  return std::nullopt;
+}
+
+// Makes a file without a time axis one snapshot.
+Variable with_time_axis(const Variable& variable, int axis, const std::string& name) {
+  std::vector<std::string> dimensions = variable.info().dimensions;
+  if (dimensions.size() == max_axes) {
+    io::refuse(variable.layout().first_file->path,
+               fmt::format("'{}' has {} axes, and none is time, so files cannot be joined along it",
+                           variable.info().name, max_axes));
+  }
+  dimensions.insert(dimensions.begin() + std::min<std::ptrdiff_t>(axis, std::ssize(dimensions)),
+                    name);
+  return variable.with_dimensions(dimensions);
+}
+
+}  // namespace
+
+DataFile::DataFile(std::shared_ptr<const io::FileIndex> index) : index_(std::move(index)) {}
+
+const std::string& DataFile::path() const { return index_->path; }
+const Attributes& DataFile::attributes() const { return index_->attributes; }
+const std::vector<VariableInfo>& DataFile::variables() const { return index_->variables; }
+
+const VariableInfo* DataFile::find(const std::string& name) const {
+  const auto found = std::ranges::find(variables(), name, &VariableInfo::name);
+  return found == variables().end() ? nullptr : &*found;
+}
+
+Variable DataFile::variable(const std::string& name) const {
+  const VariableInfo* info = find(name);
+  if (info == nullptr) {
+    std::vector<std::string> names;
+    for (const VariableInfo& variable : variables()) names.push_back(variable.name);
+    io::refuse(path(),
+               fmt::format("has no variable '{}'; choose from: {}", name, fmt::join(names, ", ")));
+  }
+  auto array = std::make_shared<const io::StoredArray>(index_, info - variables().data());
+  const Coords shape = array->shape();
+  Coords origin = shape;
+  Coords axes = shape;
+  for (int axis = 0; axis < shape.size(); ++axis) {
+    origin[axis] = 0;
+    axes[axis] = axis;
+  }
+  io::VariableLayout layout{info, index_, info->dimensions, shape};
+  layout.dimensions.resize(shape.size());
+  layout.segments.push_back({std::move(array), {origin, shape}, origin, axes});
+  return Variable(std::make_shared<const io::VariableLayout>(std::move(layout)));
+}
+
+bool DataFile::is_time(const std::string& dimension) const {
+  const auto lowered = [](std::string text) {
+    for (char& letter : text) letter = static_cast<char>(std::tolower(std::uint8_t(letter)));
+    return text;
+  };
+  if (lowered(dimension).starts_with("time")) return true;
+  const VariableInfo* coordinate = find(dimension);
+  return coordinate != nullptr &&
+         (coordinate->text("axis") == "T" ||
+          lowered(coordinate->text("units")).find("since") != std::string::npos);
+}
+
+Dataset::Dataset(const std::vector<std::string>& paths) {
+  if (paths.empty()) throw BadInput("a dataset needs at least one file");
+  std::map<std::string, std::shared_ptr<const io::FileIndex>> indexes;
+  std::vector<std::string> distinct;
+  for (const std::string& path : paths) {
+    if (indexes.emplace(path, nullptr).second) distinct.push_back(path);
+  }
+  for (io::FileIndex& index : io::inspect_files(distinct)) {
+    std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
+    shared = std::make_shared<const io::FileIndex>(std::move(index));
+  }
+  for (const std::string& path : paths) files_.emplace_back(indexes.at(path));
+}
+
+std::vector<DataFile> Dataset::files_with(const std::string& name) const {
+  std::vector<DataFile> found;
+  std::ranges::copy_if(files_, std::back_inserter(found),
+                       [&](const DataFile& file) { return file.find(name) != nullptr; });
+  return found;
+}
+
+std::vector<std::string> Dataset::variable_names() const {
+  std::set<std::string_view> seen;
+  std::vector<std::string> names;
+  for (const DataFile& file : files_) {
+    for (const VariableInfo& variable : file.variables()) {
+      if (seen.insert(variable.name).second) names.push_back(variable.name);
+    }
+  }
+  return names;
+}
+
+Variable Dataset::variable(const std::string& name) const {
+  const std::vector<DataFile> files = files_with(name);
+  if (files.size() < 2) return (files.empty() ? files_ : files)[0].variable(name);
+
+  int axis = 0;
+  std::string dimension = "time";
+  for (const DataFile& file : files) {
+    if (const std::optional<int> found = time_axis_of(file, *file.find(name))) {
+      axis = *found;
+      dimension = file.find(name)->dimensions[axis];
+      break;
+    }
+  }
+  std::vector<Variable> parts;
+  for (const DataFile& file : files) {
+    const Variable part = file.variable(name);
+    const std::optional<int> own = time_axis_of(file, part.info());
+    if (own && *own != axis) {
+      io::refuse(file.path(), fmt::format("'{}' has time at another place among its axes than in "
+                                          "earlier files; order them alike (ncpdq -a)",
+                                          name));
+    }
+    parts.push_back(own ? part : with_time_axis(part, axis, dimension));
+  }
+  return Variable::join(parts, axis);
+}
+
+Rereadable Dataset::rereadable() const {
+  io::InputList input;
+  for (const DataFile& file : files_) {
+    for (std::size_t i = 0; i < file.variables().size(); ++i) input.add(file.index(), i);
+  }
+  return input.rereadable();
+}
+
+Variable open(const std::vector<std::string>& paths, const std::string& name) {
+  return Dataset(paths).variable(name);
+}
+
+}  // namespace bw

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <blockwork/io/variable.hpp>
+#include <optional>
+
+#include "io/codecs.hpp"
+#include "io/input_file.hpp"
+
+namespace bw::io {
+
+// The cells themselves, in C order.
+struct InMemory {
+  Bytes cells;
+};
+
+// Chunks that lie at equal distances in the file: a contiguous variable, which is one chunk, or the
+// records of a classic file.
+struct Contiguous {
+  std::int64_t offset = 0;
+  std::int64_t stride = 0;
+};
+
+// Chunks that are found through a version 1 B-tree, as the NetCDF library writes them.
+struct Hdf5BTree {
+  std::int64_t base = 0;  // of all addresses in the file
+  std::uint64_t root = 0;
+  std::int64_t max_children = 0;
+};
+
+// The chunks that were written, by rising number.
+struct ChunkList {
+  struct Entry {
+    std::int64_t chunk = 0;
+    std::int64_t offset = 0;
+    std::int64_t bytes = 0;
+    std::uint32_t skipped_codecs = 0;
+  };
+  std::vector<Entry> entries;
+};
+
+// A file for each chunk, or for each shard of chunks.
+struct ZarrChunks {
+  struct Shards {
+    Coords chunks;  // in a shard, along each axis
+    bool index_at_end = true;
+    bool index_is_big_endian = false;
+    bool index_has_checksum = false;
+  };
+  std::string prefix;  // of a chunk's key
+  char separator = '.';
+  bool is_scalar = false;
+  std::optional<Shards> shards;
+};
+
+// How the cells of one variable lie in one file. A scalar has one axis here.
+struct Storage {
+  std::string unreadable;  // why its cells cannot be read, if so; then the rest means nothing
+  std::string directory;   // of a Zarr array
+  Encoding encoding;
+  std::string fill;  // a cell that was never written, as it would be stored
+  Coords shape;
+  Coords extent;  // what the file holds of the shape; less if other variables have more records
+  Coords chunk_shape;
+  std::vector<Codec> codecs;  // in the order in which the writer applied them
+  std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, ZarrChunks> chunks;
+};
+
+// All that inspecting a file finds. Its size does not depend on the number of chunks, whose index
+// is read by the process that needs them.
+struct FileIndex {
+  std::string path;
+  FileStamp stamp;  // of a Zarr store: that of its root's metadata
+  Attributes attributes;
+  std::vector<std::string> unlimited_dimensions;
+  std::vector<VariableInfo> variables;
+  std::vector<Storage> storage;  // for each variable
+};
+
+// The steps that all formats share in describing a variable.
+
+std::int64_t bytes_of(DataType type);  // 1 for text and other
+
+// An attribute of numbers that are stored one after another.
+Attribute numeric_attribute(DataType type, std::string_view stored, bool swapped);
+
+// Sets the shapes to that of one chunk, and the encoding and the fill value by the CF attributes.
+// Or says why the variable is unreadable.
+Storage storage_for(const VariableInfo& variable, bool swapped);
+
+// Marks it as unreadable if its chunks are empty, or they or their number are absurdly large.
+void check_chunk_shape(Storage& storage);
+
+}  // namespace bw::io

@@ -1,0 +1,92 @@
+#include "io/forked.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <blockwork/errors.hpp>
+#include <cerrno>
+#include <csignal>
+
+namespace bw::io {
+namespace {
+
+// Calls `read` or `write` until all the bytes have passed.
+bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
+  for (std::size_t done = 0; done < bytes;) {
+    const ssize_t count = call(descriptor, static_cast<char*>(data) + done, bytes - done);
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) return false;
+    done += count;
+  }
+  return true;
+}
+
+[[noreturn]] void serve(const std::function<void(const Forked::Send&)>& work, int to_parent) {
+  // The parent reports a crash in one line, so the child adds nothing, as Python's handlers would.
+  for (const int fatal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) signal(fatal, SIG_DFL);
+  if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
+    dup2(null, STDERR_FILENO);
+  }
+  try {
+    work([&](const Bytes& result) {
+      std::size_t size = result.size();
+      if (!transfer(write, to_parent, &size, sizeof size) ||
+          !transfer(write, to_parent, result.data(), size)) {
+        _exit(1);
+      }
+    });
+    _exit(0);
+  } catch (...) {
+    _exit(1);
+  }
+}
+
+[[noreturn]] void cannot_start(int error) {
+  throw JobFailed(
+      fmt::format("cannot start a process to read the input: {}; raise ulimit -u and -n",
+                  std::strerror(error)));
+}
+
+}  // namespace
+
+Forked::Forked(const std::function<void(const Send&)>& work) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) cannot_start(errno);
+  fcntl(ends[1], F_SETPIPE_SZ, 1 << 20);  // if allowed, so that the child seldom waits
+  const pid_t parent = getpid();
+  child_ = fork();
+  if (child_ == 0) {
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
+    serve(work, ends[1]);
+  }
+  const int error = errno;
+  close(ends[1]);
+  from_child_ = ends[0];
+  if (child_ < 0) {
+    close(from_child_);
+    cannot_start(error);
+  }
+}
+
+Forked::~Forked() {
+  // The pid is still the child's as long as it can be waited for.
+  if (waitpid(child_, nullptr, WNOHANG) == 0) {
+    kill(child_, SIGKILL);
+    waitpid(child_, nullptr, 0);
+  }
+  close(from_child_);
+}
+
+std::optional<Bytes> Forked::receive() const {
+  std::size_t size = 0;
+  if (!transfer(read, from_child_, &size, sizeof size)) return std::nullopt;
+  Bytes bytes(size);
+  if (!transfer(read, from_child_, bytes.data(), size)) return std::nullopt;
+  return bytes;
+}
+
+}  // namespace bw::io

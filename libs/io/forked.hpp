@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <blockwork/bytes.hpp>
+#include <functional>
+#include <optional>
+
+namespace bw::io {
+
+// Runs a function in a child process, for work with libraries that allow no threads or may crash.
+class Forked {
+ public:
+  using Send = std::function<void(const Bytes&)>;
+
+  // `work` may send any number of results. Throws JobFailed if no process can be started.
+  explicit Forked(const std::function<void(const Send&)>& work);
+  Forked(const Forked&) = delete;
+  Forked& operator=(const Forked&) = delete;
+  ~Forked();  // ends the child
+
+  // Waits for the next result. Nothing if the child has ended, in whatever way.
+  std::optional<Bytes> receive() const;
+
+ private:
+  pid_t child_ = -1;
+  int from_child_ = -1;
+};
+
+}  // namespace bw::io

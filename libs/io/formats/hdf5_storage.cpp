@@ -1,0 +1,260 @@
+#include "io/formats/hdf5_storage.hpp"
+
+#include <fmt/format.h>
+#include <hdf5.h>
+
+#include <bit>
+#include <map>
+
+#include "io/formats/hdf5_index.hpp"
+#include "io/kernel.hpp"
+#include "io/reorder.hpp"
+
+namespace bw::io {
+namespace {
+
+// The numbers under which The HDF Group has registered filters.
+const std::map<H5Z_filter_t, Codec::Kind> known_filters{
+    {H5Z_FILTER_DEFLATE, Codec::Kind::zlib},
+    {H5Z_FILTER_SHUFFLE, Codec::Kind::shuffle},
+    {H5Z_FILTER_FLETCHER32, Codec::Kind::fletcher32},
+    {H5Z_FILTER_SZIP, Codec::Kind::szip},
+    {307, Codec::Kind::bzip2},
+    {32001, Codec::Kind::blosc},
+    {32015, Codec::Kind::zstd}};
+
+// Closes an HDF5 object of any kind.
+class Handle {
+ public:
+  explicit Handle(hid_t id) : id_(id) {}
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle() {
+    if (id_ >= 0) H5Idec_ref(id_);
+  }
+  operator hid_t() const { return id_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  hid_t id_;
+};
+
+template <class Status>
+Status checked(Status status, const InputFile& file) {
+  if (status < 0) refuse(file.path(), "cannot be read; it is truncated, damaged or not NetCDF");
+  return status;
+}
+
+struct Hdf5File {
+  explicit Hdf5File(const InputFile& file)
+      : input(file), id(checked(H5Fopen(file.path().c_str(), H5F_ACC_RDONLY, H5P_DEFAULT), file)) {
+    const Handle properties(checked(H5Fget_create_plist(id), file));
+    checked(H5Pget_userblock(properties, &user_block_bytes), file);
+    checked(H5Pget_sizes(properties, &address_bytes, &length_bytes), file);
+    checked(H5Pget_istore_k(properties, &min_btree_children), file);
+  }
+
+  // NetCDF renames a variable that has the name of a dimension without being its coordinate.
+  std::string dataset_name(const std::string& variable) const {
+    const std::string renamed = "_nc4_non_coord_" + variable;
+    return H5Lexists(id, renamed.c_str(), H5P_DEFAULT) > 0 ? renamed : variable;
+  }
+
+  const InputFile& input;
+  Handle id;
+  hsize_t user_block_bytes = 0;
+  std::size_t address_bytes = 0;
+  std::size_t length_bytes = 0;
+  unsigned min_btree_children = 0;
+};
+
+class Hdf5Dataset {
+ public:
+  Hdf5Dataset(const Hdf5File& file, const std::string& variable)
+      : file_(file),
+        name_(file.dataset_name(variable)),
+        id_(check(H5Dopen2(file.id, name_.c_str(), H5P_DEFAULT))),
+        type_(check(H5Dget_type(id_))),
+        properties_(check(H5Dget_create_plist(id_))) {}
+
+  Storage storage(const VariableInfo& variable) const {
+    const bool is_big_endian = H5Tget_order(type_) == H5T_ORDER_BE;
+    Storage storage =
+        storage_for(variable, is_big_endian != (std::endian::native == std::endian::big));
+    storage.unreadable = why_unreadable(variable);
+    if (storage.unreadable.empty()) read_extent(storage, variable);
+    if (!storage.unreadable.empty()) return storage;
+    read_fill(storage);
+    const H5D_layout_t layout = H5Pget_layout(properties_);
+    if (layout == H5D_CHUNKED) {
+      read_chunking(storage);
+    } else if (storage.extent != storage.shape) {
+      storage.unreadable = "is shorter than its dimensions";
+    } else if (layout == H5D_COMPACT) {
+      const Bytes cells(storage.shape.product() * storage.encoding.cell_bytes());
+      check(H5Dread(id_, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, cells.data()));
+      storage.chunks = InMemory{cells};
+    } else if (H5Dget_storage_size(id_) > 0) {
+      storage.chunks = Contiguous{static_cast<std::int64_t>(H5Dget_offset(id_))};
+    }
+    return storage;
+  }
+
+ private:
+  template <class Status>
+  Status check(Status status) const {
+    return checked(status, file_.input);
+  }
+
+  std::string why_unreadable(const VariableInfo& variable) const {
+    H5L_info_t link{};
+    check(H5Lget_info(file_.id, name_.c_str(), &link, H5P_DEFAULT));
+    if (link.type == H5L_TYPE_EXTERNAL || H5Pget_layout(properties_) == H5D_VIRTUAL ||
+        H5Pget_external_count(properties_) != 0) {
+      return "is stored in other files; copy it into one (nccopy)";
+    }
+    const std::size_t bytes = bytes_of(variable.type);
+    if (H5Tget_size(type_) != bytes || H5Tget_precision(type_) != 8 * bytes) {
+      return "has numbers of an unusual width; convert it (nccopy)";
+    }
+    return "";
+  }
+
+  void read_extent(Storage& storage, const VariableInfo& variable) const {
+    const Handle space(check(H5Dget_space(id_)));
+    std::array<hsize_t, H5S_MAX_RANK> sizes{};
+    const int rank = check(H5Sget_simple_extent_dims(space, sizes.data(), nullptr));
+    if (rank != std::ssize(variable.shape)) check(-1);
+    for (int axis = 0; axis < rank; ++axis) {
+      if (sizes[axis] > static_cast<hsize_t>(storage.shape[axis])) {
+        storage.unreadable = "is longer than its dimensions";
+      }
+      storage.extent[axis] = static_cast<std::int64_t>(sizes[axis]);
+    }
+  }
+
+  // Where HDF5 would leave cells unset, NetCDF's fill value stands, and they are missing.
+  void read_fill(Storage& storage) const {
+    H5D_fill_time_t time{};
+    H5D_fill_value_t kind{};
+    check(H5Pget_fill_time(properties_, &time));
+    check(H5Pfill_value_defined(properties_, &kind));
+    if (time == H5D_FILL_TIME_NEVER || kind == H5D_FILL_VALUE_UNDEFINED) return;
+    if (storage.extent != storage.shape) return;
+    check(H5Pget_fill_value(properties_, type_, storage.fill.data()));
+  }
+
+  void read_filters(Storage& storage) const {
+    for (int i = 0; i < check(H5Pget_nfilters(properties_)); ++i) {
+      std::array<unsigned, 16> values{};
+      std::size_t count = values.size();
+      std::array<char, 64> name{};
+      const H5Z_filter_t filter = check(H5Pget_filter2(
+          properties_, i, nullptr, &count, values.data(), name.size(), name.data(), nullptr));
+      const auto known = known_filters.find(filter);
+      if (known == known_filters.end()) {
+        storage.unreadable =
+            fmt::format("uses the unknown codec {} (HDF5 filter {}); store it with deflate or zstd",
+                        name[0] != '\0' ? name.data() : "without a name", filter);
+        return;
+      }
+      storage.codecs.push_back(
+          {known->second, {values.begin(), values.begin() + std::min(count, values.size())}});
+    }
+  }
+
+  void read_chunking(Storage& storage) const {
+    std::array<hsize_t, max_axes> sizes{};
+    if (H5Pget_chunk(properties_, max_axes, sizes.data()) != storage.shape.size()) check(-1);
+    for (int axis = 0; axis < storage.shape.size(); ++axis) {
+      storage.chunk_shape[axis] = static_cast<std::int64_t>(sizes[axis]);
+    }
+    read_filters(storage);
+    check_chunk_shape(storage);
+    if (!storage.unreadable.empty()) return;
+    const auto base = static_cast<std::int64_t>(file_.user_block_bytes);
+    const std::optional<std::uint64_t> root =
+        file_.address_bytes == 8 && file_.length_bytes == 8
+            ? find_btree_root(file_.input, base, header_address())
+            : std::nullopt;
+    if (!root) {
+      list_chunks(storage);
+    } else if (*root != hdf5_no_address) {
+      storage.chunks = Hdf5BTree{base, *root, 2 * std::int64_t{file_.min_btree_children}};
+    }
+  }
+
+  std::uint64_t header_address() const {
+#if H5_VERSION_GE(1, 12, 0)
+    H5O_info2_t info{};
+    haddr_t address = 0;
+    check(H5Oget_info3(id_, &info, H5O_INFO_BASIC));
+    check(H5VLnative_token_to_addr(id_, info.token, &address));
+    return address;
+#else
+    H5O_info_t info{};
+    check(H5Oget_info2(id_, &info, H5O_INFO_BASIC));
+    return info.addr;
+#endif
+  }
+
+  // For the newer kinds of index, which NetCDF does not write. The library finds each chunk by a
+  // search through all of them.
+  void list_chunks(Storage& storage) const {
+    unsigned options = 0;
+    check(H5Pget_chunk_opts(properties_, &options));
+    const Handle space(check(H5Dget_space(id_)));
+    std::array<hsize_t, H5S_MAX_RANK> limits{};
+    check(H5Sget_simple_extent_dims(space, nullptr, limits.data()));
+    // Versions of HDF5 differ on whether these offsets count a user block, and some mix up the axes
+    // if only an inner one is unlimited.
+    const auto unlimited = std::ranges::count(limits, H5S_UNLIMITED);
+    if (options != 0 || file_.user_block_bytes != 0 ||
+        (unlimited == 1 && limits[0] != H5S_UNLIMITED)) {
+      storage.unreadable = "has an unusual index of chunks; rewrite the file with nccopy";
+      return;
+    }
+    Coords counts = storage.shape;
+    for (int axis = 0; axis < counts.size(); ++axis) {
+      counts[axis] = divide_up(storage.extent[axis], storage.chunk_shape[axis]);
+    }
+    ChunkList list;
+    for (std::int64_t chunk = 0; chunk < counts.product(); ++chunk) {
+      const Coords position = cell_of(chunk, counts);
+      std::array<hsize_t, max_axes> first{};
+      for (int axis = 0; axis < counts.size(); ++axis) {
+        first[axis] = position[axis] * storage.chunk_shape[axis];
+      }
+      unsigned skipped = 0;
+      haddr_t offset = HADDR_UNDEF;
+      hsize_t bytes = 0;
+      check(H5Dget_chunk_info_by_coord(id_, first.data(), &skipped, &offset, &bytes));
+      if (offset == HADDR_UNDEF) continue;
+      list.entries.push_back(
+          {chunk, static_cast<std::int64_t>(offset), static_cast<std::int64_t>(bytes), skipped});
+    }
+    storage.chunks = std::move(list);
+  }
+
+  const Hdf5File& file_;
+  std::string name_;
+  Handle id_;
+  Handle type_;
+  Handle properties_;
+};
+
+}  // namespace
+
+std::vector<Storage> inspect_hdf5_storage(const InputFile& file,
+                                          std::span<const VariableInfo> variables) {
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const Hdf5File hdf5(file);
+  std::vector<Storage> all;
+  for (const VariableInfo& variable : variables) {
+    all.push_back(storage_for(variable, false));
+    if (all.back().unreadable.empty())
+      all.back() = Hdf5Dataset(hdf5, variable.name).storage(variable);
+  }
+  return all;
+}
+
+}  // namespace bw::io

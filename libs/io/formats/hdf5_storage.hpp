@@ -1,0 +1,11 @@
+#pragma once
+
+#include "io/file_index.hpp"
+
+namespace bw::io {
+
+// Asks the HDF5 library how each variable of a NetCDF-4 file is stored. Throws BadInput.
+std::vector<Storage> inspect_hdf5_storage(const InputFile& file,
+                                          std::span<const VariableInfo> variables);
+
+}  // namespace bw::io

@@ -1,0 +1,142 @@
+// The NetCDF library says what the variables are, and HDF5 how they are stored.
+
+#include <fmt/format.h>
+#include <netcdf.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "io/formats/formats.hpp"
+#include "io/formats/hdf5_storage.hpp"
+
+namespace bw::io {
+namespace {
+
+using Name = std::array<char, NC_MAX_NAME + 1>;
+
+class NetcdfHeader {
+ public:
+  explicit NetcdfHeader(const std::string& path) : path_(path) {
+    // The library would take a relative path that looks like a URL for one.
+    const int status = nc_open(std::filesystem::absolute(path).c_str(), NC_NOWRITE, &id_);
+    if (status == NC_NOERR) return;
+    refuse(path, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
+                             nc_strerror(status)));
+  }
+  NetcdfHeader(const NetcdfHeader&) = delete;
+  NetcdfHeader& operator=(const NetcdfHeader&) = delete;
+  ~NetcdfHeader() { nc_close(id_); }
+
+  std::vector<std::string> unlimited_dimensions() const {
+    int count = 0;
+    check(nc_inq_unlimdims(id_, &count, nullptr));
+    std::vector<int> dimensions(count);
+    check(nc_inq_unlimdims(id_, &count, dimensions.data()));
+    std::vector<std::string> names;
+    for (const int dimension : dimensions) {
+      Name name{};
+      check(nc_inq_dimname(id_, dimension, name.data()));
+      names.emplace_back(name.data());
+    }
+    return names;
+  }
+
+  std::vector<VariableInfo> variables() const {
+    int count = 0;
+    check(nc_inq_nvars(id_, &count));
+    std::vector<VariableInfo> all;
+    for (int id = 0; id < count; ++id) all.push_back(variable(id));
+    return all;
+  }
+
+  Attributes attributes(int variable) const {
+    int count = 0;
+    check(nc_inq_varnatts(id_, variable, &count));
+    Attributes all;
+    for (int number = 0; number < count; ++number) {
+      Name name{};
+      check(nc_inq_attname(id_, variable, number, name.data()));
+      all[name.data()] = attribute(variable, name.data());
+    }
+    return all;
+  }
+
+ private:
+  void check(int status) const {
+    if (status != NC_NOERR) refuse(path_, fmt::format("cannot be read ({})", nc_strerror(status)));
+  }
+
+  VariableInfo variable(int id) const {
+    Name name{};
+    nc_type type = NC_NAT;
+    int rank = 0;
+    std::array<int, NC_MAX_VAR_DIMS> dimensions{};
+    check(nc_inq_var(id_, id, name.data(), &type, &rank, dimensions.data(), nullptr));
+    VariableInfo info;
+    info.name = name.data();
+    info.type = netcdf_type(type);
+    info.attributes = attributes(id);
+    for (const int dimension : std::span(dimensions).first(rank)) {
+      std::size_t length = 0;
+      check(nc_inq_dim(id_, dimension, name.data(), &length));
+      info.dimensions.emplace_back(name.data());
+      info.shape.push_back(static_cast<std::int64_t>(length));
+    }
+    return info;
+  }
+
+  Attribute attribute(int variable, const char* name) const {
+    nc_type code = NC_NAT;
+    std::size_t length = 0;
+    check(nc_inq_att(id_, variable, name, &code, &length));
+    Attribute attribute{.type = netcdf_type(code)};
+    if (attribute.type == DataType::other || length == 0) return attribute;
+    if (code == NC_STRING) {
+      std::vector<char*> values(length);
+      check(nc_get_att_string(id_, variable, name, values.data()));
+      for (std::size_t i = 0; i < length; ++i) {
+        attribute.text += fmt::format("{}{}", i > 0 ? " " : "", values[i] ? values[i] : "");
+      }
+      nc_free_string(length, values.data());
+      return attribute;
+    }
+    std::string stored(length * bytes_of(attribute.type), '\0');
+    check(nc_get_att(id_, variable, name, stored.data()));
+    if (is_number(attribute.type)) return numeric_attribute(attribute.type, stored, false);
+    std::erase(stored, '\0');
+    attribute.text = std::move(stored);
+    return attribute;
+  }
+
+  const std::string& path_;
+  int id_ = -1;
+};
+
+// The library fills in missing records, but not reliably if an inner axis is unlimited (4.9.0), so
+// other programs would disagree about what such a variable holds.
+void check_extent(Storage& storage, const VariableInfo& variable, const FileIndex& index) {
+  if (!storage.unreadable.empty() || storage.extent == storage.shape) return;
+  for (int axis = 1; axis < storage.shape.size(); ++axis) {
+    if (storage.extent[axis] != storage.shape[axis] ||
+        std::ranges::count(index.unlimited_dimensions, variable.dimensions[axis]) > 0) {
+      storage.unreadable = "stops short of the end of its unlimited axes; write all of it";
+    }
+  }
+}
+
+}  // namespace
+
+FileIndex inspect_netcdf4(const InputFile& file) {
+  const NetcdfHeader header(file.path());
+  FileIndex index{file.path(), file.stamp()};
+  index.attributes = header.attributes(NC_GLOBAL);
+  index.unlimited_dimensions = header.unlimited_dimensions();
+  index.variables = header.variables();
+  index.storage = inspect_hdf5_storage(file, index.variables);
+  for (std::size_t i = 0; i < index.variables.size(); ++i) {
+    check_extent(index.storage[i], index.variables[i], index);
+  }
+  return index;
+}
+
+}  // namespace bw::io

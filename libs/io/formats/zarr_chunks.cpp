@@ -1,0 +1,84 @@
+#include "io/formats/zarr_chunks.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "io/data_type.hpp"
+#include "io/index_cache.hpp"
+#include "io/reorder.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr std::int64_t entry_bytes = 16;  // an offset and a size
+
+std::string path_of(const std::string& directory, const ZarrChunks& chunks,
+                    const Coords& position) {
+  if (chunks.is_scalar) return directory + (chunks.prefix.empty() ? "/0" : "/c");
+  return fmt::format("{}/{}{}", directory, chunks.prefix,
+                     fmt::join(position, std::string(1, chunks.separator)));
+}
+
+struct ShardIndex {
+  std::optional<FileStamp> stamp;  // none if there is no such shard
+  std::string entries;
+};
+
+ShardIndex read_shard_index(const std::string& path, const ZarrChunks::Shards& shards) {
+  const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
+  if (!file) return {};
+  const std::int64_t bytes =
+      shards.chunks.product() * entry_bytes + (shards.index_has_checksum ? 4 : 0);
+  if (file->size() < bytes) file->damaged("it is shorter than its index, so it is truncated");
+  ShardIndex index{file->stamp(),
+                   file->read(shards.index_at_end ? file->size() - bytes : 0, bytes)};
+  try {
+    if (shards.index_has_checksum) verify_crc32c(std::as_bytes(std::span(index.entries)));
+  } catch (const Malformed& error) {
+    file->damaged(fmt::format("its index is truncated or damaged: {}", error.what()));
+  }
+  return index;
+}
+
+ChunkLocation locate_in_shard(const std::string& directory, const ZarrChunks& chunks,
+                              const Coords& position, std::uint64_t array) {
+  static auto& indexes = *new IndexCache<ShardIndex>(256);
+  const ZarrChunks::Shards& shards = *chunks.shards;
+  Coords shard = position;
+  Coords within = position;
+  for (int axis = 0; axis < position.size(); ++axis) {
+    shard[axis] /= shards.chunks[axis];
+    within[axis] %= shards.chunks[axis];
+  }
+  const std::string path = path_of(directory, chunks, shard);
+  const std::shared_ptr<const ShardIndex> index = indexes.get(
+      array, XXH3_64bits(path.data(), path.size()), [&] { return read_shard_index(path, shards); });
+  if (!index->stamp) return {};
+  const std::string_view entry =
+      std::string_view(index->entries).substr(index_of(within, shards.chunks) * entry_bytes);
+  const auto number = shards.index_is_big_endian ? big_endian : little_endian;
+  const std::uint64_t offset = number(entry.substr(0, 8));
+  const std::uint64_t bytes = number(entry.substr(8, 8));
+  if (offset == UINT64_MAX && bytes == UINT64_MAX) return {};
+  return {InputFile::open_cached(path, *index->stamp), static_cast<std::int64_t>(offset),
+          static_cast<std::int64_t>(bytes)};
+}
+
+}  // namespace
+
+ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& chunks,
+                                const Coords& position, std::uint64_t array) {
+  ChunkLocation location;
+  if (chunks.shards) {
+    location = locate_in_shard(directory, chunks, position, array);
+  } else if ((location.file = InputFile::open_if_present(path_of(directory, chunks, position)))) {
+    location.bytes = location.file->size();
+  }
+  // An absent chunk is the fill value, but not if this machine cannot see the array at all.
+  static auto& directories = *new IndexCache<FileStamp>(256);
+  if (!location.file)
+    directories.get(array, 0, [&] { return InputFile::open(directory)->stamp(); });
+  return location;
+}
+
+}  // namespace bw::io

@@ -1,0 +1,25 @@
+#pragma once
+
+// Zarr's JSON documents, of versions 2 and 3, with the conventions that xarray adds to them.
+// These functions throw Malformed or a nlohmann::json::exception if a document is not valid.
+
+#include <nlohmann/json.hpp>
+
+#include "io/file_index.hpp"
+
+namespace bw::io {
+
+using Json = nlohmann::json;
+
+// Also accepts NaN and Infinity, which Python writes, and gives them as strings.
+Json parse_zarr_json(std::string_view text);
+
+Attributes zarr_attributes(const Json& attributes);
+
+// These add an array to the index. `directory` is where its chunks are.
+void add_zarr2_array(FileIndex& index, const std::string& name, const std::string& directory,
+                     const Json& array, const Json& attributes);
+void add_zarr3_array(FileIndex& index, const std::string& name, const std::string& directory,
+                     const Json& array);
+
+}  // namespace bw::io

@@ -1,0 +1,200 @@
+#include "io/input_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <cstring>
+#include <mutex>
+
+#include "io/lru_map.hpp"
+
+namespace bw::io {
+namespace {
+
+[[noreturn]] void cannot_read(const std::string& path, int error) {
+  refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
+}
+
+[[noreturn]] void changed(const std::string& path) {
+  refuse(path, "changed while it was being read; start a new job");
+}
+
+FileStamp stamp_in(const struct stat& status) {
+  return {status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
+// Negative if there is no such file.
+int open_descriptor(const std::string& path) {
+  // Without O_NONBLOCK, opening a named pipe would wait for ever.
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0 && errno != ENOENT && errno != ENOTDIR) cannot_read(path, errno);
+  return descriptor;
+}
+
+// Most descriptors are left to the job's connections.
+std::size_t max_open_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<rlim_t>(limit.rlim_cur / 4, 1, 4096);
+}
+
+// The files that this process keeps open. A forked child starts with none, since it may go on to
+// close the descriptors that it inherited.
+struct OpenFiles {
+  // Threads that want the same file wait for one of them to open it.
+  struct Entry {
+    std::mutex mutex;
+    std::shared_ptr<const InputFile> file;
+  };
+
+  std::mutex mutex;
+  LruMap<std::string, std::shared_ptr<Entry>> entries;
+
+  static OpenFiles& of_process() {
+    static OpenFiles& files = *[] {
+      pthread_atfork([] { of_process().mutex.lock(); }, [] { of_process().mutex.unlock(); },
+                     [] {
+                       of_process().entries.trim(0);
+                       of_process().mutex.unlock();
+                     });
+      return new OpenFiles;  // never destroyed, as other threads may still read at exit
+    }();
+    return files;
+  }
+
+  std::shared_ptr<Entry> entry(const std::string& path) {
+    std::unique_lock lock(mutex);
+    if (const auto* known = entries.find(path)) return *known;
+    const auto closed = entries.trim(max_open_files() - 1);
+    auto added = entries.insert(path, std::make_shared<Entry>());
+    lock.unlock();
+    check(closed);
+    return added;
+  }
+
+  static void check(const std::vector<std::shared_ptr<Entry>>& some) {
+    for (const std::shared_ptr<Entry>& entry : some) {
+      const std::lock_guard lock(entry->mutex);
+      if (entry->file) entry->file->check_if_read();
+    }
+  }
+};
+
+}  // namespace
+
+void refuse(const std::string& path, const std::string& reason) {
+  std::string line = fmt::format("{}: {}", path, reason);
+  // The reason may quote names from a damaged file.
+  std::ranges::replace_if(
+      line, [](char letter) { return static_cast<unsigned char>(letter) < ' '; }, '?');
+  throw BadInput(line);
+}
+
+std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
+  const int descriptor = open_descriptor(path);
+  return descriptor < 0 ? nullptr : std::make_shared<InputFile>(path, descriptor);
+}
+
+std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
+  std::shared_ptr<const InputFile> file = open_if_present(path);
+  if (!file) cannot_read(path, ENOENT);
+  return file;
+}
+
+std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp) {
+  const auto entry = OpenFiles::of_process().entry(path);
+  const std::lock_guard lock(entry->mutex);
+  if (entry->file && entry->file->stamp() == stamp) return entry->file;
+  if (entry->file) entry->file->check_if_read();
+  const int descriptor = open_descriptor(path);
+  if (descriptor < 0) cannot_read(path, ENOENT);
+  return entry->file = std::make_shared<InputFile>(path, descriptor, stamp);
+}
+
+void InputFile::check_reads() {
+  OpenFiles& files = OpenFiles::of_process();
+  std::unique_lock lock(files.mutex);
+  const auto entries = files.entries.values();
+  lock.unlock();
+  OpenFiles::check(entries);
+}
+
+std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& path) {
+  const auto entry = OpenFiles::of_process().entry(path);
+  const std::lock_guard lock(entry->mutex);
+  return entry->file = open_if_present(path);
+}
+
+InputFile::InputFile(std::string path, int descriptor, std::optional<FileStamp> trusted)
+    : path_(std::move(path)),
+      descriptor_(descriptor),
+      stamp_(trusted.value_or(FileStamp())),
+      is_trusted_(trusted.has_value()) {
+  if (is_trusted_) return;
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) {
+    const int error = errno;
+    close(descriptor_);
+    cannot_read(path_, error);
+  }
+  stamp_ = stamp_in(status);
+  is_directory_ = S_ISDIR(status.st_mode);
+}
+
+InputFile::~InputFile() { close(descriptor_); }
+
+void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
+  if (offset < 0 || bytes < 0 || offset > size() || bytes > size() - offset) {
+    damaged(fmt::format("it has {} bytes, but refers to {} at {}, so it is truncated or damaged",
+                        size(), bytes, offset));
+  }
+}
+
+void InputFile::read(std::int64_t offset, std::span<std::byte> out) const {
+  check_range(offset, std::ssize(out));
+  while (!out.empty()) {
+    const ssize_t count = pread(descriptor_, out.data(), out.size(), offset);
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) cannot_read(path_, errno);
+    if (count == 0) changed(path_);
+    out = out.subspan(count);
+    offset += count;
+  }
+  has_unchecked_reads_ = is_trusted_;
+}
+
+std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
+  check_range(offset, bytes);
+  std::string text(bytes, '\0');
+  read(offset, std::as_writable_bytes(std::span(text)));
+  return text;
+}
+
+void InputFile::check_unchanged() const {
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);
+  if (stamp_in(status) != stamp_) changed(path_);
+}
+
+void InputFile::check_if_read() const {
+  if (!has_unchecked_reads_.exchange(false)) return;
+  try {
+    check_unchanged();
+  } catch (const BadInput&) {
+    has_unchecked_reads_ = true;
+    throw;
+  }
+}
+
+void InputFile::damaged(const std::string& what) const {
+  check_unchanged();
+  refuse(path_, fmt::format("cannot be read: {}; copy it again", what));
+}
+
+}  // namespace bw::io

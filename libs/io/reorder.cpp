@@ -1,0 +1,102 @@
+#include "io/reorder.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "io/kernel.hpp"
+
+namespace bw::io {
+namespace {
+
+// The compiler turns these interleaved stores into byte shuffles of whole vectors.
+template <int Width>
+BW_IO_KERNEL void interleave(const std::byte* __restrict in, std::size_t count,
+                             std::byte* __restrict out) {
+  for (std::size_t i = 0; i < count; ++i) {
+    for (int byte = 0; byte < Width; ++byte) out[i * Width + byte] = in[byte * count + i];
+  }
+}
+
+template <int Width>
+void gather(const std::byte* first, std::int64_t stride, std::int64_t count, std::byte* out) {
+  for (std::int64_t i = 0; i < count; ++i) std::memcpy(out + i * Width, first + i * stride, Width);
+}
+
+}  // namespace
+
+Coords c_strides(const Coords& shape, std::int64_t cell_bytes) {
+  Coords strides = shape;
+  for (int axis = shape.size() - 1; axis >= 0; cell_bytes *= shape[axis--]) {
+    strides[axis] = cell_bytes;
+  }
+  return strides;
+}
+
+std::int64_t index_of(const Coords& cell, const Coords& shape) {
+  std::int64_t index = 0;
+  for (int axis = 0; axis < shape.size(); ++axis) index = index * shape[axis] + cell[axis];
+  return index;
+}
+
+Coords cell_of(std::int64_t index, const Coords& shape) {
+  Coords cell = shape;
+  for (int axis = shape.size() - 1; axis >= 0; index /= shape[axis--]) {
+    cell[axis] = index % shape[axis];
+  }
+  return cell;
+}
+
+void gather_cells(const std::byte* first, std::int64_t stride, std::int64_t count,
+                  std::int64_t cell_bytes, std::byte* out) {
+  if (stride == cell_bytes) {
+    std::memcpy(out, first, count * cell_bytes);
+    return;
+  }
+  const auto kernel = cell_bytes == 1   ? gather<1>
+                      : cell_bytes == 2 ? gather<2>
+                      : cell_bytes == 4 ? gather<4>
+                                        : gather<8>;
+  kernel(first, stride, count, out);
+}
+
+void unshuffle(std::span<const std::byte> in, std::size_t element_bytes, std::span<std::byte> out) {
+  const std::size_t count = element_bytes > 1 ? in.size() / element_bytes : 0;
+  if (element_bytes == 2) {
+    interleave<2>(in.data(), count, out.data());
+  } else if (element_bytes == 4) {
+    interleave<4>(in.data(), count, out.data());
+  } else if (element_bytes == 8) {
+    interleave<8>(in.data(), count, out.data());
+  } else {
+    for (std::size_t i = 0; i < count * element_bytes; ++i) {
+      out[i] = in[i % element_bytes * count + i / element_bytes];
+    }
+  }
+  // What does not make a whole element is stored as it is.
+  std::ranges::copy(in.subspan(count * element_bytes), out.data() + count * element_bytes);
+}
+
+void untranspose(std::span<const std::byte> in, const Coords& shape,
+                 std::span<const std::uint32_t> order, std::span<std::byte> out) {
+  const std::int64_t cell_bytes = std::ssize(out) / shape.product();
+  Coords strides = shape;
+  std::int64_t stride = cell_bytes;
+  for (auto axis = order.rbegin(); axis != order.rend(); stride *= shape[*axis++]) {
+    strides[*axis] = stride;
+  }
+  // Narrow strips, so that the lines of memory that one row touches are still cached for the next.
+  constexpr std::int64_t strip_columns = 64;
+  const int last = shape.size() - 1;
+  Box strip{cell_of(0, shape), shape};
+  for (; strip.lower[last] < shape[last]; strip.lower[last] += strip_columns) {
+    const std::int64_t columns = std::min(strip_columns, shape[last] - strip.lower[last]);
+    for_each_row(strip, [&](const Coords& cell) {
+      const std::byte* first = in.data();
+      for (int axis = 0; axis <= last; ++axis) first += cell[axis] * strides[axis];
+      gather_cells(first, strides[last], columns, cell_bytes,
+                   out.data() + index_of(cell, shape) * cell_bytes);
+    });
+  }
+}
+
+}  // namespace bw::io

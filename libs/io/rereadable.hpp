@@ -1,0 +1,21 @@
+#pragma once
+
+#include <blockwork/input.hpp>
+#include <set>
+
+#include "io/file_index.hpp"
+
+namespace bw::io {
+
+// Collects the files on which some variables depend.
+class InputList {
+ public:
+  void add(const FileIndex& file, std::size_t variable);
+  Rereadable rereadable() const;
+
+ private:
+  std::map<std::string, FileStamp> files_;
+  std::set<std::string> directories_;  // of Zarr arrays, whose chunks no inspection has looked at
+};
+
+}  // namespace bw::io

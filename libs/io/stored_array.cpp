@@ -1,0 +1,218 @@
+#include "io/stored_array.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "io/file_index.hpp"
+#include "io/formats/hdf5_index.hpp"
+#include "io/formats/zarr_chunks.hpp"
+#include "io/kernel.hpp"
+#include "io/reorder.hpp"
+
+namespace bw::io {
+namespace {
+
+// Large enough to hide the latency of a request, and small enough to be shared out evenly.
+constexpr std::int64_t max_band_bytes = 2 << 20;
+
+// The number of steps along an axis, of `step_bytes` each, that make a band of a stored chunk.
+std::int64_t band_length(std::int64_t length, std::int64_t step_bytes, bool must_divide) {
+  const std::int64_t wanted = divide_up(length, divide_up(length, max_band_bytes / step_bytes));
+  if (!must_divide) return wanted;
+  for (std::int64_t steps = wanted; steps > wanted / 4; --steps) {
+    if (length % steps == 0) return steps;
+  }
+  for (std::int64_t steps = wanted; steps < std::min(length, 16 * wanted); ++steps) {
+    if (length % steps == 0) return steps;
+  }
+  return 1;
+}
+
+// Uncompressed chunks can be read in parts, so large ones are cut into bands of whole rows. The
+// bands of all chunks form one regular grid.
+Coords unit_of_reading(const Storage& storage) {
+  Coords unit = storage.chunk_shape;
+  if (!storage.codecs.empty() || std::holds_alternative<InMemory>(storage.chunks)) return unit;
+  const Coords strides = c_strides(unit, storage.encoding.cell_bytes());
+  int axis = 0;
+  for (; strides[axis] > max_band_bytes; ++axis) unit[axis] = 1;
+  unit[axis] = band_length(unit[axis], strides[axis], unit[axis] < storage.shape[axis]);
+  return unit;
+}
+
+Coords count_chunks(const Coords& shape, const Coords& chunk_shape) {
+  Coords counts = shape;
+  for (int axis = 0; axis < shape.size(); ++axis) {
+    counts[axis] = divide_up(shape[axis], chunk_shape[axis]);
+  }
+  return counts;
+}
+
+void fill(std::span<std::byte> cells, const std::string& value) {
+  if (cells.empty()) return;
+  std::memcpy(cells.data(), value.data(), value.size());
+  for (std::size_t done = value.size(); done < cells.size(); done *= 2) {
+    std::memcpy(cells.data() + done, cells.data(), std::min(done, cells.size() - done));
+  }
+}
+
+}  // namespace
+
+StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable)
+    : file_(std::move(file)),
+      variable_(variable),
+      name_(file_->variables.at(variable).name),
+      storage_(file_->storage.at(variable)) {
+  if (!storage_.unreadable.empty()) {
+    refuse(file_->path, fmt::format("'{}' {}", name_, storage_.unreadable));
+  }
+  const Bytes identity = to_bytes(file_->path, file_->stamp, name_);
+  id_ = XXH3_64bits(identity.data(), identity.size());
+  shape_ = storage_.shape;
+  chunk_shape_ = unit_of_reading(storage_);
+  chunk_counts_ = count_chunks(shape_, chunk_shape_);
+  strides_ = c_strides(chunk_shape_, encoding().cell_bytes());
+}
+
+const Encoding& StoredArray::encoding() const { return storage_.encoding; }
+bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
+bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
+
+std::int64_t StoredArray::chunk_at(const Coords& cell) const {
+  Coords position = cell;
+  for (int axis = 0; axis < cell.size(); ++axis) position[axis] /= chunk_shape_[axis];
+  return index_of(position, chunk_counts_);
+}
+
+std::vector<std::int64_t> StoredArray::chunks_in(const Box& box) const {
+  if (box.cells() == 0) return {};
+  Box positions{box.lower, count_chunks(box.upper, chunk_shape_)};
+  for (int axis = 0; axis < shape_.size(); ++axis) positions.lower[axis] /= chunk_shape_[axis];
+  const std::int64_t columns = positions.shape()[shape_.size() - 1];
+  std::vector<std::int64_t> chunks;
+  for_each_row(positions, [&](const Coords& position) {
+    const std::int64_t first = index_of(position, chunk_counts_);
+    for (std::int64_t i = 0; i < columns; ++i) chunks.push_back(first + i);
+  });
+  return chunks;
+}
+
+Box StoredArray::chunk_box(std::int64_t chunk) const {
+  Box box{cell_of(chunk, chunk_counts_), shape_};
+  for (int axis = 0; axis < shape_.size(); ++axis) {
+    box.lower[axis] *= chunk_shape_[axis];
+    box.upper[axis] = std::min(box.lower[axis] + chunk_shape_[axis], shape_[axis]);
+  }
+  return box;
+}
+
+ChunkLocation StoredArray::locate_stored(const Coords& position) const {
+  if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
+    return locate_zarr_chunk(storage_.directory, *zarr, position, id_);
+  }
+  const auto open = [&] { return InputFile::open_cached(file_->path, file_->stamp); };
+  const std::int64_t number = index_of(position, count_chunks(shape_, storage_.chunk_shape));
+  if (const auto* contiguous = std::get_if<Contiguous>(&storage_.chunks)) {
+    return {open(), contiguous->offset + number * contiguous->stride,
+            storage_.chunk_shape.product() * encoding().cell_bytes()};
+  }
+  if (const auto* tree = std::get_if<Hdf5BTree>(&storage_.chunks)) {
+    return locate_hdf5_chunk(open(), *tree, storage_.chunk_shape, position, id_);
+  }
+  const auto& entries = std::get<ChunkList>(storage_.chunks).entries;
+  const auto found = std::ranges::lower_bound(entries, number, {}, &ChunkList::Entry::chunk);
+  if (found == entries.end() || found->chunk != number) return {};
+  return {open(), found->offset, found->bytes, found->skipped_codecs};
+}
+
+ChunkLocation StoredArray::locate(std::int64_t chunk) const {
+  const Coords first = chunk_box(chunk).lower;
+  const Coords& stored_shape = storage_.chunk_shape;
+  Coords position = first;
+  Coords within = first;
+  for (int axis = 0; axis < first.size(); ++axis) {
+    if (first[axis] >= storage_.extent[axis]) return {};
+    position[axis] /= stored_shape[axis];
+    within[axis] %= stored_shape[axis];
+  }
+  ChunkLocation location = locate_stored(position);
+  if (!location.file) return location;
+  location.file->check_range(location.offset, location.bytes);
+  const std::int64_t cell_bytes = encoding().cell_bytes();
+  const std::int64_t raw_bytes = stored_shape.product() * cell_bytes;
+  // No codec makes a chunk much larger, and a caller allocates this much.
+  const bool is_plausible = is_compressed()
+                                ? location.bytes > 0 && location.bytes < 2 * raw_bytes + 65536
+                                : location.bytes == raw_bytes;
+  if (!is_plausible) damaged(*location.file, chunk, "it has the wrong size");
+  if (!is_compressed()) {
+    const std::int64_t skipped = index_of(within, stored_shape) * cell_bytes;
+    location.offset += skipped;
+    location.bytes = std::min(decoded_bytes(), raw_bytes - skipped);
+  }
+  return location;
+}
+
+void StoredArray::read(const ChunkLocation& location, std::span<std::byte> stored) {
+  if (location.file) location.file->read(location.offset, stored.first(location.bytes));
+}
+
+void StoredArray::decode(std::int64_t chunk, std::span<const std::byte> stored,
+                         std::uint32_t skipped_codecs, std::span<std::byte> out) const {
+  out = out.first(decoded_bytes());
+  if (stored.empty()) return fill(out, storage_.fill);
+  if (is_compressed()) {
+    try {
+      decode_chunk(storage_.codecs, skipped_codecs, chunk_shape_, stored, out);
+    } catch (const Malformed& error) {
+      const ChunkLocation location = locate(chunk);
+      damaged(*(location.file ? location.file : InputFile::open(file_->path)), chunk, error.what());
+    }
+  } else if (stored.data() != out.data()) {
+    std::memcpy(out.data(), stored.data(), std::min(stored.size(), out.size()));
+  }
+  fill_beyond_extent(chunk, out);
+}
+
+void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
+  if (const auto* memory = std::get_if<InMemory>(&storage_.chunks)) {
+    std::memcpy(out.data(), memory->cells.data(), memory->cells.size());
+    return;
+  }
+  thread_local Scratch scratch;
+  const ChunkLocation location = locate(chunk);
+  const std::span stored =
+      is_compressed() ? scratch.take(location.bytes) : out.first(location.bytes);
+  read(location, stored);
+  decode(chunk, stored, location.skipped_codecs, out);
+}
+
+Bytes StoredArray::load_range(std::int64_t chunk, std::int64_t offset, std::int64_t bytes) const {
+  if (!is_compressed() && !is_in_memory() && storage_.extent == shape_) {
+    if (const ChunkLocation location = locate(chunk); location.file) {
+      Bytes range(bytes);
+      location.file->read(location.offset + offset, {range.data(), range.size()});
+      return range;
+    }
+  }
+  const Bytes whole(decoded_bytes());
+  load(chunk, {whole.data(), whole.size()});
+  return whole.slice(offset, bytes);
+}
+
+// If fill values were turned off, these cells of a chunk hold anything.
+void StoredArray::fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const {
+  if (storage_.extent == shape_) return;
+  const Box box = chunk_box(chunk);
+  const std::int64_t written = std::min(storage_.extent[0] - box.lower[0], chunk_shape_[0]);
+  fill(out.subspan(written * strides_[0]), storage_.fill);
+}
+
+void StoredArray::damaged(const InputFile& file, std::int64_t chunk, const std::string& why) const {
+  file.damaged(fmt::format("the chunk of '{}' at ({}) is damaged: {}", name_,
+                           fmt::join(chunk_box(chunk).lower, ", "), why));
+}
+
+}  // namespace bw::io

@@ -1,0 +1,109 @@
+// Copies a variable's cells out of the chunks that Variable::view gives.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "io/file_index.hpp"
+#include "io/reorder.hpp"
+#include "io/variable_layout.hpp"
+
+namespace bw {
+namespace {
+
+// Calls `convert(encoding, stored, count, out)` for each row of the piece, with adjacent cells.
+void convert_rows(const Piece& piece, const detail::Cells& values, auto convert) {
+  const int last = piece.box.lower.size() - 1;
+  const Piece target{
+      values.box, values.data,
+      io::c_strides(values.box.shape(), static_cast<std::int64_t>(values.cell_bytes))};
+  const std::int64_t count = piece.box.shape()[last];
+  const std::int64_t cell_bytes = piece.encoding->cell_bytes();
+  std::vector<std::byte> gathered(piece.strides[last] != cell_bytes ? count * cell_bytes : 0);
+  io::for_each_row(piece.box, [&](const Coords& cell) {
+    const std::byte* stored = piece.at(cell);
+    if (!gathered.empty()) {
+      io::gather_cells(stored, piece.strides[last], count, cell_bytes, gathered.data());
+      stored = gathered.data();
+    }
+    convert(*piece.encoding, stored, count, values.data + (target.at(cell) - target.first));
+  });
+}
+
+void read_rows(const Variable& variable, const detail::Cells& values, const Box& box,
+               auto convert) {
+  const std::vector<io::ChunkPart> parts = variable.layout().chunks_in(box);
+  if (parts.empty()) return;
+  if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
+    throw std::out_of_range("the box to be read is not within the array that is to hold it");
+  }
+  variable.prefetch(box);
+  for (const io::ChunkPart& part : parts) {  // one at a time, so that only one is pinned
+    for (const Piece& piece : variable.view(part.box)) convert_rows(piece, values, convert);
+    variable.release(part.box);
+  }
+}
+
+template <class Real>
+void unpack(const Encoding& encoding, const std::byte* stored, std::int64_t count, void* out) {
+  encoding.unpack(stored, count, static_cast<Real*>(out));
+}
+
+template <class Word>
+void swap_bytes(const std::byte* stored, std::int64_t count, std::byte* out) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    std::reverse_copy(stored + i * sizeof(Word), stored + (i + 1) * sizeof(Word),
+                      out + i * sizeof(Word));
+  }
+}
+
+}  // namespace
+
+void Variable::read_unpacked(const detail::Cells& values, const Box& box) const {
+  if (values.cell_bytes == sizeof(float)) return read_rows(*this, values, box, unpack<float>);
+  if (values.cell_bytes == sizeof(double)) return read_rows(*this, values, box, unpack<double>);
+  throw std::invalid_argument("values are unpacked to float or double");
+}
+
+Array<float> Variable::sample(const Box& box) const {
+  Array<float> values(box);
+  for (const io::ChunkPart& part : layout_->chunks_in(box)) {
+    const auto& [array, chunk] = part.chunk;
+    Piece piece{part.box, nullptr, part.strides, &array->encoding()};
+    std::int64_t bytes = array->encoding().cell_bytes();
+    for (int axis = 0; axis < box.lower.size(); ++axis) {
+      bytes += (part.box.shape()[axis] - 1) * part.strides[axis];
+    }
+    const Bytes stored = array->load_range(chunk, part.offset, bytes);
+    piece.first = stored.data();
+    convert_rows(piece, values.cells(), unpack<float>);
+  }
+  return values;
+}
+
+void Variable::read_stored(const detail::Cells& values, const Box& box, DataType type) const {
+  const std::int64_t cell_bytes = io::bytes_of(type);
+  if (values.cell_bytes != static_cast<std::size_t>(cell_bytes)) {
+    throw std::invalid_argument("the array's cells do not have the size of that type");
+  }
+  for (const io::Segment& segment : layout_->segments_in(box)) {
+    if (segment.array->encoding().type() == type) continue;
+    io::refuse(segment.array->file().path,
+               fmt::format("'{}' is stored in another type than was asked for; read it as double",
+                           info().name));
+  }
+  const auto swap = cell_bytes == 2   ? swap_bytes<std::uint16_t>
+                    : cell_bytes == 4 ? swap_bytes<std::uint32_t>
+                                      : swap_bytes<std::uint64_t>;
+  read_rows(
+      *this, values, box,
+      [&](const Encoding& encoding, const std::byte* stored, std::int64_t count, std::byte* out) {
+        if (encoding.swapped && cell_bytes > 1) {
+          swap(stored, count, out);
+        } else {
+          std::memcpy(out, stored, count * cell_bytes);
+        }
+      });
+}
+
+}  // namespace bw

@@ -1,0 +1,110 @@
+#include "runtime/input.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <filesystem>
+#include <map>
+#include <thread>
+
+#include "core/hash.hpp"
+
+namespace bw {
+namespace {
+
+[[noreturn]] void cannot_read(const std::string& path, int error) {
+  throw BadInput(fmt::format("{}: cannot be read: {}", path, std::strerror(error)));
+}
+
+struct Status {
+  int error = 0;
+  bool is_directory = false;
+  FileStamp stamp;
+};
+
+std::vector<Status> stat_all(std::span<const std::string> paths) {
+  constexpr std::size_t max_threads = 32;
+  constexpr std::size_t min_files_for_a_thread = 16;
+  std::vector<Status> all(paths.size());
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < paths.size(); i = next++) {
+      struct stat about {};
+      const int error = stat(paths[i].c_str(), &about) == 0 ? 0 : errno;
+      all[i] = {error,
+                S_ISDIR(about.st_mode),
+                {about.st_size, about.st_mtim.tv_sec * 1'000'000'000 + about.st_mtim.tv_nsec}};
+    }
+  };
+  std::vector<std::jthread> helpers;
+  try {
+    while (helpers.size() < std::min(paths.size() / min_files_for_a_thread, max_threads)) {
+      helpers.emplace_back(work);
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads will do
+  }
+  work();
+  helpers.clear();
+  return all;
+}
+
+// Goes down one level at a time, so that the many small directories of a store are asked about
+// together.
+FileStamp stamp_of_directory(const std::string& root) {
+  constexpr int max_depth = 16;  // symbolic links can make a cycle
+  std::int64_t bytes = 0;
+  std::uint64_t digest = 0;  // a sum, so that the order of a listing does not matter
+  std::vector<std::string> directories{root};
+  for (int depth = 0; depth < max_depth && !directories.empty(); ++depth) {
+    std::vector<std::string> entries;
+    for (const std::string& directory : std::exchange(directories, {})) {
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+           entry.increment(error)) {
+        entries.push_back(entry->path());
+      }
+      if (error) cannot_read(directory, error.value());
+    }
+    const std::vector<Status> found = stat_all(entries);
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      if (found[i].error != 0) cannot_read(entries[i], found[i].error);
+      if (found[i].is_directory) {
+        directories.push_back(entries[i]);
+        continue;
+      }
+      bytes += found[i].stamp.bytes;
+      digest += hash_of(to_bytes(entries[i].substr(root.size()), found[i].stamp)).low;
+    }
+  }
+  return {bytes, static_cast<std::int64_t>(digest)};
+}
+
+}  // namespace
+
+std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
+  std::vector<FileStamp> stamps;
+  for (const Status& status : stat_all(paths)) {
+    const std::string& path = paths[stamps.size()];
+    if (status.error != 0) cannot_read(path, status.error);
+    stamps.push_back(status.is_directory ? stamp_of_directory(path) : status.stamp);
+  }
+  return stamps;
+}
+
+void check_inspected_input(const detail::Plan& plan) {
+  if (!plan.rereadable) return;
+  std::map<std::string, FileStamp> present;
+  std::vector<std::string> paths;
+  for (const auto& [path, stamp] : plan.rereadable->inspected) {
+    if (present.try_emplace(path).second) paths.push_back(path);
+  }
+  const std::vector<FileStamp> stamps = FileStamp::of(paths);
+  for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
+  for (const auto& [path, stamp] : plan.rereadable->inspected) {
+    if (present[path] == stamp) continue;
+    throw BadInput(fmt::format("{}: changed while it was being read; start a new job", path));
+  }
+}
+
+}  // namespace bw
