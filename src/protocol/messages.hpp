@@ -46,7 +46,7 @@ struct Cut {
   Stage stage = Stage::none;
   Round round{};
   bool hold = false;    // blocks wait at `round` for the next generation
-  bool urgent = false;  // at the next round, whatever `--commit N` says
+  bool urgent = false;  // at the next round, whatever `--commit N` says; blocks wait there too
   // A round that ends inside a window stands for the last round of that window, here and in the
   // workers' limits. Which round that is, the workers say once they have come to it.
   bool between_windows = false;

@@ -30,6 +30,9 @@ inline constexpr Duration max_checkpoint_interval = 10min;
 inline constexpr Duration checkpoint_lead = 5s;
 // A checkpoint is taken inside a window once this long has passed without one between windows.
 inline constexpr Duration max_wait_for_window = 45s;
+// In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some would
+// run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
+inline constexpr Duration slow_callback = 250ms;
 // What even an empty checkpoint is taken to cost.
 inline constexpr Duration min_checkpoint_cost = 20ms;
 inline constexpr Duration checkpoint_cost_per_machine = 1ms;

@@ -162,7 +162,7 @@ class Worker {
   Progress reported_;
   Time reported_at_{};
   Time round_ended_at_{};
-  bool slow_round_ended_ = false;  // since the last report
+  bool must_flush_ = false;  // before the next callback: a slow round ended, or a state was saved
   Time next_size_sample_{};
   std::size_t size_samples_ = 0;
 };

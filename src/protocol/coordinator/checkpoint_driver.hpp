@@ -35,6 +35,8 @@ class CheckpointDriver {
   void on_answers(Round furthest);
   // While saving: how far it has come. `saved_bytes` is the most on one machine, once all have.
   void on_progress(const Progress& total, std::optional<std::uint64_t> saved_bytes);
+  // While saving: the job is about to be stopped, so blocks are to wait for the commit.
+  void hurry() { cut_.urgent = true; }
 
   // While saving: whether to give up waiting for a window's end, and take another checkpoint now.
   bool is_overtaken(const Situation& situation, const Progress& total) const;

@@ -44,6 +44,7 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     next.generation = next.generation + 1;
     return next;
   }
+  if (!cut().urgent && is_asked_to_save()) checkpoints_.hurry();
 
   std::optional<Commit> commit = secure_cut(copies, needed, *total);
   if (!commit) return std::nullopt;

@@ -11,6 +11,7 @@ namespace {
 
 // Blocks wait at the cut while the node has this much still to write.
 constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
+constexpr std::uint64_t min_bytes_to_pass_on_at_once = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -36,7 +37,7 @@ std::optional<Round> Worker::find_limit() const {
   const bool must_save_input = !commit_ && !plan_.rereadable;
   if (cut_.stage == Cut::Stage::saving) {
     BW_REQUIRE(blocks_in_cut_ > 0 || !has_passed(cut_.round));
-    if (cut_.hold || must_save_input) return cut_.round;
+    if (cut_.hold || cut_.urgent || must_save_input) return cut_.round;
     return every > 0 ? std::optional(cut_.round + every) : std::nullopt;
   }
 
@@ -63,20 +64,32 @@ bool Worker::has_passed(Round round) const {
   return false;
 }
 
-// Whether the block may begin its round.
+// Whether the block may begin its round now. If not, it has been parked or queued again.
 bool Worker::pass_cut(Resident& block, const Leg& leg) {
   if (cut_.between_windows && leg.starts_inside_window()) return true;
-  if (cut_.stage == Cut::Stage::saving && block.round > cut_.round && !block.in_cut) {
+  const bool must_save =
+      cut_.stage == Cut::Stage::saving && block.round > cut_.round && !block.in_cut;
+  if (must_save) {
     if (cut_.between_windows && !progress_.window_end) progress_.window_end = block.round - 1;
     BW_REQUIRE(block.round - 1 == progress_.window_end.value_or(cut_.round));
-    if (unwritten_bytes_ > most_unwritten_bytes) return false;
+  }
+  if (must_save && unwritten_bytes_ <= most_unwritten_bytes) {
+    const std::uint64_t unwritten_before = unwritten_bytes_;
     save(block.id, encode(block), Saved::Kind::state);
     if (block.id == order_.root())
       save(bookmark_id(plan_), to_bytes(leg.start), Saved::Kind::state);
     block.in_cut = true;
-    ++blocks_in_cut_;
+    // The next callback may be long, so the host first gets a turn to pass this on.
+    if (++blocks_in_cut_ == residents_.size() ||
+        unwritten_bytes_ - unwritten_before >= min_bytes_to_pass_on_at_once) {
+      must_flush_ = true;
+      residents_.wake(block, /*first=*/!block.data.carried.empty());
+      return false;
+    }
   }
-  return !limit_ || block.round <= *limit_;
+  if ((!must_save || block.in_cut) && (!limit_ || block.round <= *limit_)) return true;
+  residents_.park(block);
+  return false;
 }
 
 void Worker::save(BlockId block, Bytes state, Saved::Kind kind) {

@@ -38,7 +38,7 @@ std::optional<Time> Worker::report() {
   progress_.doubt = journey_ && journey_->doubt;
   progress_.failure = journey_ ? journey_->failure : std::nullopt;
 
-  const bool urgent = std::exchange(slow_round_ended_, false) || is_news(progress_, reported_);
+  const bool urgent = std::exchange(must_flush_, false) || is_news(progress_, reported_);
   if (!urgent && progress_.slowest == reported_.slowest) return std::nullopt;
   const Time now = host_.now();
   if (!urgent && now < reported_at_ + between_reports) return reported_at_ + between_reports;
@@ -58,8 +58,8 @@ std::optional<Time> Worker::report() {
 // can be reported from inside its callbacks.
 bool Worker::time_round() {
   const Time now = host_.now();
-  slow_round_ended_ |= now - std::exchange(round_ended_at_, now) >= settings_.slow_round;
-  return slow_round_ended_;
+  must_flush_ |= now - std::exchange(round_ended_at_, now) >= settings_.slow_round;
+  return must_flush_;
 }
 
 std::optional<Round> Worker::slowest() const {

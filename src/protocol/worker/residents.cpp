@@ -76,11 +76,17 @@ void Residents::wake(Resident& block, bool first) {
   } else if (first) {
     urgent_.push_back(&block);
   } else {
-    runnable_.push(block.round.value / rounds_in_band, block.rank);
+    const std::uint64_t depth =
+        block.round < in_step_until_ ? 0 : block.round.value % rounds_in_band;
+    runnable_.push(block.round.value - depth, block.rank);
     prefetch(block.data.state.get());
     prefetch(&block.heat);
     prefetch(first_letters(block).data(), first_letters(block).size_bytes());
   }
+}
+
+void Residents::keep_in_step(Round round) {
+  in_step_until_ = std::max(in_step_until_, round + rounds_in_band);
 }
 
 bool Residents::take_turn(Resident& block, std::uint32_t position) {
@@ -99,7 +105,7 @@ Resident* Residents::next() {
   } else if (!late_.empty()) {
     block = late_.front();
     late_.pop_front();
-  } else if (!runnable_.empty()) {
+  } else if (!runnable_.empty() && (loadable_.empty() || slowest_ >= in_step_until_)) {
     block = by_rank_[runnable_.pop()];
     for (const Letter& letter : first_letters(*block)) {
       prefetch(letter.body.data(), letter.body.size());

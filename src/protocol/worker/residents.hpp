@@ -72,6 +72,9 @@ class Residents {
            late_.empty();
   }
 
+  // For some rounds after this one, the lowest round goes first under 3, and 4 comes before 3.
+  void keep_in_step(Round round);
+
   // Queues a block behind all other work, and by `position` among those that wait likewise. True
   // once its turn has come.
   bool take_turn(Resident& block, std::uint32_t position);
@@ -98,6 +101,7 @@ class Residents {
   const Resident* has_turn_ = nullptr;
   std::vector<Resident*> parked_;
   Round slowest_;
+  Round in_step_until_;
   std::deque<std::uint32_t> blocks_in_round_;  // from the slowest on
 };
 

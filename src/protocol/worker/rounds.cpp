@@ -48,7 +48,10 @@ bool Worker::step(Duration slice) {
     guard(block->id, block->round, [this, block] { run(*block); });
     const Time start = std::exchange(now, host_.now());
     WorkerHeat::charge(block->heat, now - start);
-  } while (now < end && !slow_round_ended_);
+    if (now - start >= pace::slow_callback && block->heat.lap_seconds) {
+      residents_.keep_in_step(block->round);
+    }
+  } while (now < end && !must_flush_);
   return true;
 }
 
@@ -127,10 +130,7 @@ void Worker::count_reading_since(Time start) {
 
 // This, send() and receive() return whether the block has gone on to its next phase.
 bool Worker::prepare(Resident& block, const Leg& leg) {
-  if (!pass_cut(block, leg)) {
-    residents_.park(block);
-    return false;
-  }
+  if (!pass_cut(block, leg)) return false;
   if (leg.opens_merge() && !may_enter_merge(block, leg)) return false;
   journey_->furthest = std::max(journey_->furthest, block.round);
   if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size());

@@ -10,6 +10,17 @@ namespace {
 
 constexpr Clock::duration between_profiles = 5s;
 
+// For a job that is stopped with no last commit.
+std::string describe_loss(const Status& status) {
+  if (status.state == JobState::starting || !status.record) return "stopped by a signal";
+  const auto& commit = status.record->commit;
+  return fmt::format(
+      "stopped by a signal before one more commit could be made: {}, and {:.0f} s of work will be "
+      "done again",
+      commit ? fmt::format("round {} is saved", commit->round.value) : "no round is saved",
+      status.unsaved.count());
+}
+
 class Watch {
  public:
   Watch(const PreparedJob& job, Machines& machines, LedgerClient& ledger, EventLog& log)
@@ -75,7 +86,7 @@ class Watch {
     const bool hopeless =
         !status.saving || status.state == JobState::paused || status.state == JobState::starting;
     if (saved || hopeless || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
-      stop(saved ? "stopped by a signal, after saving" : "stopped by a signal");
+      stop(saved ? "stopped by a signal, after saving" : describe_loss(status));
     }
   }
 

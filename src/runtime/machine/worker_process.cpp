@@ -46,7 +46,7 @@ class WorkerProcess final : public WorkerHost {
         local_(io_, job.secret, std::move(sockets.local), from_peer()),
         worker_(job.plan, job.settings, life, slot, *this) {
     node_->open(adopt(io_, std::move(sockets.node)),
-                {[this](const Bytes& body) { worker_.on_node_message(from_bytes<ToWorker>(body)); },
+                {[this](const Bytes& body) { on_node_message(from_bytes<ToWorker>(body)); },
                  [this](std::string_view) { io_.stop(); }});
   }
 
@@ -56,7 +56,7 @@ class WorkerProcess final : public WorkerHost {
       meter_.read(worker_);
       heap_.on_round(worker_.slowest().value_or(Round()));
       const std::optional<Time> wake = worker_.flush();
-      if (more) {
+      if (finish_saving() || more) {
         earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
       } else {
         await_event(wake);
@@ -87,6 +87,8 @@ class WorkerProcess final : public WorkerHost {
 
   void tell_node(FromWorker message) override {
     const bool is_one_of_many = std::holds_alternative<Saved>(message);
+    is_saving_ |= is_one_of_many ? std::get<Saved>(message).kind == Saved::Kind::state
+                                 : std::holds_alternative<AllSaved>(message);
     node_->send(make_frame(message), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
@@ -110,6 +112,21 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
+  // Nothing leaves during a callback, so a commit would otherwise wait for several of them. A node
+  // reads its sockets whatever its disk is doing. True if it may have handled events.
+  bool finish_saving() {
+    if (!std::exchange(is_saving_, false)) return false;
+    while (node_->queued_bytes() > 0 && !io_.stopped()) io_.run_one();
+    return true;
+  }
+
+  // Others may be waiting for the answer to new orders, so it goes before the next callback.
+  void on_node_message(ToWorker message) {
+    const bool wants_answer = std::holds_alternative<Orders>(message);
+    worker_.on_node_message(std::move(message));
+    if (wants_answer) worker_.flush();
+  }
+
   void await_event(std::optional<Time> wake) {
     const Clock::time_point end = Clock::now() + least_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
@@ -153,6 +170,7 @@ class WorkerProcess final : public WorkerHost {
   UnixTransport local_;
   std::map<std::pair<Life, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
+  bool is_saving_ = false;  // part of a checkpoint may still be queued for the node
   Worker worker_;
 };
 

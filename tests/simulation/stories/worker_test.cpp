@@ -11,7 +11,7 @@ namespace {
 
 // Keeps only the worker's last word on its progress, and how much it has saved.
 struct Listener : WorkerHost {
-  Time now() override { return {}; }
+  Time now() override { return time; }
   void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
   void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage /*message*/) override {}
   void hang_up(Life /*life*/) override {}
@@ -22,10 +22,13 @@ struct Listener : WorkerHost {
   void tell_node(FromWorker message) override {
     if (const auto* told = std::get_if<Progress>(&message)) progress = *told;
     if (const auto* saved = std::get_if<Saved>(&message)) saved_bytes += saved->state.size();
+    all_saved = all_saved || std::holds_alternative<AllSaved>(message);
   }
 
   Progress progress;
   std::size_t saved_bytes = 0;
+  bool all_saved = false;
+  Time time{};
 };
 
 TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
@@ -81,6 +84,51 @@ TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   while (worker.step()) continue;
   EXPECT_GE(host.saved_bytes, megabyte);
   EXPECT_LE(host.saved_bytes, 10 * megabyte);
+}
+
+// Four blocks that need nothing of each other, on one worker. Each callback takes two seconds.
+struct SlowCallbacks : testing::Test {
+  SlowCallbacks() {
+    job.load([](const Block&) { return 0; }, Rereadable{});
+    job.repeat(100, [&] {
+      job.each([this](int&, const Block& block) {
+        host.time += std::chrono::seconds(2);
+        furthest = std::max(furthest, block.round());
+        if (block.round() > Round(1) && !host.all_saved) ++calls_before_all_saved;
+      });
+    });
+  }
+
+  void run(std::uint32_t blocks, Cut cut, int steps) {
+    Worker worker(job.plan(), Settings{}, Life(1), 0, host);
+    worker.on_node_message(
+        Orders{view_of_one_worker(Life(1), blocks), Generation(1), std::nullopt, {}, cut});
+    for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) worker.flush();
+    worker.flush();
+  }
+
+  Job<int> job{RunOptions{}, Grid{.blocks = 4}};
+  Listener host;
+  Round furthest;
+  int calls_before_all_saved = 0;
+};
+
+TEST_F(SlowCallbacks, BlocksKeepInStepSoThatACheckpointIsNeverFarOff) {
+  run(4, Cut(), 40);
+  EXPECT_GE(furthest, Round(5));
+  EXPECT_LE(furthest, host.progress.slowest.value() + 2);
+}
+
+TEST_F(SlowCallbacks, TheNodeHearsThatAllIsSavedBeforeTheNextBegins) {
+  run(1, {.stage = Cut::Stage::saving, .round = Round(1)}, 10);
+  EXPECT_GT(furthest, Round(1));
+  EXPECT_EQ(calls_before_all_saved, 0);
+}
+
+TEST_F(SlowCallbacks, NoneBeginsBeyondTheCheckpointOfAJobThatIsBeingStopped) {
+  run(4, {.stage = Cut::Stage::saving, .round = Round(1), .urgent = true}, 100);
+  EXPECT_TRUE(host.all_saved);
+  EXPECT_EQ(furthest, Round(1));
 }
 
 // The reason goes into the ledger's record. If that outgrows what etcd takes, the job never ends.
