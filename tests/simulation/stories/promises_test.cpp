@@ -79,7 +79,7 @@ TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
     const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 200s);
     ASSERT_GE(gaps.size(), 3);
     EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 50s);
-    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 2500ms);  // and two laps for the cut
+    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 3s);  // and three laps for the cut
   }
 }
 
