@@ -122,7 +122,7 @@ class Job {
   }
 
   // A merge of arrays of `count` elements, such as images or histograms, which goes radix-k where
-  // that is faster. `void fill(State&, std::span<Element>)` sets every element of a block's array,
+  // that is faster. `void fill(State&, std::span<Element>)` is given a block's array, all zeros,
   // and `combine` is for two elements. The result is the merged array, or whatever
   // `T finish(std::span<const Element>)` makes of it, which saves handing back the whole.
   template <class Element, class Finish = detail::ToVector>
@@ -342,9 +342,8 @@ class Job {
       using Returned = std::decay_t<decltype(detail::call(fill, block, state(held), elements))>;
       static_assert(!std::ranges::range<Returned> || std::ranges::view<Returned>,
                     "fill writes into its span: an array that it returns would be lost");
-      detail::mark_as_unset(bytes);
+      std::fill_n(bytes.data(), bytes.size(), std::byte{0});
       detail::call(fill, block, state(held), elements);
-      detail::check_was_set(bytes);
       return bytes;
     };
     const auto fold = [combine](auto all) { return detail::fold_arrays<Element>(all, combine); };

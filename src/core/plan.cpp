@@ -3,22 +3,6 @@
 namespace bw::detail {
 namespace {
 
-// As floats and as a double it is a NaN, which arithmetic hands on. As whole numbers, it has room
-// for small sums outside the mask. Its halves differ, so that no array of equal small numbers has
-// it.
-constexpr std::uint64_t unset_mark = 0x7FFD'0000'7FFE'0000;
-constexpr std::uint64_t unset_mask = 0xFFFF'0000'FFFF'0000;
-// Two words, so that real values do not look like a mark by chance.
-using Spot = std::array<std::uint64_t, 2>;
-
-void for_each_spot(const Bytes& array, const auto& visit) {
-  constexpr std::size_t most_spots = 16;
-  const std::size_t count = array.size() / sizeof(Spot);
-  for (std::size_t spot = 0; spot < count; spot += count / most_spots + 1) {
-    visit(array.data() + spot * sizeof(Spot));
-  }
-}
-
 constexpr std::uint32_t still_open = 0;  // the `end` of a scope whose steps are being declared
 
 template <class Scope>
@@ -32,23 +16,6 @@ bool is_over_windows(const Step& step) {
 }
 
 }  // namespace
-
-void mark_as_unset(const Bytes& array) {
-  constexpr Spot marked{unset_mark, unset_mark};
-  for_each_spot(array, [&](std::byte* spot) { std::memcpy(spot, &marked, sizeof marked); });
-}
-
-void check_was_set(const Bytes& array) {
-  for_each_spot(array, [](const std::byte* spot) {
-    Spot found;
-    std::memcpy(&found, spot, sizeof found);
-    if ((found[0] & unset_mask) == unset_mark && (found[1] & unset_mask) == unset_mark) {
-      throw std::logic_error(
-          "fill must set every element of a merge's array, which does not start at zero: begin "
-          "with std::ranges::fill");
-    }
-  });
-}
 
 std::uint32_t running_job = 0;
 

@@ -61,6 +61,8 @@ void declare_merge(bw::Job<Tile>& job, const std::string& flaw) {
     job.merge(real, std::plus());
   } else if (flaw == "combine") {
     job.merge(real, [](double a, double b) { return a + b + std::rand(); });
+  } else if (flaw == "later") {
+    job.merge(real, [](double a, double b) { return b += a, a; });
   } else if (flaw == "mixed") {
     job.merge(
         [](Tile&) {

@@ -30,6 +30,11 @@ def test_rounding_is_told_apart_and_passes(jobs):
     assert "step 3 (a merge) is associative only up to floating-point rounding" in job.stderr
 
 
+def test_a_merge_that_always_gives_its_first_value_is_remarked_on(jobs):
+    job = jobs.start("later --check", program=FLAWED_JOB)
+    assert job.wait() == 0 and "step 3 (a merge) always gives the first block's value" in job.stderr
+
+
 def passes(job):
     outcome = job.outcome()
     assert "m1 killed" in job.stderr and "no machine was lost" not in job.stderr

@@ -52,34 +52,32 @@ Bytes filled_by(std::size_t count, const auto& fill) {
   return std::get<detail::Merge>(plan.steps.at(0)).value_of(plan.load(block).get(), block);
 }
 
-template <class Element>
-void expect_only_whole_arrays() {
-  const auto set = [](int&, auto bins) { std::ranges::fill(bins, 0); };
-  const auto count_one = [](int&, auto bins) { bins[1] += 1; };
-  const auto add_to_all = [](int&, auto bins) {
-    for (Element& bin : bins) bin += 1000;
-  };
-  for (const std::size_t count : {4, 37, 100'000}) {
-    EXPECT_NO_THROW(filled_by<Element>(count, set));
-    EXPECT_THROW(filled_by<Element>(count, count_one), std::logic_error);
-    EXPECT_THROW(filled_by<Element>(count, add_to_all), std::logic_error);
+TEST(Callbacks, AFillIsGivenZerosEvenInABufferThatWasUsed) {
+  for (const std::size_t count : {1, 37, 100'000}) {
+    filled_by<int>(count, [](int&, auto bins) { std::ranges::fill(bins, 7); });
+    const Bytes counted = filled_by<int>(count, [](int&, auto bins) { ++bins[0]; });
+    std::vector<int> expected(count);
+    expected[0] = 1;
+    EXPECT_TRUE(std::ranges::equal(detail::elements_in<int>(counted), expected)) << count;
   }
 }
 
-TEST(Callbacks, AFillThatTakesItsArrayForZerosIsRefused) {
-  expect_only_whole_arrays<std::int32_t>();
-  expect_only_whole_arrays<std::int64_t>();
-  expect_only_whole_arrays<float>();
-  expect_only_whole_arrays<double>();
+TEST(Callbacks, ACombineThatBuildsItsResultInTheLaterValueIsRefused) {
+  const std::array texts{to_bytes(Text("a")), to_bytes(Text("b"))};
+  const auto fold = [&](auto combine) { return detail::fold_by<Text>(combine)(texts); };
+  EXPECT_THROW(fold([](Text& a, Text& b) { b = a + b; }), std::logic_error);
+  EXPECT_THROW(fold([](const auto& a, auto& b) { b = a + b; }), std::logic_error);
+  EXPECT_THROW(fold([](Text& a, Text& b) { return b += a, a; }), std::logic_error);
+
+  const std::array arrays{to_bytes(0, 1), to_bytes(0, 2)};
+  EXPECT_THROW(detail::fold_arrays<int>(arrays, [](int& a, int& b) { b += a; }), std::logic_error);
 }
 
-TEST(Callbacks, AFillMaySetEveryElementToAnyOneNumber) {
-  for (std::uint32_t number = 0; number <= UINT16_MAX; ++number) {
-    const Bytes array(16);
-    detail::mark_as_unset(array);
-    std::ranges::fill(detail::elements_in<std::uint16_t>(array), number);
-    ASSERT_NO_THROW(detail::check_was_set(array)) << number;
-  }
+TEST(Callbacks, ACombineMayUseUpALaterValueThatAddsNothing) {
+  const std::array texts{to_bytes(Text("b")), to_bytes(Text("a"))};
+  const auto greatest = [](Text& a, Text& b) { a = std::max(a, std::exchange(b, "")); };
+  EXPECT_EQ(detail::fold_by<Text>(greatest)(texts), texts[0]);
+  EXPECT_EQ(detail::fold_by<Text>([](Text&, Text&) {})(texts), texts[0]);
 }
 
 TEST(Callbacks, AJobLoadsOnceAndNotInALoop) {

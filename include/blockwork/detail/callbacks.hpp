@@ -2,6 +2,7 @@
 
 // Fits a job's typed callbacks to the engine, which knows only bytes.
 
+#include <algorithm>
 #include <bit>
 #include <blockwork/detail/plan.hpp>
 #include <functional>
@@ -94,6 +95,32 @@ void combine_into(T& earlier, T later, const Combine& combine) {
   }
 }
 
+// Whether `combine` takes `later` by a reference through which it could change it.
+template <class T, class Combine>
+concept MayChangeLater =
+    !std::is_invocable_r_v<T, const Combine&, T, T> &&
+    !std::is_invocable_v<const Combine&, T&, T> && std::is_invocable_v<const Combine&, T&, T&>;
+
+// Throws if `combine` builds its result in `later` and not in `earlier`, which would give the first
+// block's value for all. A sound one may use up a `later` that adds nothing, but not in both
+// orders.
+template <class T>
+void check_direction(const Bytes& a, const Bytes& b, const auto& combine) {
+  const auto changes_only_later = [&](const Bytes& first, const Bytes& second) {
+    T earlier = from_bytes<T>(first);
+    T later = from_bytes<T>(second);
+    if constexpr (std::is_void_v<decltype(combine(earlier, later))>) {
+      combine(earlier, later);
+    } else if (to_bytes(combine(earlier, later)) != first) {
+      return false;
+    }
+    return to_bytes(earlier) == first && to_bytes(later) != second;
+  };
+  if (a != b && changes_only_later(a, b) && changes_only_later(b, a)) {
+    throw std::logic_error("combine changes `later`, where its work is lost: change `earlier`");
+  }
+}
+
 // How many of `count` values lie in the left branch of the one fixed binary tree. All merges
 // bracket along it, so that all power-of-two schedules give the same bits.
 constexpr std::size_t left_branch(std::size_t count) { return std::bit_floor(count - 1); }
@@ -115,7 +142,15 @@ auto fold_by(auto combine) {
                   "value_of and combine must return the same type of number, or each result "
                   "would be cut to fit: count with a long, and join bools with std::logical_or");
   }
-  return [combine](std::span<const Bytes> values) { return to_bytes(fold<T>(values, combine)); };
+  return [combine](std::span<const Bytes> values) {
+    Bytes result = to_bytes(fold<T>(values, combine));
+    if constexpr (MayChangeLater<T, decltype(combine)>) {
+      for (std::size_t i = 1; i < values.size() && result == values[0]; ++i) {
+        check_direction<T>(values[0], values[i], combine);
+      }
+    }
+    return result;
+  };
 }
 
 struct ToVector {
@@ -128,11 +163,6 @@ std::span<Element> elements_in(const Bytes& bytes) {
                 "an element is a number, or a plain struct of numbers with no padding");
   return {reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element)};
 }
-
-// Zeroing a large array would slow its merge, so a few spots of it are marked instead, in a way
-// that adding to the elements leaves as it is. The second throws if `fill` has left such a mark.
-void mark_as_unset(const Bytes& array);
-void check_was_set(const Bytes& array);
 
 // The same tree, element by element. Nothing is decoded, and a buffer that nothing else refers to
 // is written over.
@@ -151,6 +181,13 @@ Bytes fold_arrays(std::span<const Bytes> values, const auto& combine) {
   const auto first = elements_in<const Element>(earlier);
   const auto second = elements_in<const Element>(later);
   const auto out = elements_in<Element>(result);
+  if constexpr (MayChangeLater<Element, decltype(combine)>) {
+    const auto is_same = [](const Element& a, const Element& b) {
+      return std::memcmp(&a, &b, sizeof a) == 0;
+    };
+    const auto [a, b] = std::ranges::mismatch(first, second, is_same);
+    if (a != first.end()) check_direction<Element>(to_bytes(*a), to_bytes(*b), combine);
+  }
   for (std::size_t i = 0; i < out.size(); ++i) {
     Element element = first[i];
     combine_into(element, second[i], combine);

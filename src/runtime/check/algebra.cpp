@@ -82,6 +82,21 @@ class Examiner {
     return std::nullopt;
   }
 
+  // Whether values differ, and yet combining two gives the first, whichever that is.
+  bool always_keeps_first(std::span<const Partial> values) const try {
+    bool any_differ = false;
+    for (const Partial& other : values.subspan(1)) {
+      const Bytes& a = values[0].value;
+      const Bytes& b = other.value;
+      if (same(a, b)) continue;
+      if (!same(fold({a, b}), a) || !same(fold({b, a}), b)) return false;
+      any_differ = true;
+    }
+    return any_differ;
+  } catch (const std::exception&) {
+    return false;  // it may insist on the order
+  }
+
   double worst_rounding() const { return rounding_; }
 
  private:
@@ -162,16 +177,17 @@ std::vector<Remark> examine_merges(const detail::Plan& plan,
                                    const std::map<std::uint64_t, MergeInput>& inputs) {
   std::map<std::uint32_t, Remark> by_step;
   for (const auto& [serial, input] : inputs) {
-    if (by_step.contains(input.step) && by_step[input.step].kind != rounding) continue;
+    if (by_step.contains(input.step) && by_step[input.step].kind >= grouping) continue;
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
     const detail::Step& step = plan.steps[input.step];
     const auto* along = std::get_if<detail::GroupMerge>(&step);
     Examiner examiner(along != nullptr ? along->merge : std::get<detail::Merge>(step));
+    const std::vector<std::vector<Partial>> groups = values_by_group(plan, along, input);
     std::optional<Remark> flaw;
     try {
-      for (std::vector<Partial>& values : values_by_group(plan, along, input)) {
-        if (!flaw) flaw = examiner.flaw_in(std::move(values));
+      for (const std::vector<Partial>& values : groups) {
+        if (!flaw) flaw = examiner.flaw_in(values);
       }
     } catch (const std::exception& error) {
       flaw = {grouping, fmt::format("fails when neighboring values are grouped another way: {}",
@@ -179,6 +195,11 @@ std::vector<Remark> examine_merges(const detail::Plan& plan,
     }
     if (flaw) {
       by_step[input.step] = {flaw->kind, fmt::format("{} {}", name, flaw->text)};
+    } else if (examiner.always_keeps_first(groups.front())) {
+      by_step[input.step] = {keeps_first,
+                             name +
+                                 " always gives the first block's value. If that is not meant: "
+                                 "does its combine change `later`, and not `earlier`?"};
     } else if (examiner.worst_rounding() > 0) {
       by_step.try_emplace(
           input.step,

@@ -10,8 +10,9 @@ namespace bw::check {
 struct Remark {
   enum class Kind : std::uint8_t {
     rounding,
-    grouping,    // it is not associative, but gives one result along the fixed tree
-    unreliable,  // not even that, so there is no point in comparing runs
+    keeps_first,  // which is rarely meant, but may be
+    grouping,     // it is not associative, but gives one result along the fixed tree
+    unreliable,   // not even that, so there is no point in comparing runs
   };
   Kind kind = Kind::rounding;
   std::string text;
