@@ -17,7 +17,7 @@ add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol Threads::Threads CURL::libcurl OpenSSL::Crypto)
 add_layer(transport blockwork_storage OpenSSL::SSL sodium)
-add_layer(runtime blockwork_transport)
+add_layer(runtime blockwork_transport ${CMAKE_DL_LIBS})
 # Asio 1.22 otherwise picks its allocator by the order of includes, and frees with the wrong one.
 target_compile_definitions(blockwork_transport PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 

@@ -50,6 +50,7 @@ struct RunOptions {
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats
   std::vector<std::string> arguments;  // those of its words that are the program's own
+  std::vector<std::string> given;      // and those that are run options, to pass on to another job
 
   // Picks the run options out of a command line. Throws BadInput.
   static RunOptions parse(int argc, const char* const* argv);

@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from . import _fields, _pickling
+from ._errors import BadInput
 from ._grid import Grid, Slices
 
 T = TypeVar("T")
@@ -112,12 +113,13 @@ class Block(Moment):
         """This block's own cells of `source`, inside a ghost layer of `fill`.
 
         `source` spans the whole grid: an array of NumPy, xarray, netCDF4 or Zarr. Only this
-        block's part of it is read. Masked cells become NaN, as in xarray.
+        block's part of it is read. Masked cells become NaN, as in xarray. Dimensions that have
+        names are matched to the grid's by name, and any others come last in the result.
         """
-        axes = len(self.grid.cells)
-        if tuple(source.shape[:axes]) != self.grid.cells:
-            raise ValueError(f"the input has shape {source.shape}, but the grid {self.grid.cells}")
-        own = _fields.unmasked(source[self.bounds])
+        axes, order = len(self.grid.cells), self.grid._dimensions.match(source)
+        along = dict(zip(order, self.bounds))
+        index = tuple(along.get(position, slice(None)) for position in range(len(order)))
+        own = _fields.unmasked(source[index]).transpose(order)
         if not _fields.can_hold(own.dtype, np.asarray(fill)):
             name = "NaN" if np.isnan(fill).any() else fill
             raise ValueError(f"an array of {own.dtype} cannot hold {name}: give another fill")
@@ -147,12 +149,21 @@ class Outbox(Postbox):
 
 
 def _takes_block(callback: Callable, others: int) -> bool:
+    """Raises BadInput if it can be called neither with the block nor without."""
     try:
-        parameters = list(inspect.signature(callback).parameters.values())[others:]
+        signature = inspect.signature(callback)
     except ValueError:  # a built-in function
         return False
-    return any(p.kind in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD)
-               and (p.default is p.empty or p.name == "block") for p in parameters[:1])
+    takes_block = any(p.kind in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD)
+                      and (p.default is p.empty or p.name == "block")
+                      for p in list(signature.parameters.values())[others:others + 1])
+    try:
+        signature.bind(*range(others + takes_block))
+    except TypeError as error:
+        raise BadInput(f"{getattr(callback, '__name__', 'a callback')}{signature} is to be called "
+                       f"with {others} argument{'s' * (others != 1)}, and then the block if it takes "
+                       f"that: {error}") from None
+    return takes_block
 
 
 def with_block(callback: Callable, grid: Grid, others: int) -> Callable:
@@ -160,3 +171,10 @@ def with_block(callback: Callable, grid: Grid, others: int) -> Callable:
     if _takes_block(callback, others):
         return lambda lent, *arguments: callback(*arguments, Block(grid, lent))
     return lambda lent, *arguments: callback(*arguments)
+
+
+def finder_of(field: _fields.Field, grid: Grid) -> Callable[[Any, Any], Any]:
+    """Takes the engine's block and a state, and gives the array that `field` names."""
+    if callable(field):
+        return with_block(field, grid, 1)
+    return lambda lent, state: _fields.find(field, state)

@@ -9,13 +9,12 @@ import numpy as np
 
 from ._grid import Grid
 
-Field = str | Callable[[Any], np.ndarray]
-"""The name of an attribute or key of the state, or a function that finds an array in the state."""
+Field = str | Callable[..., np.ndarray]
+"""The name of an attribute or key of the state, or a function that finds an array in the state. Like
+any callback, the function may take the block too."""
 
 
-def find(field: Field, state: Any) -> np.ndarray:
-    if callable(field):
-        return field(state)
+def find(field: str, state: Any) -> np.ndarray:
     is_mapping = isinstance(state, Mapping)
     try:
         return state[field] if is_mapping else getattr(state, field)
@@ -59,21 +58,22 @@ def _objection(array: Any, shape: tuple[int, ...]) -> str | None:
     return None
 
 
-def ghost_arrays(fields: Sequence[Field], grid: Grid) -> Callable[[Any, int], tuple[list, int]]:
+def ghost_arrays(finders: Sequence[Callable], grid: Grid) -> Callable[[Any, Any], tuple[list, int]]:
     """Finds and checks the arrays of a swap, and hashes the types of their cells."""
     ghost_shape = functools.cache(grid.ghost_shape)
     blocks_seen: set[int] = set()
 
-    def arrays_of(state: Any, block: int) -> tuple[list, int]:
+    def arrays_of(state: Any, lent: Any) -> tuple[list, int]:
+        block = lent.id()
         shape = ghost_shape(block)
-        arrays = [find(field, state) for field in fields] or [state]
+        arrays = [finder(lent, state) for finder in finders] or [state]
         for array in arrays:
             if objection := _objection(array, shape):
                 raise ValueError(f"swap_ghosts needs {objection}")
         if block not in blocks_seen:
             blocks_seen.add(block)
-            for field, array in zip(fields, arrays):
-                if array.size and not np.may_share_memory(array, find(field, state)):
+            for finder, array in zip(finders, arrays):
+                if array.size and not np.may_share_memory(array, finder(lent, state)):
                     raise ValueError("swap_ghosts needs an array that is in the state: this field "
                                      "gives a new copy each time, whose ghosts would be lost")
         return arrays, _hash_of(tuple([(a.dtype, a.shape[len(shape):]) for a in arrays]))

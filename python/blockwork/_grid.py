@@ -1,9 +1,10 @@
 import math
 import operator
-from collections.abc import Callable, Iterable, Sequence
-from typing import Literal
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from typing import Any, Literal
 
 from . import _engine
+from ._dimensions import Dimensions
 from ._errors import BadInput
 
 Neighbors = Literal["all", "faces"]
@@ -24,23 +25,32 @@ class Grid:
     """Cells along up to four axes, cut into blocks. Blocks are numbered from 0, in C order.
 
     Args:
-        cells: how many along each axis; by default, one for each block.
+        cells: how many along each axis; by default, one for each block. A mapping such as
+            `variable.sizes` also names the axes.
         blocks: how many along each axis. A job that has no grid gives only `blocks=count`.
         ghost: the width of the ghost layer: one number for all axes, or one for each.
         periodic: for each axis, whether it wraps around.
         cuts: for each axis, the first cell of every block after the first; or nothing, for blocks
             of near equal size.
+        dims: the names of the axes, by which the dimensions of variables are matched to them. By
+            default they come from the first variable that `load` is given, or else from the first
+            that is read.
     """
 
-    def __init__(self, cells: int | Sequence[int] = (), blocks: int | Sequence[int] = (),
+    def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
+                 blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = ()) -> None:
+                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = ()) -> None:
+        if isinstance(cells, Mapping):
+            dims = dims or list(cells)
+            cells = [cells[name] for name in dims]
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
             [bool(p) for p in periodic], [whole_numbers(along) for along in cuts])
         self.cells: tuple[int, ...] = self._decomposition.cells()
         self.blocks: tuple[int, ...] = self._decomposition.blocks()
         self.ghost: tuple[int, ...] = self._decomposition.ghost()
+        self._dimensions = Dimensions(self.cells, dims)
         self.block_count: int = math.prod(self.blocks)
         self.interior: Slices = tuple(slice(width, -width or None) for width in self.ghost)
         """Picks a block's own cells out of an array that has the ghost layer."""

@@ -42,6 +42,12 @@ def hash_of_code() -> str:
     return digest.hexdigest()
 
 
+def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
+    """Each interpreter has its own `hash` of a string, so a job that calls that can be resumed only
+    under the same PYTHONHASHSEED."""
+    return hash("blockwork") if any(value is hash for value in named_by_callbacks) else None
+
+
 def _topmost_entries(path: str) -> list[str]:
     entries: list[str] = []
     waiting = deque([path])

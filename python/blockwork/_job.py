@@ -1,16 +1,17 @@
 import contextlib
 import operator
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import _engine, _fields, _forking, _identity, _merging, _options, _pickling
-from ._block import Merged, Moment, Outbox, Postbox, with_block
+from . import _engine, _fields, _forking, _identity, _merging, _node, _options, _pickling, _state
+from ._block import Merged, Moment, Outbox, Postbox, finder_of, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, neighbors_named
+from ._random import Generators
 from ._variables import Variables
 
 T = TypeVar("T")
@@ -47,12 +48,14 @@ class Job:
     variables that are set before `run`. Each may take a `Block` as one more, last, argument.
     """
 
-    def __init__(self, cells: int | Sequence[int] = (), blocks: int | Sequence[int] = (),
+    def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
+                 blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = ()) -> None:
-        self.grid = Grid(cells, blocks, ghost, periodic, cuts)
+                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = ()) -> None:
+        self.grid = Grid(cells, blocks, ghost, periodic, cuts, dims)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
+        self._generators = Generators()
         self._identity: list[str] = []
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._input_files: list[str] = []
@@ -101,6 +104,8 @@ class Job:
             several = isinstance(rereadable, (list, tuple))
             self._inputs, is_rereadable = rereadable if several else [rereadable], True
         self._input_files = _identity.input_files(self._inputs)
+        for variable in self._inputs if callable(source) else [source, *self._inputs]:
+            self.grid._dimensions.declare(variable)
         # A state that is a view of the script's own array would change the input of a replay.
         self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)),
                         self._input_files if is_rereadable else None)
@@ -122,7 +127,8 @@ class Job:
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         self._variables.check(*fields)
-        self._plan.swap_ghosts(_fields.ghost_arrays(fields, self.grid), neighbors_named(neighbors))
+        finders = [finder_of(field, self.grid) for field in fields]
+        self._plan.swap_ghosts(_fields.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
                  receive: Callable[..., Any]) -> None:
@@ -278,8 +284,12 @@ class Job:
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(options)
+        _node.claim()
         checksums = list(map(_identity.checksum_in_memory, self._inputs))
-        identity = repr((_identity.hash_of_code(), checksums, self._identity))
+        named = self._variables.values()
+        self._generators.find(named)
+        identity = repr((_identity.hash_of_code(), checksums, self._identity,
+                         _identity.seed_of_hash(named)))
         for output in self._outputs:
             stamps = _identity.stamps_of(self._input_files)
             output.prepare(repr((identity, run_options.arguments, stamps)))
@@ -294,17 +304,21 @@ class Job:
             _forking.flush_streams()
             return {name: _printable(note) for name, note in result.notes.items()}
 
-        with _forking.ready_to_fork() as start_worker:
-            self._plan.run(run_options, identity, start_worker, deliver)
+        def start_worker(threads: int) -> None:
+            _forking.start_worker(threads)
+            _state.save_with_states(self.grid._dimensions.axis_of)
+
+        _forking.flush_streams()
+        self._plan.run(run_options, identity, start_worker, deliver)
         return results[0]
 
     def _callback(self, callback: Callable, others: int) -> Callable:
         self._variables.check(callback)
-        return with_block(callback, self.grid, others)
+        return self._generators.seeded(with_block(callback, self.grid, others))
 
     def _combiner(self, combine: Callable) -> Callable:
         self._variables.check(combine)
-        return _merging.explained(combine)
+        return _merging.checked(combine)
 
     def _sender(self, send: Callable, box: type[Postbox],
                 interpret: Callable[[Any, Any], Any]) -> Callable:

@@ -1,12 +1,14 @@
 """Hints for merges, and the arrays of radix-k merges, which the engine knows only as bytes."""
 
+import inspect
 import math
+import zlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
-from . import _engine, _fields
+from . import _engine, _fields, _pickling
 from ._errors import BadInput
 from ._grid import whole_numbers
 
@@ -16,11 +18,17 @@ def hints(schedule: Sequence[int], split: bool | None = None) -> Any:
     return _engine.MergeHints(whole_numbers(schedule), _engine.Split[name])
 
 
-def explained(combine: Callable) -> Callable:
-    """The error of a built-in `combine`, such as `sum`, has no line of the script to point to."""
+def checked(combine: Callable) -> Callable:
+    """Refuses a `combine` that loses its result, and explains the errors of one that is built in,
+    such as `sum`, which have no line of the script to point to."""
+    watched = _Watched(combine)
+
     def both(earlier: Any, later: Any) -> Any:
         try:
-            return combine(earlier, later)
+            result = watched(earlier, later)
+            if result is None and earlier is not None and later is not None:
+                raise TypeError("combine returned None: did it forget to return its result?")
+            return result
         except Exception as error:
             advice = ("Did it forget to return its result?" if earlier is None or later is None
                       else "It takes two values, as operator.add and max do.")
@@ -29,6 +37,47 @@ def explained(combine: Callable) -> Callable:
             raise
 
     return both
+
+
+class _Watched:
+    """A `combine` whose first few calls are watched, until it is seen not to build its result in
+    `later` and then return `earlier`. One that does so gives the first block's value for all."""
+
+    _MAX_CALLS_WATCHED = 8
+
+    def __init__(self, combine: Callable) -> None:
+        self._combine = combine
+        is_built_in = inspect.isbuiltin(combine) or isinstance(combine, np.ufunc)
+        self._calls_left = 0 if is_built_in else self._MAX_CALLS_WATCHED
+
+    def __call__(self, earlier: Any, later: Any) -> Any:
+        if self._calls_left == 0:
+            return self._combine(earlier, later)
+        self._calls_left -= 1
+        result, is_suspect = self._watch(earlier, later)
+        # A sound one may use up a `later` that adds nothing, but not in both orders.
+        if is_suspect and _digest(earlier) != _digest(later):
+            try:
+                _, is_wrong = self._watch(*map(_pickling.as_if_restored, (later, earlier)))
+            except Exception:  # it may insist on the order
+                is_wrong = False
+            if is_wrong:
+                raise TypeError("combine changes `later` but returns `earlier`, so its work is "
+                                "lost: return the one that it changes")
+        return result
+
+    def _watch(self, earlier: Any, later: Any) -> tuple[Any, bool]:
+        before = _digest(earlier), _digest(later)
+        result = self._combine(earlier, later)
+        if result is not earlier or _digest(earlier) != before[0]:
+            self._calls_left = 0
+            return result, False
+        return result, _digest(later) != before[1]
+
+
+def _digest(value: Any) -> list[int]:
+    return [zlib.crc32(part.view(np.uint8) if isinstance(part, np.ndarray) else part)
+            for part in _pickling.pack(value)]
 
 
 class Elements:
@@ -59,8 +108,10 @@ class Elements:
         return converted
 
     def combiner(self, combine: Callable) -> Callable:
+        watched = _Watched(combine)
+
         def both(earlier: Any, later: Any) -> np.ndarray:
             piece = self.piece(earlier)
-            return self.checked(combine(piece, self.piece(later)), piece.shape)
+            return self.checked(watched(piece, self.piece(later)), piece.shape)
 
         return both

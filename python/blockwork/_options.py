@@ -40,7 +40,11 @@ def _parse(words: list[str]) -> Any:
 
 def arguments() -> list[str]:
     """The script's arguments without the run options: `parser.parse_args(bw.arguments())`."""
-    return _parse(sys.argv[1:] if _is_script() else []).arguments
+    return from_command_line().arguments
+
+
+def from_command_line() -> Any:
+    return _parse(sys.argv[1:] if _is_script() else [])
 
 
 def run_options(keywords: Mapping[str, Any]) -> Any:

@@ -9,7 +9,7 @@ import ctypes
 import io
 import itertools
 import pickle
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -21,12 +21,45 @@ def _masked(data: np.ndarray, mask: Any, fill: Any, is_hard: bool) -> np.ma.Mask
     return np.ma.MaskedArray(data, mask, fill_value=fill, hard_mask=is_hard)
 
 
+def _of_subclass(cells: np.ndarray, kind: type, attributes: dict) -> np.ndarray:
+    array = cells.view(kind)
+    if attributes:
+        vars(array).update(attributes)
+    return array
+
+
+def _pickles_as_ndarray(kind: type) -> bool:
+    return all(getattr(kind, name) is getattr(np.ndarray, name)
+               for name in ("__reduce__", "__reduce_ex__", "__setstate__"))
+
+
+def _owner_of(array: np.ndarray) -> np.ndarray:
+    while isinstance(base := array.base, (np.ndarray, _View)):
+        array = base.owner if isinstance(base, _View) else base
+    return array
+
+
+class _View:
+    """NumPy lays an array of objects over existing memory only through the array interface."""
+
+    def __init__(self, owner: np.ndarray, offset: int, interface: dict) -> None:
+        self.owner = owner
+        self.__array_interface__ = dict(interface, data=(owner.ctypes.data + offset, False))
+
+
+def _view_of_objects(owner: np.ndarray, offset: int, interface: dict) -> np.ndarray:
+    return np.asarray(_View(owner, offset, interface))
+
+
 class _Pickler(pickle.Pickler):
     """Stands in a number for an array, one object for equal strings, a sorted list for a set."""
 
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, owners: Container[int] = ()) -> None:
+        """`owners` has the ids of the arrays of objects whose views are to be kept."""
         super().__init__(file, protocol=5)
         self.arrays: list[np.ndarray] = []
+        self.opaque: list[np.ndarray] = []  # those that pickle themselves, apart from their views
+        self._owners = owners
         self._strings: dict[str, str] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}  # holds each value, so its id is not reused
 
@@ -41,16 +74,33 @@ class _Pickler(pickle.Pickler):
         return self._seen[id(value)][1]
 
     def reducer_override(self, value: Any) -> Any:
-        """A masked array's own pickle would part it from its views, and soften a hard mask."""
-        if type(value) is not np.ma.MaskedArray:
+        """An array's own pickle would part it from its views, drop the attributes of a subclass,
+        and soften a hard mask."""
+        kind = type(value)
+        if not issubclass(kind, np.ndarray) or value is np.ma.masked:
             return NotImplemented
-        # Reading `fill_value` would settle it, and so saving a state would change it.
-        return _masked, (value.data, np.ma.getmask(value), value._fill_value, value.hardmask)
+        if kind is np.ma.MaskedArray:
+            # Reading `fill_value` would settle it, and so saving a state would change it.
+            return _masked, (value.data, np.ma.getmask(value), value._fill_value, value.hardmask)
+        if kind is not np.ndarray and _pickles_as_ndarray(kind):
+            attributes = {} if kind is np.memmap else getattr(value, "__dict__", {})
+            return _of_subclass, (value.view(np.ndarray), kind, attributes)
+        if kind is np.ndarray and self._is_view_of_objects(value):
+            owner = _owner_of(value)
+            interface = dict(value.__array_interface__, data=None)
+            return _view_of_objects, (owner, value.ctypes.data - owner.ctypes.data, interface)
+        self.opaque.append(value)
+        return NotImplemented
+
+    def _is_view_of_objects(self, array: np.ndarray) -> bool:
+        """Such memory cannot be saved as bytes, so the view is saved as a place in its owner."""
+        return (bool(self._owners) and (owner := _owner_of(array)) is not array
+                and id(owner) in self._owners)
 
     def _stand_in(self, value: np.ndarray | set) -> int | list | None:
         if isinstance(value, set):
             return sorted(value) if set(map(type, value)) in ({int}, {str}) else None
-        if value.dtype.hasobject or value.nbytes == 0:
+        if value.dtype.hasobject or value.nbytes == 0 or self._is_view_of_objects(value):
             return None
         self.arrays.append(value)
         return len(self.arrays) - 1
@@ -122,11 +172,30 @@ def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], l
     return table, pieces
 
 
+def _parted_views(pickler: _Pickler) -> list[np.ndarray]:
+    """The arrays that have pickled themselves although they share memory with another."""
+    opaque = [array for array in pickler.opaque if array.size > 0]
+    groups = _overlapping(opaque + pickler.arrays) if opaque else ()
+    return [opaque[index] for members, _, _ in groups for index in members if index < len(opaque)]
+
+
+def _can_own_views(owner: np.ndarray) -> bool:
+    """Whether it is an array of objects that comes back from a pickle with the same layout."""
+    return (type(owner) is np.ndarray and owner.dtype.hasobject and owner.dtype.kind in "OV"
+            and owner.flags.forc)
+
+
 def pack(value: Any, keep_views: bool = False) -> list[Any]:
     """The parts of `value`. Some are its own memory, so they are to be copied before it changes."""
-    file = io.BytesIO()
-    pickler = _Pickler(file)
+    pickler = _Pickler(file := io.BytesIO())
     pickler.dump(value)
+    if keep_views and (parted := _parted_views(pickler)):
+        owners = {id(owner) for owner in map(_owner_of, parted) if _can_own_views(owner)}
+        pickler = _Pickler(file := io.BytesIO(), owners)
+        pickler.dump(value)
+        for array in _parted_views(pickler):
+            raise TypeError(f"the state holds two views of one {type(array).__name__} of {array.dtype}, "
+                            "which a recovery would part: keep one, and make the other when it is needed")
     table, pieces = _lay_out(pickler.arrays, keep_views)
     return [file.getvalue(), pickle.dumps(table, protocol=5), *pieces]
 

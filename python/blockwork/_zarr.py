@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _fields
-from ._block import Block, Outbox
+from ._block import Block, Outbox, finder_of
 from ._errors import BadInput, JobFailed
 from ._grid import Slices
 
@@ -70,9 +70,9 @@ def _write_by_rename(path: Path, contents: bytes) -> None:
     _sync(path.parent)
 
 
-def _same_types(earlier: dict, later: dict) -> dict:
+def _same_layout(earlier: tuple, later: tuple) -> tuple:
     if earlier != later:
-        raise ValueError(f"blocks disagree about the dtypes to write: {earlier} and {later}")
+        raise ValueError(f"blocks disagree about the dtypes or axes to write: {earlier} and {later}")
     return earlier
 
 
@@ -82,10 +82,10 @@ class ZarrOutput:
         self._grid = grid = job.grid
         self.path = Path(path).absolute()
         self._like = like
-        self._fields = fields
+        self._fields = {name: finder_of(field, grid) for name, field in fields.items()}
         if not fields:
             raise BadInput("name a field to write, as in write_zarr(path, heat='heat')")
-        if like is not None and like.shape != grid.cells:
+        if like is not None and not (like.ndim == len(grid.cells) and grid._dimensions.spans(like)):
             raise BadInput(f"`like` has shape {like.shape}, but the grid {grid.cells}")
         for name in fields:
             if like is not None and name in like.coords:
@@ -93,7 +93,7 @@ class ZarrOutput:
         # The block at each position writes the chunk at the same one. The last few may have none.
         self._chunk = tuple(math.ceil(c / b) for c, b in zip(grid.cells, grid.blocks))
         job.exchange(grid.links(self._other_writers), self._send, self._write)
-        self._types = job.merge(self._types_of, _same_types)
+        self._layout = job.merge(self._layout_of, _same_layout)
 
     def prepare(self, identity: str) -> None:
         """The folder of drafts is named for the code and the input, so that a resume finds it."""
@@ -107,7 +107,7 @@ class ZarrOutput:
         """Does nothing if a finished job was resumed, or another machine gets there first."""
         try:
             if not self._is_published():
-                self._make_store(result.get(self._types))
+                self._make_store(*result.get(self._layout))
         except (OSError, JobFailed):
             if not self._is_published():
                 raise
@@ -115,10 +115,10 @@ class ZarrOutput:
     def _is_published(self) -> bool:
         return not self._drafts.exists() and self._job_of_existing_store() == self._job
 
-    def _make_store(self, types: dict[str, str]) -> None:
+    def _make_store(self, types: dict[str, str], dimensions: list) -> None:
         store = self.path.with_name(f"{self._drafts.name}-{uuid.uuid4().hex[:8]}")
         try:
-            self._describe(store, types)
+            self._describe(store, types, dimensions)
             self._link_chunks(store)
             zarr.open_group(store).attrs[_MARK] = self._job
             _sync_tree(store)
@@ -152,8 +152,8 @@ class ZarrOutput:
 
     def _own_cells(self, state: Any, block: Block) -> dict[str, np.ndarray]:
         arrays = {}
-        for name, field in self._fields.items():
-            array = _fields.unmasked(_fields.find(field, state))
+        for name, finder in self._fields.items():
+            array = _fields.unmasked(finder(block._lent, state))
             if array.shape not in (block.shape, block.ghost_shape):
                 raise ValueError(f"the field {name} has shape {array.shape}, but its block "
                                  f"{block.shape}, or {block.ghost_shape} with ghosts")
@@ -162,8 +162,12 @@ class ZarrOutput:
             arrays[name] = array if array.shape == block.shape else array[block.interior]
         return arrays
 
-    def _types_of(self, state: Any, block: Block) -> dict[str, str]:
-        return {name: array.dtype.name for name, array in self._own_cells(state, block).items()}
+    def _layout_of(self, state: Any, block: Block) -> tuple[dict[str, str], list]:
+        """The types, and the dimensions, whose order the job may have learned only by reading."""
+        types = {name: array.dtype.name for name, array in self._own_cells(state, block).items()}
+        if self._like is None:
+            return types, [f"axis_{axis}" for axis in range(len(self._grid.cells))]
+        return types, [self._like.dims[axis] for axis in self._grid._dimensions.match(self._like)]
 
     def _piece(self, arrays: dict, block: Block, writer: int) -> tuple[Slices, dict]:
         """The cells of `block` that lie in a writer's chunk, and where in it."""
@@ -192,9 +196,8 @@ class ZarrOutput:
     def _key(name: str, position: tuple[int, ...]) -> Path:
         return Path(name, "c", *map(str, position))
 
-    def _describe(self, store: Path, types: dict[str, str]) -> None:
+    def _describe(self, store: Path, types: dict[str, str], dimensions: list) -> None:
         like, cells = self._like, self._grid.cells
-        dimensions = [f"axis_{axis}" for axis in range(len(cells))] if like is None else like.dims
         frame = xarray.Dataset(coords=None if like is None else like.coords).drop_encoding()
         frame.to_zarr(store, zarr_format=3, consolidated=False)
         for name, dtype in types.items():

@@ -7,11 +7,10 @@
 
 #include <blockwork/blockwork.hpp>
 
-#include "pickled.hpp"
+#include "state.hpp"
 
 namespace engine {
 
-using State = Pickled<Views::kept>;
 using Value = Pickled<Views::copied>;
 using Job = bw::Job<State>;
 using Callback = const nb::callable&;

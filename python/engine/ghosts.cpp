@@ -1,17 +1,17 @@
 // Ghost swaps straight between the memory of NumPy arrays.
 
-#include "engine.hpp"
+#include "loan.hpp"
 
 namespace engine {
 namespace {
 
 using bw::detail::Letter;
 
-// A block's arrays, as `arrays_of(state, block id)` finds and checks them.
+// A block's arrays, as `arrays_of(state, block)` finds and checks them.
 class Arrays {
  public:
   Arrays(nb::handle arrays_of, void* held, const bw::Block& block) {
-    const nb::object found = call_back(arrays_of, Job::state(held).object, block.id().value);
+    const nb::object found = call_for(block, arrays_of, Job::state(held).object());
     types_ = nb::cast<std::uint64_t>(found[1]);
     const bw::Box box = block.ghost_bounds();
     for (const nb::handle array : found[0]) {

@@ -7,6 +7,9 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
+#include <sys/prctl.h>
+
+#include <csignal>
 
 #include "engine.hpp"
 
@@ -39,9 +42,9 @@ void run(Job& job, const bw::RunOptions& options, const std::string& identity,
     const ReadyToFork ready;
     fork_nodes();
   };
-  plan.on_worker_start = [start_worker] {
+  plan.on_worker_start = [start_worker](int threads) {
     PyOS_AfterFork_Child();
-    call_back(start_worker);
+    call_back(start_worker, threads);
   };
   const nb::gil_scoped_release waiting;
   bw::detail::launch(plan, options, [finish](bw::Result& result) {
@@ -56,6 +59,8 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::RunOptions>(module, "RunOptions")
       .def_static("parse", parse)
       .def_static("help", &bw::RunOptions::help)
+      .def_ro("given", &bw::RunOptions::given)
+      .def_ro("json", &bw::RunOptions::json)
       .def_rw("command", &bw::RunOptions::command)
       .def_ro("arguments", &bw::RunOptions::arguments);
   nb::class_<bw::Result>(module, "Result")
@@ -69,6 +74,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
   job.def("run", run);
+  module.def("die_with_parent", [] { prctl(PR_SET_PDEATHSIG, SIGKILL); });
 }
 
 }  // namespace engine

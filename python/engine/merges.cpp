@@ -9,7 +9,7 @@ namespace {
 
 auto valuer(Callback value_of) {
   return [value_of](State& state, const bw::Block& block) {
-    return Value{call_for(block, value_of, state.object)};
+    return Value{call_for(block, value_of, state.object())};
   };
 }
 
@@ -26,7 +26,7 @@ std::uint32_t merge(Job& job, Callback value_of, Callback combine, const bw::Mer
 std::uint32_t scan(Job& job, Callback value_of, nb::object initial, Callback combine,
                    Callback receive, const bw::MergeHints& hints) {
   const auto receiver = [receive](State& state, const Value& before, const bw::Block& block) {
-    state.object = call_for(block, receive, state.object, before.object);
+    state.set(call_for(block, receive, state.object(), before.object));
   };
   return job.scan(valuer(value_of), Value{initial}, combiner(combine), receiver, hints).index;
 }
@@ -55,8 +55,8 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
     array.result_bytes = 0;
     array.keep = [end](void* held, std::uint64_t first, const bw::Bytes& share,
                        const bw::Block& block) {
-      nb::object& state = Job::state(held).object;
-      state = call_for(block, end, state, first, to_python(share));
+      State& state = Job::state(held);
+      state.set(call_for(block, end, state.object(), first, to_python(share)));
     };
   } else {
     array.finish = [end](const bw::Bytes& whole) {
@@ -64,7 +64,7 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
     };
   }
   const auto make = [value_of](void* held, const bw::Block& block) {
-    return from_python(call_for(block, value_of, Job::state(held).object));
+    return from_python(call_for(block, value_of, Job::state(held).object()));
   };
   const auto fold = [combine](auto pieces) { return from_python(fold_pieces(pieces, combine)); };
   const auto dissect = [elements_in](const bw::Bytes& bytes) {

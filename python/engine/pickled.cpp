@@ -5,10 +5,13 @@
 namespace engine {
 namespace {
 
-// Statics here are never destroyed: the interpreter may be gone by then.
-nb::handle pickling(const char* function) {
-  return nb::object(nb::module_::import_("blockwork._pickling").attr(function)).release();
-}
+// The value that was last measured and not yet written. It is never destroyed, since the
+// interpreter may be gone by then.
+struct Measured {
+  PyObject* object = nullptr;
+  Parts parts;
+};
+Measured& measured = *new Measured();
 
 template <class Real>
 std::span<const Real> reals_in(const Part& part) {
@@ -16,7 +19,7 @@ std::span<const Real> reals_in(const Part& part) {
 }
 
 void write_dissected(nb::handle object, bw::Writer& out) {
-  static const nb::handle dissect = pickling("dissect");
+  static const nb::handle dissect = function_in("blockwork._pickling", "dissect");
   const Parts parts = parts_from(call_back(dissect, object));
   out(parts.at(0), reals_in<float>(parts.at(1)), reals_in<double>(parts.at(2)));
 }
@@ -53,22 +56,28 @@ nb::list owners_of(const Parts& parts) {
 // A value is measured and then at once written. Both must see the same pickle, and one is enough.
 void write_pickle(nb::handle object, Views views, bw::Writer& out) {
   if (out.dissects()) return write_dissected(object, out);
-  static const nb::handle pack = pickling("pack");
-  static PyObject* measured = nullptr;
-  static Parts& parts = *new Parts();
-  if (out.only_measures() || measured != object.ptr()) {
-    parts = parts_from(call_back(pack, object, views == Views::kept));
+  static const nb::handle pack_state = function_in("blockwork._state", "pack");
+  static const nb::handle pack = function_in("blockwork._pickling", "pack");
+  if (out.only_measures() || measured.object != object.ptr()) {
+    measured = {object.ptr(),
+                parts_from(call_back(views == Views::kept ? pack_state : pack, object))};
   }
-  out(parts);
-  measured = out.only_measures() ? object.ptr() : nullptr;
-  if (measured == nullptr) parts.clear();
+  out(measured.parts);
+  if (!out.only_measures()) forget_measured_pickle();
 }
 
-nb::object read_pickle(bw::Reader& in) {
-  static const nb::handle unpack = pickling("unpack");
+nb::object read_pickle(Views views, bw::Reader& in) {
+  static const nb::handle unpack_state = function_in("blockwork._state", "unpack");
+  static const nb::handle unpack = function_in("blockwork._pickling", "unpack");
   Parts parts;
   in(parts);
-  return call_back(unpack, owners_of(parts));
+  return call_back(views == Views::kept ? unpack_state : unpack, owners_of(parts));
+}
+
+void forget_measured_pickle() { measured = {}; }
+
+nb::handle function_in(const char* module, const char* name) {
+  return nb::object(nb::module_::import_(module).attr(name)).release();
 }
 
 }  // namespace engine

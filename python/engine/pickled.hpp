@@ -39,7 +39,13 @@ nb::list owners_of(const Parts& parts);
 enum class Views { kept, copied };
 
 void write_pickle(nb::handle object, Views views, bw::Writer& out);
-nb::object read_pickle(bw::Reader& in);
+nb::object read_pickle(Views views, bw::Reader& in);
+
+// Lets go of the pickle that is kept between measuring a value and writing it.
+void forget_measured_pickle();
+
+// The result is never released, so that a static may hold it until the interpreter is gone.
+nb::handle function_in(const char* module, const char* name);
 
 template <Views views>
 struct Pickled {
@@ -47,7 +53,7 @@ struct Pickled {
 
   void serialize(auto& archive) {
     if constexpr (std::is_same_v<decltype(archive), bw::Reader&>) {
-      object = read_pickle(archive);
+      object = read_pickle(views, archive);
     } else {
       write_pickle(object, views, archive);
     }

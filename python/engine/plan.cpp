@@ -47,20 +47,20 @@ void bind_loans(nb::module_& module) {
 }
 
 void load(Job& job, Callback make, const std::optional<std::vector<std::string>>& files) {
-  job.load([make](const bw::Block& block) { return State{call_for(block, make)}; },
+  job.load([make](const bw::Block& block) { return State(call_for(block, make)); },
            files ? std::optional(bw::Rereadable{*files}) : std::nullopt);
 }
 
 void each(Job& job, Callback work) {
   job.each([work](State& state, const bw::Block& block) {
-    state.object = call_for(block, work, state.object);
+    state.set(call_for(block, work, state.object()));
   });
 }
 
 template <class Box>
 auto sender(Callback send) {
   return [send](State& state, Box& box, const bw::Block& block) {
-    call_for(block, send, state.object, Loan(box).object());
+    call_for(block, send, state.object(), Loan(box).object());
   };
 }
 
@@ -70,7 +70,7 @@ auto receiver(Callback receive) {
     for (const auto [from, parts] : inbox) {
       messages.append(nb::make_tuple(from.value, owners_of(parts)));
     }
-    state.object = call_for(block, receive, state.object, messages);
+    state.set(call_for(block, receive, state.object(), messages));
   };
 }
 
@@ -80,7 +80,7 @@ void exchange(Job& job, const bw::Links& links, Callback send, Callback receive)
 
 void exchange_until_quiet(Job& job, const bw::Links& links, Callback send, Callback receive) {
   const auto is_busy_after_sending = [send](State& state, Outbox& box, const bw::Block& block) {
-    return nb::cast<bool>(call_for(block, send, state.object, Loan(box).object()));
+    return nb::cast<bool>(call_for(block, send, state.object(), Loan(box).object()));
   };
   job.exchange_until_quiet<Parts>(links, is_busy_after_sending, receiver(receive));
 }

@@ -123,6 +123,7 @@ RunOptions RunOptions::parse(int argc, const char* const* argv) {
       options.arguments.insert(options.arguments.end(), argv + i, argv + argc);
       break;
     }
+    const int first = i;
     const std::size_t equals = word.find('=');
     const auto setter = setters().find(word.substr(0, equals));
     if (word == "--json") {
@@ -131,6 +132,7 @@ RunOptions RunOptions::parse(int argc, const char* const* argv) {
       options.check = true;
     } else if (setter == setters().end()) {
       options.arguments.push_back(word);
+      continue;
     } else if (equals != std::string::npos) {
       setter->second(options, word.substr(equals + 1));
     } else if (++i < argc && !std::string_view(argv[i]).starts_with("--")) {
@@ -138,6 +140,7 @@ RunOptions RunOptions::parse(int argc, const char* const* argv) {
     } else {
       throw BadInput(fmt::format("{} needs a value", word));
     }
+    options.given.insert(options.given.end(), argv + first, argv + i + 1);
   }
   return options;
 }

@@ -27,3 +27,10 @@ add_library(shim MODULE shim.cpp)
 target_compile_options(shim PRIVATE -fno-sanitize=all)
 target_link_options(shim PRIVATE -fno-sanitize=all)
 set_target_properties(shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>)
+
+# Clang's OpenMP is a package of its own, so the sanitized tree goes without.
+find_package(OpenMP QUIET COMPONENTS CXX)
+if(TARGET OpenMP::OpenMP_CXX)
+  add_executable(openmp_job openmp_job.cpp)
+  target_link_libraries(openmp_job PRIVATE Blockwork::blockwork OpenMP::OpenMP_CXX)
+endif()

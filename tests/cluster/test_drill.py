@@ -87,3 +87,10 @@ def test_a_job_that_is_down_to_one_machine_finishes_and_says_so(jobs):
     job = jobs.start("drill", SHORT_LOAD, "--machines 2 --processes 2 --commit every --kill m1@4")
     assert job.outcome()["answer"] == drill_answer(SHORT_LOAD)
     assert "only one copy" in job.stderr
+
+
+def test_a_fault_whose_round_never_comes_is_warned_of(jobs):
+    job = jobs.start("drill --rounds 3 --machines 4 --processes 1 --kill m1@2 --kill m2@500 --freeze m3@600")
+    assert job.outcome()["recoveries"] >= 1
+    assert "--kill m2@500 did nothing" in job.stderr and "--freeze m3@600 did nothing" in job.stderr
+    assert "m1@2 did nothing" not in job.stderr

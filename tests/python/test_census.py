@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from harness import ROOT
+from harness import BLOCKWORK, ROOT, blockwork
 
 import blockwork as bw
 
@@ -28,3 +28,43 @@ def test_the_table_is_the_references_catalog(tmp_path):
 def test_a_missing_file_is_bad_input(tmp_path):
     with pytest.raises(bw.BadInput, match="absent.nc"):
         bw.census(tmp_path / "absent.nc")
+
+
+CENSUS = """
+    import sys
+    import blockwork as bw
+
+    table = bw.census(synthetic=(4, 1, 256, 512), blocks=(4, 1, 2, 2), machines=1, processes=1)
+    print("rows:", len(table), file=sys.stderr)
+    if "again" in bw.arguments():
+        job = bw.Job(blocks=1)
+        job.load(lambda block: 0)
+        job.run()
+"""
+
+
+def test_run_options_come_from_the_command_line(jobs, script):
+    job = jobs.start(script(CENSUS), "own-argument --machines 3 --kill m1@1", program=sys.executable)
+    outcome = job.outcome()
+    assert outcome["recoveries"] >= 1 and f"rows: {outcome['eddies']}" in job.stderr
+
+
+def start_nodes(jobs, tmp_path, names, *command):
+    assert blockwork("secret", tmp_path / "secret").returncode == 0
+    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", str(len(names)),
+                        "--store", tmp_path / name, "--secret", tmp_path / "secret", "--ledger", tmp_path / "ledger",
+                        "--", sys.executable, *command], tmp_path / name) for name in names]
+
+
+def test_under_blockwork_node_the_machines_run_one_census(jobs, script, tmp_path):
+    nodes = start_nodes(jobs, tmp_path, "abc", script(CENSUS), "--json")
+    outcomes = [node.outcome() for node in nodes]
+    assert any("delivered_by" in outcome for outcome in outcomes)
+    assert [f"rows: {outcome.get('eddies')}" in node.stderr for node, outcome in zip(nodes, outcomes)] == [
+        "delivered_by" not in outcome for outcome in outcomes]
+    assert any("eddies" in outcome for outcome in outcomes) and not list(tmp_path.glob("*.csv"))
+
+
+def test_a_node_refuses_a_job_after_a_census(jobs, script, tmp_path):
+    (node,) = start_nodes(jobs, tmp_path, "a", script(CENSUS), "again")
+    assert node.wait() == 2 and "runs one job" in node.stderr

@@ -92,6 +92,10 @@ def swap_after(change):
     (lambda job: job.merge_arrays(4, float, lambda tile: tile, np.add), r"\(4,\), not \(6,\)"),
     (lambda job: job.merge(len, sum), r"(?s)not iterable.*combine\(int, int\). It takes two values"),
     (lambda job: job.merge(lambda tile: None, list.extend), "forget to return"),
+    (lambda job: job.merge(list, lambda earlier, later: earlier.extend(later)), "forget to return"),
+    (lambda job: job.merge(lambda tile, block: [block.id], lambda a, b: b.extend(a) or a), "changes `later`"),
+    (lambda job: job.merge_arrays(1, int, lambda tile, block: [block.id + 1], lambda a, b: (np.add(a, b, out=b), a)[1]),
+     "changes `later`"),
     (lambda job: job.merge_arrays(6, float, lambda tile: tile, np.add, int), "TypeError"),
     (lambda job: (job.each(lambda tile: {"heat": tile}), job.swap_ghosts("Heat")), r"it has \['heat'\]"),
     (lambda job: (job.each(lambda tile: tile.mean()), job.swap_ghosts("heat")), "The state is a float64"),
@@ -141,6 +145,26 @@ def test_a_step_that_would_do_nothing_is_refused(run):
         run(job)
 
 
+def test_a_callback_with_the_wrong_parameters_is_refused_before_any_work(tmp_path):
+    job = bw.Job(cells=8, blocks=2)
+    with pytest.raises(bw.BadInput, match="with 1 argument, and then the block"):
+        job.write_zarr(tmp_path / "out.zarr", heat=lambda state, block, depth: state)
+    with pytest.raises(bw.BadInput, match="with 2 arguments"):
+        job.redistribute(lambda state: None, print)
+
+
+def test_a_combine_may_use_up_a_later_value_that_adds_nothing(run):
+    def union(earlier, later):
+        while later:
+            earlier.add(later.pop())
+        return earlier
+
+    job = bw.Job(blocks=4)
+    job.load(lambda block: set(range(4 - block.id)))
+    merged = job.merge(set, union)
+    assert run(job).get(merged) == {0, 1, 2, 3}
+
+
 def test_a_second_load_is_refused():
     job = bw.Job(cells=8, blocks=2)
     job.load(np.zeros(8))
@@ -151,6 +175,7 @@ def test_a_second_load_is_refused():
 @pytest.mark.parametrize("text", [
     "for k in 1, 2: job.merge(lambda state: k, max)",
     "def work(state): return [k for _ in state]\nfor k in 1, 2: job.each(work)",
+    "def level(state): return state[k]\nfor k in 1, 2: job.merge(lambda state: level(state), max)",
     "[job.swap_ghosts(lambda state: state[k]) for k in 'uv']",
     "k = job.merge(len, max); job.each(lambda state, block: block.get(k))\n" * 2,
 ])

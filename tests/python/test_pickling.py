@@ -55,6 +55,39 @@ def test_a_masked_array_keeps_its_views_and_its_kind_of_mask():
     assert as_if_restored(np.ma.asarray(SQUARE)).mask is np.ma.nomask
 
 
+def test_views_of_arrays_of_objects_still_share_memory():
+    names = np.array([["a", "b"], ["c", None]])
+    rows = np.array([(1.5, "a"), (2.5, "b")], [("x", "f8"), ("name", "O")])
+    state = [names, names[::-1, 1], rows, rows["x"], rows["name"]]
+    names, column, rows, x, name = as_if_restored(as_if_restored(state))
+    column[0], x[0], name[1] = "d", 7, "e"
+    assert (names.tolist(), rows.tolist()) == ([["a", "b"], ["c", "d"]], [(7, "a"), (2.5, "e")])
+
+
+class WithUnits(np.ndarray):
+    units = "m"
+
+
+def test_a_subclass_keeps_its_views_and_its_attributes():
+    rows, depth = np.rec.fromarrays([np.zeros(3)], names="x"), np.zeros(2).view(WithUnits)
+    depth.units = "km"
+    rows, x, depth = as_if_restored([rows, rows.x, depth])
+    x += 1
+    assert (rows.x.tolist(), type(depth), depth.units) == ([1, 1, 1], WithUnits, "km")
+
+
+class PicklesItself(np.ndarray):
+    def __reduce__(self):
+        return super().__reduce__()
+
+
+def test_views_that_cannot_be_kept_are_refused():
+    array = np.zeros(4).view(PicklesItself)
+    assert type(as_if_restored(array)) is PicklesItself
+    with pytest.raises(TypeError, match="two views of one PicklesItself"):
+        as_if_restored([array, array[1:]])
+
+
 def test_separate_slices_of_a_large_array_do_not_bring_it_along():
     large = np.zeros((1000, 1000))
     parts = pack([large[:, 0], large[:, 1]], keep_views=True)

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import threadpoolctl
 
 import blockwork as bw
 
@@ -200,19 +199,6 @@ def test_a_block_cannot_change_the_input_or_a_merged_value_for_others(run):
     job.each(change)
     seen = gather(job)
     assert run(job, machines=1, processes=1).get(seen) == [(0, 5, False)] * 4
-
-
-def test_workers_use_one_thread_and_the_caller_keeps_its_own(run, monkeypatch):
-    def most_threads(_state=None):
-        return max(pool["num_threads"] for pool in threadpoolctl.threadpool_info())
-
-    for name in [name for name in os.environ if name.endswith("_NUM_THREADS")]:
-        monkeypatch.delenv(name)
-    job = numbered(4)
-    threads = job.merge(most_threads, max)
-    with threadpoolctl.threadpool_limits(2):
-        assert run(job).get(threads) == 1
-        assert most_threads() == 2
 
 
 def test_the_callers_threads_go_on_while_a_job_runs(run):

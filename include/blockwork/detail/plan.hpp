@@ -151,9 +151,11 @@ struct Plan {
   std::function<Bytes(void* state, const Block&)> gather;
 
   // For an interpreter, which must be made ready for a fork. The first runs in the launcher and
-  // calls `fork_nodes`; the second runs in each worker, before any other callback.
+  // calls `fork_nodes`; the second runs in each worker, before any other callback, and is told how
+  // many threads the worker may use.
   std::function<void(const std::function<void()>& fork_nodes)> around_forks;
-  std::function<void()> on_worker_start;
+  std::function<void(int threads)> on_worker_start;
+  std::optional<int> threads;  // for OpenMP and BLAS in each worker; by default, its share of cores
 };
 
 // Runs the plan, calls `finish`, and prints the outcome. Throws BadInput or JobFailed.

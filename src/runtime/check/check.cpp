@@ -122,6 +122,7 @@ class Checker {
     say("check: running " + trial.description);
     const Trace trace(dir_ / "trace", trial.tracing);
     detail::Plan plan = trace.wrap(plan_);
+    plan.threads = 1;  // or else sums would be rounded differently from one trial to the next
     if (trial.stripe > 0) plan.hints = {.stripe = trial.stripe};
     Run run;
     try {
@@ -156,8 +157,8 @@ class Checker {
     for (const Remark& remark : in_a_worker<std::vector<Remark>>(
              [&] { return examine_merges(plan_, reference_.trace.merges); })) {
       if (remark.kind == Remark::Kind::unreliable) fail(remark.text);
-      remark.kind == Remark::Kind::rounding ? say("check: " + remark.text)
-                                            : findings_.push_back(remark.text);
+      remark.kind == Remark::Kind::grouping ? findings_.push_back(remark.text)
+                                            : say("check: " + remark.text);
     }
   }
 

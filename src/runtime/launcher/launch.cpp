@@ -44,6 +44,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   const Ending ending = *ledger.latest().record->ending;
   log.write("ended", ending.reason);
   if (ending.verdict != Verdict::done) throw_failure(ending.verdict, ending.reason);
+  machines.warn_of_faults_not_reached(options.faults);
 
   std::optional<Result> result = deliver(job, ledger, before.ended(), [&](Result& ours) {
     say_what_auto_chose(ours);

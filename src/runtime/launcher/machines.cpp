@@ -1,5 +1,6 @@
 #include "runtime/launcher/machines.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 
 #include <csignal>
 
+#include "runtime/thread_pools.hpp"
 #include "transport/sockets.hpp"
 #include "transport/tls.hpp"
 
@@ -72,6 +74,7 @@ Machines::~Machines() {
 
 void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   const SharedArray<std::atomic<bool>> done(faults.size());
+  is_pending_ = SharedArray<std::atomic<bool>>(faults.size());
   for (std::size_t i = 0; i < faults.size(); ++i) {
     // Of separate machines, each is given every fault and inflicts only its own.
     const auto victim = std::ranges::find(machines_, stand_in_name(faults[i].machine),
@@ -79,7 +82,12 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     if (victim == machines_.end()) continue;
     Fault fault = faults[i];
     fault.machine = static_cast<int>(victim - machines_.begin());
-    job.tripwires.push_back({Round(fault.round), [&, i, fault] { inflict(fault, done[i]); }});
+    is_pending_[i] = true;
+    const auto trip = [&, i, fault] {
+      is_pending_[i] = false;
+      inflict(fault, done[i]);
+    };
+    job.tripwires.push_back({Round(fault.round), trip});
   }
   std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
 
@@ -88,11 +96,21 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
   const auto fork_nodes = [&] {
+    const ThreadPoolsForFork pools(job.threads());
     for (Machine& machine : machines_) {
       machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
     }
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
+}
+
+void Machines::warn_of_faults_not_reached(const std::vector<Fault>& faults) const {
+  for (std::size_t i = 0; i < is_pending_.all().size(); ++i) {
+    if (!is_pending_[i]) continue;
+    say(fmt::format("warning: --{} m{}@{} did nothing, since the job ended before that round",
+                    faults[i].kind == Fault::Kind::kill ? "kill" : "freeze", faults[i].machine,
+                    faults[i].round));
+  }
 }
 
 // Runs in a worker, which may be one of the victims and so goes last.

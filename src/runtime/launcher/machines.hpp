@@ -15,6 +15,9 @@ class Machines {
   // Forks the nodes. The faults are set up as tripwires of `job`.
   void start(JobSetup job, const std::vector<Fault>& faults);
 
+  // Call when the job is done, with the faults that start() was given.
+  void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
+
   // The latest that the nodes have said. Returns early on a signal, a refusal or an ending.
   Notice wait(std::chrono::milliseconds timeout);
 
@@ -38,6 +41,7 @@ class Machines {
   SharedArray<std::atomic<pid_t>> pids_;
   SharedArray<std::atomic<bool>> destroyed_;            // by machine
   SharedArray<std::atomic<std::uint64_t>> log_claims_;  // by worker
+  SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
   Meters meters_;
   Profile profile_;
   fs::path logs_;

@@ -29,6 +29,11 @@ struct JobSetup {
   std::uint16_t workers = 1;          // on each machine
   double workers_per_core = 1;        // on this host
   std::vector<Tripwire> tripwires{};  // by rising round
+
+  // How many threads each worker may give to OpenMP and the like.
+  int threads() const {
+    return plan.threads.value_or(std::max(1, static_cast<int>(1.001 / workers_per_core)));
+  }
 };
 
 // Where a node and its workers listen. Hosts are numeric.

@@ -184,6 +184,12 @@ void start_beating(Vitals& vitals) {
   }).detach();
 }
 
+// Or else every worker would draw the same numbers. Those of Block::seed can also be repeated.
+void reseed_c_generators() {
+  std::srand(static_cast<unsigned>(random_number()));
+  srand48(static_cast<long>(random_number()));
+}
+
 // Heartbeats must not wait behind callbacks for a core. Affects the calling thread only.
 void yield_to_nodes(double workers_per_core) {
   if (workers_per_core <= 1) return;
@@ -201,10 +207,13 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
   vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
+  // For the libraries that a callback loads. It is not safe once there is a second thread.
+  setenv("OMP_NUM_THREADS", std::to_string(job.threads()).c_str(), /*replace=*/0);
   start_beating(vitals);
   yield_to_nodes(job.workers_per_core);
   unshare_file_offsets();
-  if (job.plan.on_worker_start) job.plan.on_worker_start();
+  reseed_c_generators();
+  if (job.plan.on_worker_start) job.plan.on_worker_start(job.threads());
   vitals.in_callback = false;
   const BufferCache buffers;
   WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge).run();

@@ -1,0 +1,28 @@
+"""How the engine saves and restores the state of a block.
+
+A job that was not told the names of its axes learns them from the first variable that it reads. A
+worker that only restores blocks must know them too, so they are saved with each state.
+"""
+
+import pickle
+from collections.abc import Hashable
+from typing import Any
+
+from . import _pickling
+
+_axis_of: dict[Hashable, int] = {}
+
+
+def save_with_states(axis_of: dict[Hashable, int]) -> None:
+    """Call once in each worker."""
+    global _axis_of
+    _axis_of = axis_of
+
+
+def pack(state: Any) -> list[Any]:
+    return [*_pickling.pack(state, keep_views=True), pickle.dumps(_axis_of)]
+
+
+def unpack(parts: list[Any]) -> Any:
+    _axis_of.update(pickle.loads(parts[-1]))
+    return _pickling.unpack(parts[:-1])

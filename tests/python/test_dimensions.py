@@ -1,0 +1,85 @@
+"""Variables are matched by the names of their dimensions, also where the grid is square."""
+
+import operator
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import blockwork as bw
+
+U = xr.DataArray(np.arange(64.0).reshape(8, 8), dims=("y", "x"), coords={"y": np.arange(8) * 10})
+V = U.transpose().copy()
+
+
+def total_of(job, value_of):
+    return job.merge(lambda state, block: abs(value_of(state, block)).sum(), operator.add)
+
+
+@pytest.fixture(params=["xarray", "dask", "netCDF4", "zarr2", "zarr3", "staggered"])
+def transposed(request, tmp_path):
+    if request.param == "netCDF4":
+        V.to_dataset(name="v").to_netcdf(tmp_path / "v.nc")
+        return netCDF4.Dataset(tmp_path / "v.nc")["v"]
+    if request.param.startswith("zarr"):
+        V.to_dataset(name="v").to_zarr(tmp_path / "v.zarr", zarr_format=int(request.param[-1]), consolidated=False)
+        return zarr.open_group(tmp_path / "v.zarr", mode="r")["v"]
+    return {"xarray": V, "dask": V.chunk(3), "staggered": V.rename(x="x_face")}[request.param]
+
+
+@pytest.mark.parametrize("rereadable", [True, [U], xr.Dataset({"v": V, "u": U})], ids=["true", "u", "both"])
+def test_a_transposed_variable_is_read_in_the_order_of_the_first(run, transposed, rereadable):
+    job = bw.Job(U.shape, (2, 2))
+    job.load(lambda block: (block.read(U), block.read(transposed)), rereadable=rereadable)
+    error = total_of(job, lambda state, block: np.array(state) - U.values[block.bounds])
+    assert run(job).get(error) == 0
+
+
+def test_the_order_is_known_to_a_worker_that_has_only_restored_blocks(run):
+    job = bw.Job(U.shape, (2, 1))
+    job.load(lambda block: block.read(U))
+    with job.repeat(4):
+        job.each(lambda state: None)
+    error = total_of(job, lambda state, block: state - block.read(V))
+    result = run(job, machines=4, processes=1, commit=1, kill=["m0@3", "m2@4"])
+    assert result.get(error) == 0 and result.recoveries > 0
+
+
+@pytest.mark.parametrize("grid", [dict(cells={"y": 6, "x": 8}), dict(cells=(6, 8), dims=("y", "x"))])
+def test_a_job_may_name_its_axes_and_other_dimensions_come_last(run, grid):
+    both = xr.concat([V, -V], "component").isel(y=slice(6))
+    expected = both.transpose("y", "x", "component").values
+    job = bw.Job(blocks=(2, 2), **grid)
+    job.load(both)
+    error = total_of(job, lambda state, block: state - expected[block.bounds])
+    assert run(job).get(error) == 0
+
+
+@pytest.mark.parametrize("other, complaint", [
+    (U[::-1], "same y in different orders"), (V[:7], r"shape \(7, 8\) along \('x', 'y'\), but the grid \(8, 8\)")])
+def test_a_variable_that_does_not_line_up_is_refused(run, other, complaint):
+    job = bw.Job(U.shape, (2, 2))
+    job.load(U)
+    job.each(lambda state, block: block.read(other))
+    with pytest.raises(bw.JobFailed, match=complaint):
+        run(job)
+
+
+@pytest.mark.parametrize("source", [U, lambda block: block.read(U)], ids=["array", "function"])
+def test_output_has_the_right_names_though_its_model_is_transposed(run, tmp_path, source):
+    job = bw.Job(U.shape, (2, 2))
+    job.load(source)
+    job.write_zarr(tmp_path / "out.zarr", like=V, u=lambda state: state)
+    run(job)
+    xr.testing.assert_equal(xr.open_zarr(tmp_path / "out.zarr", consolidated=False)["u"], U)
+
+
+def test_a_field_may_take_the_block(run, tmp_path):
+    job = bw.Job(cells=8, blocks=2, ghost=1)
+    job.load(lambda block: {block.id: np.full(6, block.id)})
+    job.swap_ghosts(lambda state, block: state[block.id])
+    job.write_zarr(tmp_path / "out.zarr", right=lambda state, block: state[block.id][2:])
+    run(job)
+    assert xr.open_zarr(tmp_path / "out.zarr", consolidated=False)["right"].values.tolist() == [0] * 3 + [1] * 5

@@ -1,0 +1,116 @@
+"""What blocks would share by accident, they do not: objects, and streams of random numbers."""
+
+import enum
+import functools
+import operator
+import random
+import sys
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import BLOCKWORK
+
+import blockwork as bw
+
+ZEROS, EMPTY, TEMPLATE = np.zeros(4), [], xr.DataArray(np.zeros(4), dims="x")
+GENERATOR, LEGACY = np.random.default_rng(0), np.random.RandomState(0)
+
+
+@functools.cache
+def cached_zeros():
+    return np.zeros(4)
+
+
+@pytest.mark.parametrize("share, array_in", [
+    (lambda state: ZEROS, lambda state: state),
+    (lambda state: ZEROS[1:], lambda state: state),
+    (lambda state: setattr(state, "sums", cached_zeros()), lambda state: state.sums),
+    (lambda state: {"parts": (1, [ZEROS])}, lambda state: state["parts"][1][0]),
+    (lambda state: TEMPLATE, lambda state: state.data),
+])
+def test_an_array_that_many_blocks_take_becomes_each_ones_own(run, share, array_in):
+    job = bw.Job(blocks=8)
+    job.load(lambda block: SimpleNamespace(), rereadable=True)
+    job.each(share)
+    job.each(lambda state: array_in(state).__iadd__(1).fill(array_in(state)[0]))
+    firsts = job.merge(lambda state: [array_in(state)[0]], operator.add)
+    assert run(job).get(firsts) == [1] * 8
+
+
+def test_so_does_a_list(run):
+    job = bw.Job(blocks=8)
+    job.load(lambda block: {}, rereadable=True)
+    job.exchange(job.grid.adjacent(), lambda state, outbox: None, lambda state, inbox: state.update(ids=EMPTY))
+    job.each(lambda state, block: state["ids"].append(block.id))
+    ids = job.merge(lambda state: state["ids"], operator.add)
+    assert run(job).get(ids) == list(range(8))
+
+
+class Phase(enum.Enum):
+    WARM = 1
+
+
+def test_a_state_that_shares_nothing_is_not_copied_again(run):
+    def load(block):
+        heat = np.zeros((2000, 3))
+        return SimpleNamespace(heat=heat, rows=list(heat), phase=Phase.WARM, shape=(1, 2), addresses=set())
+
+    job = bw.Job(blocks=4)
+    job.load(load, rereadable=True)
+    job.each(lambda state: None)
+    with job.repeat(30):
+        job.each(lambda state: state.addresses.add((id(state), state.heat.ctypes.data)))
+    most = job.merge(lambda state: len(state.addresses), max)
+    result = run(job, commit=7)
+    assert result.get(most) == 1 or result.blocks_moved > 0
+
+
+def drawing_job(draw):
+    job = bw.Job(blocks=6)
+    job.load(lambda block: [draw(block)], rereadable=True)
+    with job.repeat(3), job.repeat(2):
+        job.exchange(job.grid.adjacent(), lambda drawn, outbox: None,
+                     lambda drawn, inbox, block: drawn.append(draw(block)))
+        job.each(lambda drawn, block: drawn.append(draw(block)))
+    return job, job.merge(list, operator.add)
+
+
+@pytest.mark.parametrize("draw", [
+    lambda block: np.random.normal(), lambda block: random.gauss(0, 1), lambda block: GENERATOR.random(),
+    lambda block, rand=LEGACY.rand: rand(), lambda block: np.random.default_rng(block.seed).random()])
+def test_random_numbers_differ_everywhere_and_depend_only_on_the_scripts_seed(run, draw):
+    def numbers(**options):
+        np.random.seed(1), random.seed(1), LEGACY.seed(1)
+        GENERATOR.bit_generator.state = np.random.PCG64(1).state
+        job, drawn = drawing_job(draw)
+        return run(job, **options).get(drawn)
+
+    first = numbers(machines=1, processes=1)
+    assert len(set(first)) == len(first) == 6 * 13
+    assert numbers(machines=3, commit=2, kill="m1@4") == first
+
+
+def test_two_jobs_draw_different_numbers_and_a_callbacks_own_seed_stands(run):
+    (one, first), (other, second) = (drawing_job(lambda block: np.random.rand()) for _ in range(2))
+    assert not set(run(one).get(first)) & set(run(other).get(second))
+    job, drawn = drawing_job(lambda block: np.random.seed(5) or np.random.rand())
+    assert set(run(job).get(drawn)) == {np.random.RandomState(5).rand()}
+
+
+def test_a_job_that_hashes_strings_is_resumed_only_with_the_same_hashes(jobs, script, tmp_path, monkeypatch):
+    path = script("""
+        import blockwork as bw
+
+        job = bw.Job(blocks=2)
+        job.load(lambda block: hash("eddy") % 2)
+        job.run(processes=1, dir="job")
+    """)
+
+    def status(seed, *command):
+        monkeypatch.setenv("PYTHONHASHSEED", str(seed))
+        return jobs.spawn(command, tmp_path / f"{seed}-{len(command)}").wait()
+
+    assert status(1, sys.executable, path) == 0
+    assert [status(seed, BLOCKWORK, "resume", "job") for seed in (2, 1)] == [2, 0]

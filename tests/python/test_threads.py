@@ -1,0 +1,103 @@
+"""Libraries with thread pools work before a job and in its callbacks, on each worker's share of cores."""
+
+import importlib.util
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+# It runs on two cores. Each note is the set of what the blocks saw.
+ON_TWO_CORES = """
+    import operator, os
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    import numpy as np
+    import blockwork as bw
+
+    def report(count_threads):
+        job = bw.Job(blocks=4)
+        job.load(lambda block: 0, rereadable=True)
+        seen = job.merge(lambda state: {count_threads()}, operator.or_)
+        job.run(lambda result: result.notes.update(seen=result.get(seen), after=count_threads()))
+"""
+NUMBA = ON_TWO_CORES + """
+    import time
+    import numba
+
+    @numba.njit(parallel=True)
+    def mark_threads(ids, turns):
+        for i in numba.prange(len(ids)):
+            ids[i] = numba.get_thread_id() + (np.sin(np.arange(turns) + i).sum() > 1e9)
+
+    def count_threads():
+        ids, deadline = np.zeros(64, int), time.monotonic() + 20
+        while mark_threads(ids, 20_000) or len(set(ids)) < numba.get_num_threads():
+            assert time.monotonic() < deadline, "some threads never ran"
+        return len(set(ids))
+
+    if "early" in bw.arguments():
+        count_threads()
+    report(count_threads)
+"""
+BLAS = ON_TWO_CORES + """
+    import threadpoolctl
+
+    def count_threads():
+        assert (np.ones((400, 400)) @ np.ones((400, 400)) == 400).all()
+        return max(pool["num_threads"] for pool in threadpoolctl.threadpool_info())
+
+    count_threads()
+    report(count_threads)
+"""
+# GCC before 9 cannot pause its pool, and many wheels bring such a copy. This hides that function.
+OLD_OPENMP = ON_TWO_CORES + """
+    import ctypes, subprocess
+    from pathlib import Path
+
+    new = Path(subprocess.check_output(["gcc", "-print-file-name=libgomp.so.1"], text=True).strip())
+    Path("libgomp-old.so").write_bytes(new.read_bytes().replace(b"omp_pause_", b"old_pause_"))
+    gomp = ctypes.CDLL("./libgomp-old.so")
+    assert not hasattr(gomp, "omp_pause_resource_all")
+
+    def count_threads():
+        ids = set()
+        region = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(lambda data: ids.add(gomp.omp_get_thread_num()))
+        gomp.GOMP_parallel(region, None, 0, 0)
+        return len(ids)
+
+    count_threads()
+    report(count_threads)
+"""
+
+
+@pytest.fixture
+def threads_seen(jobs, script, monkeypatch):
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("needs two cores")
+    for name in [name for name in os.environ if name.endswith("_NUM_THREADS")]:
+        monkeypatch.delenv(name)
+
+    def run(text, *words):
+        outcome = jobs.start(script(text), *words, program=sys.executable).outcome()
+        assert outcome["after"] == 2
+        return outcome["seen"]
+
+    return run
+
+
+@pytest.mark.parametrize("words, seen", [
+    ("early --processes 1", "{2}"), ("early --processes 2", "{1}"), ("late --processes 2", "{1}")])
+@pytest.mark.parametrize("layer", ["omp", "tbb", "workqueue"])
+def test_parallel_numba(threads_seen, monkeypatch, layer, words, seen):
+    libraries = Path(sys.prefix, "lib")
+    if not importlib.util.find_spec("numba") or (layer == "tbb" and not any(libraries.glob("libtbb.*"))):
+        pytest.skip("not installed")
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(libraries), prepend=os.pathsep)
+    monkeypatch.setenv("NUMBA_THREADING_LAYER", layer)
+    assert threads_seen(NUMBA, words) == seen
+
+
+@pytest.mark.parametrize("processes, seen", [(1, "{2}"), (2, "{1}")])
+@pytest.mark.parametrize("text", [BLAS, OLD_OPENMP], ids=["blas", "old-openmp"])
+def test_other_pools(threads_seen, text, processes, seen):
+    assert threads_seen(text, f"--processes {processes}") == seen
