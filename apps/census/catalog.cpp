@@ -18,7 +18,7 @@ Page pack(std::int64_t snapshot, std::span<const Eddy> eddies) {
   std::int64_t cell = 0;
   for (const Eddy& eddy : eddies) {
     lineage.whole(eddy.first_cell - std::exchange(cell, eddy.first_cell));
-    lineage.whole(eddy.previous + 1U);  // 0 for none
+    lineage.whole(eddy.track);
     measures.whole(2 * eddy.cells + (eddy.rotation > 0 ? 1 : 0));
     measures.whole(eddy.top_level);
     measures.whole(eddy.bottom_level);
@@ -28,10 +28,10 @@ Page pack(std::int64_t snapshot, std::span<const Eddy> eddies) {
   return {snapshot, std::ssize(eddies), lineage.bytes(), measures.bytes()};
 }
 
-// Moves `first_cell` and `previous` on to those of the page's next eddy.
+// Moves `first_cell` and `track` on to those of the page's next eddy.
 void unpack_lineage(Unpacker& lineage, Eddy& eddy) {
   eddy.first_cell += static_cast<std::int64_t>(lineage.whole());
-  eddy.previous = lineage.whole() - 1;
+  eddy.track = static_cast<std::int64_t>(lineage.whole());
 }
 
 void unpack_measures(Unpacker& measures, Eddy& eddy) {
@@ -67,7 +67,6 @@ void TrackedPage::append_rows(std::vector<Row>& rows) const {
     row.track = track;
     row.snapshot = page->snapshot;
     row.eddy.first_cell = linked.first_cell;
-    row.eddy.previous = linked.previous;
     unpack_measures(measures, row.eddy);
   }
 }
@@ -85,23 +84,15 @@ Catalog::Catalog(std::vector<Page> pages, std::int64_t snapshots, std::int64_t e
 
 void Catalog::follow_tracks(const Axes& axes, const std::function<void(TrackedPage)>& visit) const {
   const std::int64_t snapshot_cells = per_snapshot(axes.shape());
-  std::int64_t snapshot = 0;
-  std::vector<std::int64_t> tracks;  // of that snapshot, so far
-  std::vector<std::int64_t> before;
   for (const Page& page : pages_) {
-    if (std::exchange(snapshot, page.snapshot) != page.snapshot) {
-      tracks.swap(before);
-      tracks.clear();
-    }
-    const std::int64_t first_id = snapshot * snapshot_cells;
+    std::vector<std::int64_t> tracks;
     Unpacker lineage(page.lineage);
     Eddy eddy;
     for (std::int64_t i = 0; i < page.count; ++i) {
       unpack_lineage(lineage, eddy);
-      tracks.push_back(eddy.previous == no_eddy ? first_id + eddy.first_cell
-                                                : before.at(eddy.previous));
+      tracks.push_back(eddy.track);
     }
-    visit({&page, first_id, {tracks.end() - page.count, tracks.end()}});
+    visit({&page, page.snapshot * snapshot_cells, std::move(tracks)});
   }
 }
 

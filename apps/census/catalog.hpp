@@ -17,6 +17,7 @@ inline constexpr std::uint32_t no_eddy = UINT32_MAX;
 struct Eddy {
   std::int64_t first_cell = 0;  // in C order through its snapshot
   std::int64_t cells = 0;
+  std::int64_t track = 0;
   std::uint32_t previous = no_eddy;  // on its track: an index into the snapshot before
   std::int32_t rotation = 0;
   std::uint32_t top_level = 0;

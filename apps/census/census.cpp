@@ -10,7 +10,6 @@
 #include <filesystem>
 
 #include "arguments/arguments.hpp"
-#include "census/cut.hpp"
 #include "census/input/file_source.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/output/writers.hpp"
@@ -63,6 +62,7 @@ struct Request {
   std::optional<std::string> synthetic;
   std::uint64_t seed = 1;
   std::optional<std::string> blocks;
+  LayoutRequest layout;
   std::string catalog;
   std::optional<std::string> map;
   Criteria criteria;
@@ -74,6 +74,10 @@ struct Request {
     app.add_option("--map", map, "a PNG of the last eddies and all tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
+    app.add_option("--window", layout.window_snapshots, "snapshots at a time; chosen if left out")
+        ->transform(whole_number(1, INT32_MAX));
+    app.add_option("--batch", layout.batch_levels, "levels at a time; chosen if left out")
+        ->transform(whole_number(1, INT32_MAX));
     app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma")
         ->transform(
             real_number("a negative number, such as -2e-11", [](double w) { return w < 0; }));
@@ -120,13 +124,14 @@ int main(bw::RunOptions options) {
   request.describe(app);
   arguments::parse(app, options.arguments);
   request.check();
-  std::optional<bw::Coords> blocks;
-  if (request.blocks) blocks = parse_shape(*request.blocks, "--blocks");
+  if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
   const std::unique_ptr<Source> source =
       request.synthetic
           ? make_synthetic(parse_shape(*request.synthetic, "--synthetic"), request.seed)
           : open_files(bw::Dataset(request.files), request.names);
-  const Survey survey{*source, request.criteria, cut_grid(*source, request.criteria, blocks)};
+  const Survey survey{
+      *source, request.criteria,
+      choose_layout(*source, request.criteria, request.layout, options.resources())};
 
   run_survey(survey, std::move(options), [&](const Catalog& catalog, bw::Result& result) {
     const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
@@ -138,7 +143,8 @@ int main(bw::RunOptions options) {
       });
     }
     result.notes["eddies"] = catalog.size();
-    result.notes["blocks"] = fmt::format("{}", fmt::join(survey.grid.blocks, ","));
+    result.notes["blocks"] = fmt::format("{}", fmt::join(survey.layout.grid.blocks, ","));
+    result.notes["windows"] = bw::Decomposition(survey.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;
   });
   return 0;

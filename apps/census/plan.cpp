@@ -1,6 +1,7 @@
-// The census as a plan over blocks. It takes four exchanges and two merges, however large an eddy
-// or long a track is, and each step leaves less behind than the one before. Only smoothing that
-// reaches far beyond a block takes more: see analysis/stages.hpp.
+// The census as a plan over blocks. It goes through time in windows, and through the levels of each
+// window in batches, so that its memory depends on neither. Each step leaves less behind than the
+// one before: cells, candidates for cores, runs of cores, fragments, eddies. The number of rounds
+// does not depend on how large an eddy or how long a track is.
 
 #include "census/plan.hpp"
 
@@ -8,22 +9,44 @@
 #include <map>
 
 #include "census/analysis/eddies.hpp"
-#include "census/analysis/stages.hpp"
+#include "census/analysis/tracks.hpp"
 #include "census/routes.hpp"
 #include "census/weights.hpp"
 
 namespace census {
 namespace {
 
+// The moments of a slice are small, so the 64 blocks of a usual cut merge them in one level.
+constexpr std::uint32_t ways_for_sigma = 64;
+
+// A snapshot, as its collector knows it.
+struct Snapshot {
+  Collected collected;
+  Tracks tracks;
+};
+
+// What the first snapshot of a window needs of the last one of the window before.
+struct Predecessor {
+  EddyLookup lookup;
+  Tracks tracks;
+};
+
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
   Rim rim;
-  Batch batch;
-  // These two have an entry for each of the block's snapshots.
-  std::vector<std::vector<Slice>> slices;
+  Batch batch;  // only where smoothing goes in stages
+  // These three have an entry for each of the block's snapshots.
+  std::vector<std::vector<Slice>> slices;  // of one batch
+  std::vector<Cores> cores;
   std::vector<Labelled> labelled;
-  // The snapshots of which it is the collector.
-  std::map<std::int64_t, Collected> collected;
+  std::map<std::int64_t, Snapshot> snapshots;  // of which it is the collector
+
+  // Only these are kept between windows, and only by blocks that begin one.
+  bw::Bytes runs_before;
+  std::optional<Predecessor> predecessor;
+
+  std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
+  std::vector<Page> pages;
 };
 
 // The runs on one side of a block, for the block beyond it.
@@ -31,6 +54,11 @@ struct Side {
   std::int64_t snapshot = 0;  // the receiver's
   Axis axis = time_axis;
   bw::Bytes runs;
+};
+
+struct TracksFor {
+  std::int64_t snapshot = 0;  // the receiver's
+  Tracks tracks;
 };
 
 using Patches = std::vector<Patch>;
@@ -41,28 +69,40 @@ Patches joined(bw::Inbox<Patches>& inbox) {
   return all;
 }
 
+void send_rim(Rim rim, bw::Outbox<Patches>& outbox) {
+  for (auto& [to, patches] : rim) outbox.send(to, std::exchange(patches, {}));
+}
+
+std::vector<Overlap> overlaps_with(const bw::Bytes& their_runs, const Labelled& ours, Axis axis) {
+  return overlaps_between(unpack_runs(their_runs), ours.outline.lower.at(axis),
+                          ours.findings.fragments.size());
+}
+
 class Plan {
  public:
   Plan(const Survey& survey, bw::RunOptions options)
-      : survey_(survey), geometry_(survey.source.axes()), job_(std::move(options), survey.grid) {}
+      : survey_(survey),
+        geometry_(survey.source.axes()),
+        job_(std::move(options), survey.layout.grid) {}
 
   void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
     load();
-    if (stages_.single) {
-      find_candidates();
-    } else {
-      find_candidates_in_stages();
-    }
-    if (survey_.criteria.threshold) {
-      label_below_threshold();
-    } else {
-      label_below_sigma();
-    }
-    compare_sides();
-    collect();
-    link();
-    const bw::Merged<std::int64_t> count = count_eddies();
-    const bw::Gathered<Page> pages = gather_pages();
+    job_.each_window([&] {
+      job_.repeat(layout_.batches, [&] {
+        layout_.stages.single ? find_candidates() : find_candidates_in_stages();
+        pick_cores();
+      });
+      label();
+      compare_sides();
+      collect();
+      link();
+      follow_tracks();
+      list_eddies();
+    });
+    const bw::Merged<std::int64_t> count =
+        job_.merge([](const Tile& tile) { return tile.eddies; }, std::plus());
+    const bw::Gathered<Page> pages =
+        job_.gather([](Tile& tile) { return std::exchange(tile.pages, {}); });
     job_.run([&](bw::Result& result) {
       finish(Catalog(result.get(pages), geometry_.axes.snapshots, result.get(count)), result);
     });
@@ -70,127 +110,131 @@ class Plan {
 
  private:
   void load() {
-    // Blocks that share chunks stay together, which saves more than an even load would.
-    bw::PlacementHints hints{.stripe = splits_chunks() ? job_.decomposition().block_count() : 0};
-    if (hints.stripe == 0)
-      hints.weights =
-          weigh_blocks(survey_.source, job_.decomposition(), survey_.criteria.zero_is_land);
-    job_.hint(std::move(hints));
+    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land)});
     const auto make = [this](const bw::Block& block) {
-      Tile tile;
-      if (stages_.single) read_rim_of(0, tile, block);
-      return tile;
+      prefetch(layout_.batch_of(block.bounds(), 0));
+      return Tile();
     };
-    job_.load(make, survey_.source.rereadable());
+    job_.load(make, source_.rereadable());
   }
 
-  bool splits_chunks() const {
-    for (int axis = 0; axis < bw::max_axes; ++axis) {
-      for (const std::int64_t first : job_.decomposition().grid().cuts[axis]) {
-        if (first % survey_.source.grain()[axis] != 0) return true;
-      }
+  // In a step of the loop over batches, but of no loop inside that.
+  bw::Box batch_of(const bw::Block& block) const {
+    return layout_.batch_of(block.bounds(), block.iteration());
+  }
+
+  void prefetch(const bw::Box& box) const {
+    if (box.cells() > 0) source_.prefetch(box);
+  }
+
+  void prefetch_next_batch(const bw::Block& block) const {
+    const bw::Decomposition& window = block.decomposition();
+    if (block.iteration() + 1 < layout_.batches) {
+      prefetch(layout_.batch_of(block.bounds(), block.iteration() + 1));
+    } else if (window.window() + 1 < window.window_count()) {
+      prefetch(layout_.batch_of(window.in_window(window.window() + 1).bounds(block.id()), 0));
     }
-    return false;
-  }
-
-  void read_rim_of(std::int64_t batch, Tile& tile, const bw::Block& block) const {
-    tile.rim =
-        read_rim(survey_.source, block, ghost_links_, Snapshots::of(block, batch, stages_.batches));
   }
 
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
-    const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
-      if (block.iteration() > 0) read_rim_of(block.iteration(), tile, block);
-      for (auto& [to, patches] : std::exchange(tile.rim, {}))
-        outbox.send(to, std::exchange(patches, {}));
+    job_.read([this](Tile& tile, const bw::Block& block) {
+      prefetch_next_batch(block);
+      tile.rim = read_rim(source_, batch_of(block), block, ghost_links_);
+    });
+    const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
+      send_rim(std::exchange(tile.rim, {}), outbox);
     };
     const auto receive = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
+      const bw::Box box = batch_of(block);
+      if (box.cells() == 0) return;
       std::map<std::int64_t, Patches> ghosts;
       for (Patch& patch : joined(inbox)) ghosts[patch.snapshot].push_back(std::move(patch));
-      const bw::Box bounds = block.bounds();
-      const Snapshots batch = Snapshots::of(block, block.iteration(), stages_.batches);
-      for (std::int64_t t = batch.first; t < batch.end; ++t) {
-        const std::unique_ptr<Reader> reader = survey_.source.open(bounds, t);
-        const Field field{bounds, *reader, ghosts[t], survey_.source.encodings(t),
-                          stages_.ghost_width};
-        tile.slices.push_back(okubo_weiss(field, geometry_, survey_.criteria));
+      for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
+        const std::unique_ptr<Reader> reader = source_.open(box, t);
+        const Field field{box, *reader, ghosts[t], source_.encodings(t),
+                          layout_.stages.ghost_width};
+        tile.slices.push_back(okubo_weiss(field, geometry_, criteria_));
       }
+      source_.release(box);
     };
-    const auto swap = [&] { job_.exchange<Patches>(ghost_links_, send, receive); };
-    stages_.batches > 1 ? job_.repeat(stages_.batches, swap) : swap();
+    job_.exchange<Patches>(ghost_links_, send, receive);
   }
 
   void find_candidates_in_stages() {
-    const auto unpack = [this](Tile& tile, const bw::Block& block) {
-      tile.batch = Batch(survey_.source, block.bounds(), survey_.criteria.zero_is_land,
-                         block.iteration(), stages_.batches);
-    };
+    job_.read([this](Tile& tile, const bw::Block& block) {
+      prefetch_next_batch(block);
+      tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
+    });
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
-      for (auto& [to, patches] : tile.batch.rim(block, ghost_links_))
-        outbox.send(to, std::exchange(patches, {}));
+      send_rim(tile.batch.rim(block, ghost_links_), outbox);
     };
     const auto smooth = [this](Tile& tile, bw::Inbox<Patches>& inbox) {
-      tile.batch.smooth(joined(inbox), stages_, geometry_);
+      tile.batch.smooth(joined(inbox), layout_.stages, geometry_);
     };
-    const auto finish = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
-      const Batch batch = std::exchange(tile.batch, {});
-      const bw::Coords shape = block.bounds().shape();
-      tile.slices.resize(shape[time_axis]);
-      std::int64_t index = batch.first_slice();
-      for (Slice& slice : batch.finish(joined(inbox), stages_, geometry_, survey_.criteria)) {
-        tile.slices[index++ / shape[depth_axis]].push_back(std::move(slice));
+    const auto finish = [this](Tile& tile, bw::Inbox<Patches>& inbox) {
+      tile.slices =
+          std::exchange(tile.batch, {}).finish(joined(inbox), layout_.stages, geometry_, criteria_);
+    };
+    job_.repeat(layout_.stages.early_swaps,
+                [&] { job_.exchange<Patches>(ghost_links_, send, smooth); });
+    job_.exchange<Patches>(ghost_links_, send, finish);
+  }
+
+  // Sigma belongs to a slice, so only the blocks that share slices merge their moments.
+  void pick_cores() {
+    if (criteria_.threshold) {
+      return job_.each([this](Tile& tile, const bw::Block& block) {
+        keep_cores(tile, block, [&] { return static_cast<float>(*criteria_.threshold); });
+      });
+    }
+    const auto moments_of = [](Tile& tile) {
+      std::vector<Moments> moments;
+      for (const std::vector<Slice>& snapshot : tile.slices) {
+        for (const Slice& slice : snapshot) moments.push_back(slice.moments);
       }
+      return moments;
     };
-    job_.repeat(stages_.batches, [&] {
-      job_.each(unpack);
-      job_.repeat(stages_.early_swaps, [&] { job_.exchange<Patches>(ghost_links_, send, smooth); });
-      job_.exchange<Patches>(ghost_links_, send, finish);
-    });
+    const auto add = [](std::vector<Moments>& earlier, const std::vector<Moments>& later) {
+      for (std::size_t i = 0; i < earlier.size(); ++i) earlier[i].add(later.at(i));
+    };
+    const auto receive = [this](Tile& tile, const std::vector<Moments>& slices,
+                                const bw::Block& block) {
+      std::size_t next = 0;
+      keep_cores(tile, block, [&] { return slices.at(next++).threshold(criteria_.sigma); });
+    };
+    job_.merge_along({y_axis, x_axis}, moments_of, add, receive, {.ways = ways_for_sigma});
   }
 
-  void label_below_threshold() {
-    job_.each([this](Tile& tile, const bw::Block& block) {
-      const auto threshold = static_cast<float>(*survey_.criteria.threshold);
-      label(tile, block, std::vector(tile.slices.size() * tile.slices[0].size(), threshold));
-    });
-  }
-
-  void label_below_sigma() {
-    const bw::Coords& blocks = survey_.grid.blocks;
-    const Thresholds::Rule rule{static_cast<std::uint32_t>(blocks[y_axis] * blocks[x_axis]),
-                                survey_.criteria.sigma};
-    const auto thresholds = job_.merge(
-        [rule](Tile& tile, const bw::Block& block) {
-          std::vector<Moments> moments;
-          for (const std::vector<Slice>& snapshot : tile.slices) {
-            for (const Slice& slice : snapshot) moments.push_back(slice.moments);
-          }
-          return Thresholds(rule, block.id().value, std::move(moments));
-        },
-        [rule](Thresholds& earlier, Thresholds later) { earlier.append(rule, std::move(later)); });
-    job_.each([this, rule, thresholds](Tile& tile, const bw::Block& block) {
-      label(tile, block, block.get(thresholds).of(rule, block.id().value));
-    });
-  }
-
-  void label(Tile& tile, const bw::Block& block, std::span<const float> thresholds) const {
+  void keep_cores(Tile& tile, const bw::Block& block, const auto& next_threshold) const {
     const bw::Box bounds = block.bounds();
-    for (std::int64_t t = 0; t < std::ssize(tile.slices); ++t) {
-      const std::vector<Slice> slices = std::move(tile.slices[t]);
-      tile.labelled.push_back(label_cores(slices, thresholds.subspan(t * slices.size()), bounds,
-                                          geometry_, survey_.criteria.min_cells));
-      tile.labelled.back().findings.snapshot = bounds.lower[time_axis] + t;
+    tile.cores.resize(bounds.shape()[time_axis]);
+    for (std::size_t t = 0; t < tile.slices.size(); ++t) {
+      for (const Slice& slice : std::exchange(tile.slices[t], {})) {
+        add_cores(tile.cores[t], slice, next_threshold(), bounds, geometry_);
+      }
     }
     tile.slices.clear();
   }
 
+  void label() {
+    job_.each([this](Tile& tile, const bw::Block& block) {
+      const bw::Box bounds = block.bounds();
+      std::int64_t snapshot = bounds.lower[time_axis];
+      for (Cores& cores : std::exchange(tile.cores, {})) {
+        tile.labelled.push_back(
+            label_cores(std::move(cores), bounds, geometry_, criteria_.min_cells));
+        tile.labelled.back().findings.snapshot = snapshot++;
+      }
+    });
+  }
+
   // Fragments that meet across a side in space are one eddy. Across time, they overlap.
   void compare_sides() {
-    const auto send = [](Tile& tile, bw::Outbox<Side>& outbox, const bw::Block& block) {
+    const auto send = [this](Tile& tile, bw::Outbox<Side>& outbox, const bw::Block& block) {
       for (const auto& [findings, outline] : tile.labelled) {
         for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
-          const auto to = block_after(block.decomposition(), block.id(), findings.snapshot, axis);
+          const auto to = routes_.block_after(block, findings.snapshot, axis);
           const bool in_time = axis == time_axis;
           const std::vector<Run>& runs = in_time ? outline.lower[axis] : outline.upper[axis];
           if (!to || runs.empty()) continue;
@@ -199,91 +243,137 @@ class Plan {
       }
     };
     const auto receive = [](Tile& tile, bw::Inbox<Side>& inbox, const bw::Block& block) {
-      const std::int64_t first_snapshot = block.bounds().lower[time_axis];
+      if (const bw::Bytes runs = std::exchange(tile.runs_before, {}); !runs.empty()) {
+        Labelled& first = tile.labelled.at(0);
+        first.findings.overlaps = overlaps_with(runs, first, time_axis);
+      }
+      const std::int64_t next_window = block.decomposition().window_bounds().upper[time_axis];
       for (const auto [from, side] : inbox) {
-        auto& [findings, outline] = tile.labelled.at(side.snapshot - first_snapshot);
-        std::vector<Overlap> overlaps = overlaps_between(
-            unpack_runs(side.runs), outline.lower.at(side.axis), findings.fragments.size());
-        if (side.axis == time_axis) {
-          findings.overlaps = std::move(overlaps);
+        if (side.snapshot == next_window) {
+          tile.runs_before = bw::Bytes::copy_of(side.runs.text());  // not the whole batch of mail
           continue;
         }
-        for (const Overlap& met : overlaps) findings.joins.push_back({from, met.theirs, met.ours});
+        Labelled& ours = tile.labelled.at(side.snapshot - block.bounds().lower[time_axis]);
+        std::vector<Overlap> overlaps = overlaps_with(side.runs, ours, side.axis);
+        if (side.axis == time_axis) {
+          ours.findings.overlaps = std::move(overlaps);
+          continue;
+        }
+        for (const Overlap& met : overlaps) {
+          ours.findings.joins.push_back({from, met.theirs, met.ours});
+        }
       }
       for (Labelled& snapshot : tile.labelled) snapshot.outline = {};
     };
-    job_.exchange<Side>(links_to_blocks_after(job_.decomposition()), send, receive);
+    job_.exchange<Side>(routes_.to_blocks_after(), send, receive);
   }
 
   void collect() {
-    const auto send = [](Tile& tile, bw::Outbox<Findings>& outbox, const bw::Block& block) {
+    const auto send = [this](Tile& tile, bw::Outbox<Findings>& outbox) {
       for (const Labelled& snapshot : std::exchange(tile.labelled, {})) {
-        outbox.send(collector_of(block.decomposition(), snapshot.findings.snapshot),
-                    snapshot.findings);
+        outbox.send(routes_.collector_of(snapshot.findings.snapshot), snapshot.findings);
       }
     };
-    const auto receive = [this](Tile& tile, bw::Inbox<Findings>& inbox, const bw::Block& block) {
+    const auto receive = [this](Tile& tile, bw::Inbox<Findings>& inbox) {
       std::map<std::int64_t, std::vector<Findings>> snapshots;
-      for (auto [from, findings] : inbox)
+      for (auto [from, findings] : inbox) {
         snapshots[findings.snapshot].push_back(std::move(findings));
-      for (auto& [snapshot, blocks] : snapshots) {
-        tile.collected[snapshot] =
-            collect_eddies(std::move(blocks), first_block_of(block.decomposition(), snapshot),
-                           geometry_, survey_.criteria.min_cells);
+      }
+      for (auto& [t, blocks] : snapshots) {
+        tile.snapshots[t].collected = collect_eddies(std::move(blocks), routes_.first_block_of(t),
+                                                     geometry_, criteria_.min_cells);
       }
     };
-    job_.exchange<Findings>(links_to_collectors(job_.decomposition()), send, receive);
+    job_.exchange<Findings>(routes_.to_collectors(), send, receive);
   }
 
-  // Each eddy learns only the one before it. The Catalog follows these links into tracks.
+  // Each eddy learns the one before it on its track.
   void link() {
-    const auto send = [this](Tile& tile, bw::Outbox<EddyLookup>& outbox, const bw::Block& block) {
-      for (const auto& [snapshot, collected] : tile.collected) {
-        if (snapshot + 1 == geometry_.axes.snapshots) continue;
-        outbox.send(collector_of(block.decomposition(), snapshot + 1), collected.lookup);
+    const auto send = [this](Tile& tile, bw::Outbox<EddyLookup>& outbox) {
+      for (const auto& [t, snapshot] : tile.snapshots) {
+        if (const auto next = routes_.later_in_window(t, 1)) {
+          outbox.send(routes_.collector_of(*next), snapshot.collected.lookup);
+        }
       }
     };
-    const auto receive = [](Tile& tile, bw::Inbox<EddyLookup>& inbox) {
-      for (const auto [from, lookup] : inbox)
-        link_eddies(lookup, tile.collected.at(lookup.snapshot + 1));
-    };
-    job_.exchange<EddyLookup>(links_to_next_collectors(job_.decomposition()), send, receive);
-  }
-
-  // Counted apart from the pages, so that the Catalog can tell if one is missing.
-  bw::Merged<std::int64_t> count_eddies() {
-    const auto count = [](Tile& tile) {
-      std::int64_t eddies = 0;
-      for (const auto& [snapshot, collected] : tile.collected)
-        eddies += std::ssize(collected.eddies);
-      return eddies;
-    };
-    return job_.merge(count, std::plus());
-  }
-
-  bw::Gathered<Page> gather_pages() {
-    return job_.gather([](Tile& tile) {
-      std::vector<Page> pages;
-      for (const auto& [snapshot, collected] : std::exchange(tile.collected, {})) {
-        add_pages(snapshot, collected.eddies, pages);
+    const auto receive = [this](Tile& tile, bw::Inbox<EddyLookup>& inbox) {
+      const auto link_after = [&](const EddyLookup& before) {
+        link_eddies(before, tile.snapshots.at(before.snapshot + 1).collected);
+      };
+      const std::optional<Predecessor> predecessor = std::exchange(tile.predecessor, {});
+      if (predecessor) link_after(predecessor->lookup);
+      for (const auto [from, lookup] : inbox) link_after(lookup);
+      for (auto& [t, snapshot] : tile.snapshots) {
+        snapshot.tracks = Tracks(snapshot.collected.eddies, t * snapshot_cells_);
       }
-      return pages;
+      if (!predecessor) return;
+      tile.snapshots.at(predecessor->lookup.snapshot + 1).tracks.follow(predecessor->tracks);
+    };
+    job_.exchange<EddyLookup>(routes_.to_later_collectors(1), send, receive);
+  }
+
+  void follow_tracks() {
+    for (std::int64_t distance = 1; distance < routes_.max_window_snapshots(); distance *= 2) {
+      const auto send = [this, distance](Tile& tile, bw::Outbox<TracksFor>& outbox) {
+        for (const auto& [t, snapshot] : tile.snapshots) {
+          if (const auto later = routes_.later_in_window(t, distance)) {
+            outbox.send(routes_.collector_of(*later), {*later, snapshot.tracks});
+          }
+        }
+      };
+      const auto receive = [](Tile& tile, bw::Inbox<TracksFor>& inbox) {
+        for (const auto [from, earlier] : inbox) {
+          tile.snapshots.at(earlier.snapshot).tracks.follow(earlier.tracks);
+        }
+      };
+      job_.exchange<TracksFor>(routes_.to_later_collectors(distance), send, receive);
+    }
+    if (job_.decomposition().window_count() > 1) pass_to_next_window();
+  }
+
+  void pass_to_next_window() {
+    const auto send = [this](Tile& tile, bw::Outbox<Predecessor>& outbox) {
+      for (const auto& [t, snapshot] : tile.snapshots) {
+        if (const auto next = routes_.start_of_next_window(t)) {
+          outbox.send(routes_.collector_of(*next), {snapshot.collected.lookup, snapshot.tracks});
+        }
+      }
+    };
+    const auto receive = [](Tile& tile, bw::Inbox<Predecessor>& inbox) {
+      for (auto [from, predecessor] : inbox) tile.predecessor = std::move(predecessor);
+    };
+    job_.exchange<Predecessor>(routes_.to_next_window(), send, receive);
+  }
+
+  void list_eddies() {
+    job_.each([](Tile& tile) {
+      for (auto& [t, snapshot] : std::exchange(tile.snapshots, {})) {
+        std::vector<Eddy>& eddies = snapshot.collected.eddies;
+        for (std::size_t i = 0; i < eddies.size(); ++i) {
+          eddies[i].track = snapshot.tracks.track_of(i);
+        }
+        tile.eddies += std::ssize(eddies);
+        add_pages(t, eddies, tile.pages);
+      }
     });
   }
 
   const Survey& survey_;
-  Stages stages_ = Stages::choose(survey_.grid.cells, survey_.grid.blocks, survey_.criteria.smooth);
+  Source& source_ = survey_.source;
+  const Criteria& criteria_ = survey_.criteria;
+  const Layout& layout_ = survey_.layout;
   Geometry geometry_;
+  std::int64_t snapshot_cells_ = per_snapshot(geometry_.axes.shape());
   bw::Job<Tile> job_;
   bw::Links ghost_links_ = ghost_links(job_.decomposition());
+  Routes routes_{job_.decomposition()};
 };
 
 }  // namespace
 
 void run_survey(const Survey& survey, bw::RunOptions options,
                 const std::function<void(const Catalog&, bw::Result&)>& finish) {
-  // The state is too large to commit often, so a rollback would mostly go back to the start. With
-  // no limit on the log, a death can always be replayed instead.
+  // With no limit on the log, a death can be replayed however much a window sends.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
   Plan(survey, std::move(options)).run(finish);
 }

@@ -6,14 +6,14 @@
 
 #include "census/catalog.hpp"
 #include "census/criteria.hpp"
-#include "census/input/source.hpp"
+#include "census/layout.hpp"
 
 namespace census {
 
 struct Survey {
   Source& source;
   Criteria criteria;
-  bw::Grid grid;
+  Layout layout;
 };
 
 // Runs the census, and calls `finish` with the complete catalog.

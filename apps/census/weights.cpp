@@ -39,7 +39,7 @@ struct Samples {
 std::vector<float> weigh_blocks(Source& source, const bw::Decomposition& decomposition,
                                 bool zero_is_land) {
   const bw::Coords& cells = decomposition.grid().cells;
-  const bw::Coords& blocks = decomposition.grid().blocks;
+  const bw::Coords& blocks = decomposition.blocks();
   const std::int64_t in_snapshot = per_snapshot(blocks);
   const Samples levels{cells[depth_axis], std::min(blocks[depth_axis], most_levels)};
   const std::int64_t columns = cells[x_axis];

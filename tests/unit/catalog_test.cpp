@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "census/analysis/eddies.hpp"
+#include "census/analysis/tracks.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/output/writers.hpp"
 #include "storage_rig.hpp"
@@ -20,12 +21,14 @@ Axes axes_with(std::int64_t snapshots) {
   return {.snapshots = snapshots, .y = {{0}}, .x = {std::vector<double>(many)}};
 }
 
-// An eddy in every cell. If `linked`, each follows the one at the other end of the snapshot before.
-std::vector<Eddy> row_of_eddies(bool linked) {
+std::int64_t track_of(std::int64_t id) { return id / many == 1 ? 2 * many - 1 - id : id; }
+
+// An eddy in every cell.
+std::vector<Eddy> row_of_eddies(std::int64_t snapshot) {
   std::vector<Eddy> eddies;
   for (std::int64_t cell = 0; cell < many; ++cell) {
-    const auto previous = linked ? static_cast<std::uint32_t>(many - 1 - cell) : no_eddy;
-    eddies.push_back({.first_cell = cell, .cells = cell + 1, .previous = previous, .rotation = 1});
+    const std::int64_t track = track_of(snapshot * many + cell);
+    eddies.push_back({.first_cell = cell, .cells = cell + 1, .track = track, .rotation = 1});
   }
   return eddies;
 }
@@ -33,16 +36,14 @@ std::vector<Eddy> row_of_eddies(bool linked) {
 // Snapshot 2 is empty, and they arrive out of order.
 std::vector<Page> four_snapshots() {
   std::vector<Page> pages;
-  add_pages(3, row_of_eddies(false), pages);
-  add_pages(1, row_of_eddies(true), pages);
+  add_pages(3, row_of_eddies(3), pages);
+  add_pages(1, row_of_eddies(1), pages);
   add_pages(2, {}, pages);
-  add_pages(0, row_of_eddies(false), pages);
+  add_pages(0, row_of_eddies(0), pages);
   return pages;
 }
 
-std::int64_t track_of(std::int64_t id) { return id / many == 1 ? 2 * many - 1 - id : id; }
-
-TEST(Catalog, FollowsTracksAcrossPages) {
+TEST(Catalog, GivesTheRowsOfEachSnapshotInTurn) {
   std::int64_t snapshot = 0;
   Catalog(four_snapshots(), 4, 3 * many).read(axes_with(4), [&](std::span<const Row> rows) {
     ASSERT_EQ(std::ssize(rows), snapshot == 2 ? 0 : many);
@@ -74,8 +75,12 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const Geometry geometry(make_synthetic({1024, 42, 2400, 3600}, 1)->axes());
   const bw::Box corner{{1023, 41, 2399, 3599}, {1024, 42, 2400, 3600}};
   const Slice core{.mask = {1}, .candidates = {{.w = -2, .vorticity = 1}}};
-  const Labelled labelled = label_cores({&core, 1}, std::array{-1.0F}, corner, geometry, 1);
-  const Collected collected = collect_eddies({labelled.findings}, bw::BlockId(0), geometry, 1);
+  Cores cores;
+  add_cores(cores, core, -1, corner, geometry);
+  const Labelled labelled = label_cores(cores, corner, geometry, 1);
+  Collected collected = collect_eddies({labelled.findings}, bw::BlockId(0), geometry, 1);
+  const std::int64_t first_id = 1023 * per_snapshot(geometry.axes.shape());
+  collected.eddies.at(0).track = Tracks(collected.eddies, first_id).track_of(0);
   std::vector<Page> pages;
   for (std::int64_t t = 0; t < 1023; ++t) add_pages(t, {}, pages);
   add_pages(1023, collected.eddies, pages);

@@ -14,10 +14,10 @@
 #include "census/analysis/runs.hpp"
 #include "census/analysis/stages.hpp"
 #include "census/analysis/stencils.hpp"
-#include "census/cut.hpp"
 #include "census/input/file_source.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
+#include "census/layout.hpp"
 #include "census/output/decimal.hpp"
 #include "census/output/writers.hpp"
 #include "census/weights.hpp"
@@ -84,30 +84,6 @@ TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
   EXPECT_NEAR(moments.squares / moments.count, 0.25, 1e-12);
 }
 
-TEST(CensusThresholds, AreTheSameForAnyGroupingAndTakeAFloatForEachSlice) {
-  constexpr Thresholds::Rule rule{.blocks_per_slab = 15, .sigmas = 0.2};
-  constexpr int slabs = 7;
-  constexpr int slices = 42;
-  const auto merged = [&](std::mt19937 grouping) {
-    std::mt19937 random(3);
-    std::vector<Thresholds> values;
-    for (std::uint32_t block = 0; block < slabs * rule.blocks_per_slab; ++block) {
-      std::vector<Moments> moments(slices);
-      for (Moments& slice : moments) slice = {9, std::normal_distribution()(random), 1};
-      values.emplace_back(rule, block, moments);
-    }
-    while (values.size() > 1) {
-      const auto later = values.begin() + 1 + grouping() % (values.size() - 1);
-      later[-1].append(rule, *later);
-      values.erase(later);
-    }
-    return bw::to_bytes(values[0]);
-  };
-  const bw::Bytes first = merged(std::mt19937(0));
-  EXPECT_LT(first.size(), slabs * (slices * sizeof(float) + 16));
-  for (int seed = 1; seed < 20; ++seed) EXPECT_EQ(merged(std::mt19937(seed)), first);
-}
-
 TEST(CensusRuns, OverlapsCountCellsOfTheSameRotationOnly) {
   const std::vector<census::Run> theirs{
       {0, 10, 2}, {10, 12, 5}, {20, 30, 2}, {4'000'000'000, 4'000'000'009, 5}};
@@ -135,18 +111,53 @@ class Chunked : public Source {
   bw::Coords grain_;
 };
 
-TEST(CensusCut, TheDefaultSplitsNoChunkAndGivesManyBlocks) {
-  for (const bw::Coords grain : {bw::Coords{1, 1, 1, 1}, {1, 1, 2400, 3600}, {2, 5, 343, 515}}) {
-    Chunked source({4, 42, 2400, 3600}, grain);
-    const bw::Decomposition decomposition(cut_grid(source, {}, std::nullopt));
-    for (int axis = 0; axis < bw::max_axes; ++axis) {
-      for (const std::int64_t first : decomposition.grid().cuts[axis]) {
-        EXPECT_EQ(first % grain[axis], 0);
+constexpr bw::Resources ample{.machines = 4, .workers = 4, .memory_bytes = 1ULL << 40};
+const bw::Coords full_size{1024, 42, 2400, 3600};
+const std::array<bw::Coords, 4> usual_chunks{
+    {{1, 1, 1, 1}, {1, 1, 2400, 3600}, {1, 7, 800, 1200}, {57, 1, 134, 200}}};
+
+TEST(CensusLayout, NoWindowOrBatchEndsInsideAChunk) {
+  for (const bw::Coords& chunk : usual_chunks) {
+    for (const auto& blocks :
+         {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}, {{1, 1, 8, 8}}, {{341, 2, 3, 5}}}) {
+      const Layout layout = choose_layout(Chunked(full_size, chunk), {}, {blocks}, ample);
+      const bw::Decomposition first(layout.grid);
+      EXPECT_EQ(layout.grid.blocks, blocks.value_or(layout.grid.blocks));
+      EXPECT_GE(first.block_count(), 64);
+      EXPECT_GE(first.window_count(), 2);
+      for (std::int64_t window = 0; window < first.window_count() - 1; ++window) {
+        EXPECT_EQ(first.in_window(window).window_bounds().upper[time_axis] % chunk[time_axis], 0);
       }
+      EXPECT_TRUE(layout.batches == 1 || layout.batch_levels % chunk[depth_axis] == 0);
     }
-    EXPECT_GE(decomposition.block_count(), 64);
-    EXPECT_LE(decomposition.block_count(), 1024);
   }
+}
+
+TEST(CensusLayout, MemoryDoesNotGrowWithTheSnapshots) {
+  for (const bw::Coords& chunk : std::span(usual_chunks).first(3)) {
+    const auto bytes_for = [&](std::int64_t snapshots) {
+      const Chunked source({snapshots, 42, 2400, 3600}, chunk);
+      return choose_layout(source, {}, {{{snapshots, 1, 8, 8}}}, ample).memory_bytes;
+    };
+    EXPECT_EQ(bytes_for(8), bytes_for(1024));
+  }
+}
+
+TEST(CensusLayout, ShrinksToFitTheMemory) {
+  for (const bw::Coords& chunk : usual_chunks) {
+    for (const std::uint64_t megabytes : {600, 2000, 32'000}) {
+      const bw::Resources host{.workers = 16, .memory_bytes = megabytes << 20};
+      EXPECT_LE(choose_layout(Chunked(full_size, chunk), {}, {}, host).memory_bytes,
+                host.memory_bytes);
+    }
+  }
+}
+
+TEST(CensusLayout, AThousandMachinesDoNotLeaveAFewSnapshotsForAWindowOfTheirOwn) {
+  const bw::Resources cluster{.machines = 997, .workers = 4, .memory_bytes = 3ULL << 30};
+  const Chunked source(full_size, {1, 1, 1, 1});
+  const bw::Decomposition all(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).grid);
+  EXPECT_EQ(all.block_count(), 65'536);
 }
 
 // The north-east quarter is land.
@@ -165,7 +176,7 @@ class Coastal : public Chunked {
 
 TEST(CensusWeights, FollowTheSeaAndTheSizeOfEachBlock) {
   Coastal source({3, 16, 1024, 1024}, {1, 1, 1, 1});
-  const bw::Decomposition decomposition(cut_grid(source, {}, bw::Coords{2, 1, 2, 2}));
+  const bw::Decomposition decomposition({.cells = source.axes().shape(), .blocks = {2, 1, 2, 2}});
   const std::vector<float> weights = weigh_blocks(source, decomposition, false);
   ASSERT_EQ(weights.size(), 8);
   for (std::uint32_t id = 0; id < 8; ++id) {

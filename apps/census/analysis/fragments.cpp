@@ -24,10 +24,51 @@ void Fragment::add(const Fragment& other) {
 
 namespace {
 
+// The key is twice the column, plus 1 if the vorticity is positive. So along a run, each key is 2
+// more than the one before.
+struct Core {
+  std::uint32_t key;
+  Candidate cell;
+};
+constexpr std::uint32_t no_key = UINT32_MAX - 2;
+
+// Lists the cores of one row, and then `no_key`. Returns the next row's candidates. Which of them
+// are cores cannot be foreseen, so this does not branch on it.
+const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate* next,
+                            float threshold, Core* out) {
+  for (std::size_t word = 0; word < mask.size(); ++word) {
+    for (std::uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
+      const Candidate cell = *next++;
+      const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
+      *out = {2 * column + static_cast<std::uint32_t>(cell.vorticity > 0), cell};
+      out += static_cast<int>(cell.w < threshold);
+    }
+  }
+  out->key = no_key;
+  return next;
+}
+
+void add_runs(const Core* core, std::uint32_t row_begin, const double* widths, Cores& cores) {
+  while (core->key != no_key) {
+    const std::uint32_t first_key = core->key;
+    std::uint32_t key = first_key;
+    float min_w = 0;
+    double vorticity = 0;
+    for (; core->key == key; ++core, key += 2) {
+      min_w = std::min(min_w, core->cell.w);
+      vorticity += widths[key / 2] * core->cell.vorticity;
+    }
+    cores.runs.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
+    cores.min_w.push_back(min_w);
+    cores.vorticity.push_back(vorticity);
+  }
+}
+
 class Labeller {
  public:
-  Labeller(const bw::Box& bounds, const Geometry& geometry)
-      : geometry_(geometry),
+  Labeller(Cores cores, const bw::Box& bounds, const Geometry& geometry)
+      : cores_(std::move(cores)),
+        geometry_(geometry),
         weights_(geometry, bounds),
         lower_(bounds.lower),
         shape_(bounds.shape()) {
@@ -39,25 +80,14 @@ class Labeller {
     }
   }
 
-  void add_level(const Slice& slice, float threshold) {
-    const auto level = static_cast<std::uint32_t>(level_starts_.size() - 1);
-    const std::int64_t words = divide_up(shape_[x_axis], 64);
-    const Candidate* next = slice.candidates.data();
-    for (std::uint32_t row = 0; row < shape_[y_axis]; ++row) {
-      next =
-          pick_cores({&slice.mask[row * words], static_cast<std::size_t>(words)}, next, threshold);
-      add_runs(level, row);
-    }
-    level_starts_.push_back(runs_.size());
-  }
-
   Labelled finish(std::int64_t min_cells) {
     const auto [set_of, sets] = connect();
     std::vector<Fragment> all(sets);
     std::vector<bool> open(sets);
     for (std::size_t i = 0; i < runs_.size(); ++i) {
-      all[set_of[i]].add(measure(i));
-      for_each_open_side(i, [&, set = set_of[i]](auto&&...) { open[set] = true; });
+      const Place place = place_of(i);
+      all[set_of[i]].add(measure(i, place));
+      for_each_open_side(i, place, [&, set = set_of[i]](auto&&...) { open[set] = true; });
     }
 
     Labelled result;
@@ -80,65 +110,31 @@ class Labeller {
       const std::uint32_t fragment = kept_as[set_of[i]];
       if (fragment == dropped) continue;
       runs_[i].label += 2 * fragment;
-      findings.areas[level_zero[fragment] + places_[i].level] += area(i);
+      const Place place = place_of(i);
+      findings.areas[level_zero[fragment] + place.level] +=
+          weights_.area(place.row, place.column, runs_[i].end - runs_[i].begin);
       result.outline.lower[time_axis].push_back(runs_[i]);
-      for_each_open_side(i, [&](auto side, Axis axis, std::uint32_t begin, std::uint32_t cells) {
-        (result.outline.*side)[axis].push_back({begin, begin + cells, runs_[i].label});
-      });
+      for_each_open_side(
+          i, place, [&](auto side, Axis axis, std::uint32_t begin, std::uint32_t cells) {
+            (result.outline.*side)[axis].push_back({begin, begin + cells, runs_[i].label});
+          });
     }
     return result;
   }
 
  private:
-  // Where a run starts in the block, and what its cells hold.
+  // Where a run starts in the block.
   struct Place {
     std::uint32_t level;
     std::uint32_t row;
     std::uint32_t column;
-    float min_w;
-    double vorticity;  // weighted by width
   };
 
-  // The key is twice the column, plus 1 if the vorticity is positive. So along a run, each key is 2
-  // more than the one before.
-  struct Core {
-    std::uint32_t key;
-    Candidate cell;
-  };
-  static constexpr std::uint32_t no_key = UINT32_MAX - 2;
-
-  // Fills `cores_` from one row, and returns the next row's candidates. Which of them are cores
-  // cannot be foreseen, so this does not branch on it.
-  const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate* next,
-                              float threshold) {
-    Core* out = cores_.data();
-    for (std::size_t word = 0; word < mask.size(); ++word) {
-      for (std::uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
-        const Candidate cell = *next++;
-        const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
-        *out = {2 * column + static_cast<std::uint32_t>(cell.vorticity > 0), cell};
-        out += static_cast<int>(cell.w < threshold);
-      }
-    }
-    out->key = no_key;
-    return next;
-  }
-
-  void add_runs(std::uint32_t level, std::uint32_t row) {
-    const std::uint32_t row_begin = (level * shape_[y_axis] + row) * shape_[x_axis];
-    const double* widths = weights_.along(row);
-    for (const Core* core = cores_.data(); core->key != no_key;) {
-      const std::uint32_t first_key = core->key;
-      std::uint32_t key = first_key;
-      float min_w = 0;
-      double vorticity = 0;
-      for (; core->key == key; ++core, key += 2) {
-        min_w = std::min(min_w, core->cell.w);
-        vorticity += widths[key / 2] * core->cell.vorticity;
-      }
-      runs_.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
-      places_.push_back({level, row, first_key / 2, min_w, vorticity});
-    }
+  Place place_of(std::size_t run) const {
+    const auto columns = static_cast<std::uint32_t>(shape_[x_axis]);
+    const auto rows = static_cast<std::uint32_t>(shape_[y_axis]);
+    const std::uint32_t line = runs_[run].begin / columns;
+    return {line / rows, line % rows, runs_[run].begin % columns};
   }
 
   DisjointSets::Numbering connect() const {
@@ -158,18 +154,13 @@ class Labeller {
     return std::move(sets).number();
   }
 
-  double area(std::size_t run) const {
-    return weights_.area(places_[run].row, places_[run].column, runs_[run].end - runs_[run].begin);
-  }
-
-  Fragment measure(std::size_t run) const {
-    const Place& place = places_[run];
+  Fragment measure(std::size_t run, Place place) const {
     const std::int64_t k = lower_[depth_axis] + place.level;
     const std::int64_t j = lower_[y_axis] + place.row;
     const std::int64_t i = lower_[x_axis] + place.column;
     const std::int64_t cells = runs_[run].end - runs_[run].begin;
-    const RunWeights::Sums sums =
-        weights_.sum(place.row, place.column, cells, geometry_.width_depth[k], place.vorticity);
+    const RunWeights::Sums sums = weights_.sum(place.row, place.column, cells,
+                                               geometry_.width_depth[k], cores_.vorticity[run]);
     return {.first_cell = (k * std::ssize(geometry_.ay) + j) * std::ssize(geometry_.ax) + i,
             .cells = cells,
             .weight = sums.weight,
@@ -177,15 +168,15 @@ class Labeller {
             .cos = sums.cos,
             .y = sums.y,
             .vorticity = sums.vorticity,
-            .min_w = place.min_w,
+            .min_w = cores_.min_w[run],
             .rotation = runs_[run].positive() ? 1 : -1,
             .first_level = static_cast<std::int32_t>(k),
             .end_level = static_cast<std::int32_t>(k + 1)};
   }
 
   // Calls `visit(side, axis, begin, cells)` for each side with a neighbor on which a run lies.
-  void for_each_open_side(std::size_t run, const auto& visit) const {
-    const auto [level, row, column, min_w, vorticity] = places_[run];
+  void for_each_open_side(std::size_t run, Place place, const auto& visit) const {
+    const auto [level, row, column] = place;
     const std::uint32_t cells = runs_[run].end - runs_[run].begin;
     const auto check = [&](Axis axis, std::int64_t first, std::int64_t end, std::int64_t begin,
                            std::uint32_t count) {
@@ -197,25 +188,38 @@ class Labeller {
     check(x_axis, column, column + cells, level * shape_[y_axis] + row, 1);
   }
 
+  Cores cores_;
+  std::vector<Run>& runs_ = cores_.runs;
+  const std::vector<std::size_t>& level_starts_ = cores_.level_starts;
   const Geometry& geometry_;
   RunWeights weights_;
   bw::Coords lower_;
   bw::Coords shape_;
   std::array<bool, bw::max_axes> open_below_{};
   std::array<bool, bw::max_axes> open_above_{};
-  std::vector<Core> cores_ = std::vector<Core>(shape_[x_axis] + 1);  // of one row, then `no_key`
-  std::vector<Run> runs_;
-  std::vector<Place> places_;
-  std::vector<std::size_t> level_starts_{0};
 };
 
 }  // namespace
 
-Labelled label_cores(std::span<const Slice> slices, std::span<const float> thresholds,
-                     const bw::Box& bounds, const Geometry& geometry, std::int64_t min_cells) {
-  Labeller labeller(bounds, geometry);
-  for (std::size_t k = 0; k < slices.size(); ++k) labeller.add_level(slices[k], thresholds[k]);
-  return labeller.finish(min_cells);
+void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box& bounds,
+               const Geometry& geometry) {
+  const bw::Coords shape = bounds.shape();
+  const RunWeights weights(geometry, bounds);
+  const std::int64_t level = std::ssize(cores.level_starts) - 1;
+  const std::size_t words = divide_up(shape[x_axis], 64);
+  std::vector<Core> row_cores(shape[x_axis] + 1);
+  const Candidate* next = slice.candidates.data();
+  for (std::int64_t row = 0; row < shape[y_axis]; ++row) {
+    next = pick_cores({&slice.mask[row * words], words}, next, threshold, row_cores.data());
+    add_runs(row_cores.data(), (level * shape[y_axis] + row) * shape[x_axis], weights.along(row),
+             cores);
+  }
+  cores.level_starts.push_back(cores.runs.size());
+}
+
+Labelled label_cores(Cores cores, const bw::Box& bounds, const Geometry& geometry,
+                     std::int64_t min_cells) {
+  return Labeller(std::move(cores), bounds, geometry).finish(min_cells);
 }
 
 }  // namespace census

@@ -51,10 +51,21 @@ struct Labelled {
   Outline outline;
 };
 
-// Steps 3 and 4 of census.md inside the block `bounds`, for one snapshot, given a threshold for
-// each of its slices. A fragment that is too small is dropped here, unless it may go on in another
-// block.
-Labelled label_cores(std::span<const Slice> slices, std::span<const float> thresholds,
-                     const bw::Box& bounds, const Geometry& geometry, std::int64_t min_cells);
+// The cores of one snapshot of a block, in the levels that have been looked at so far.
+struct Cores {
+  std::vector<Run> runs;
+  std::vector<float> min_w;       // of each run
+  std::vector<double> vorticity;  // summed over each run, weighted by the width of its cells
+  std::vector<std::size_t> level_starts{0};
+};
+
+// Step 3 of census.md for the next level of the block `bounds`.
+void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box& bounds,
+               const Geometry& geometry);
+
+// Step 4 inside the block, once it has the cores of all its levels. A fragment that is too small is
+// dropped here, unless it may go on in another block.
+Labelled label_cores(Cores cores, const bw::Box& bounds, const Geometry& geometry,
+                     std::int64_t min_cells);
 
 }  // namespace census

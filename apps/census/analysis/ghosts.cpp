@@ -93,21 +93,12 @@ void RimRects::copy(Reader& reader, const Components<Encoding>& encodings, const
   }
 }
 
-Snapshots Snapshots::of(const bw::Block& block, std::int64_t batch, std::int64_t batches) {
-  const bw::Box bounds = block.bounds();
-  const auto start = [&](std::int64_t index) {
-    return bounds.lower[time_axis] + divide_up(bounds.shape()[time_axis] * index, batches);
-  };
-  return {start(batch), start(batch + 1)};
-}
-
-Rim read_rim(Source& source, const bw::Block& block, const bw::Links& links, Snapshots snapshots) {
-  const bw::Box bounds = block.bounds();
-  const RimRects rects(block, links);
+Rim read_rim(Source& source, const bw::Box& box, const bw::Block& block, const bw::Links& links) {
   Rim rim;
-  for (std::int64_t t = snapshots.first; t < snapshots.end; ++t) {
-    const auto reader = source.open(bounds, t);
-    rects.copy(*reader, source.encodings(t), bounds, t, rim);
+  if (box.cells() == 0) return rim;
+  const RimRects rects(block, links);
+  for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
+    rects.copy(*source.open(box, t), source.encodings(t), box, t, rim);
   }
   return rim;
 }

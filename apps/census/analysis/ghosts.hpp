@@ -11,7 +11,7 @@
 
 namespace census {
 
-// Some of a block's ghosts, through all of its levels.
+// Some of a block's ghosts, through all the levels of a batch.
 struct Patch {
   std::int64_t snapshot = 0;
   Rect rect;  // across the seam, its columns lie outside the grid
@@ -38,14 +38,7 @@ class RimRects {
   std::vector<std::pair<bw::BlockId, Rect>> destinations_;
 };
 
-// Those of a block's snapshots that are in one of its batches.
-struct Snapshots {
-  std::int64_t first = 0;
-  std::int64_t end = 0;
-
-  static Snapshots of(const bw::Block& block, std::int64_t batch, std::int64_t batches);
-};
-
-Rim read_rim(Source& source, const bw::Block& block, const bw::Links& links, Snapshots snapshots);
+// Of some of the block's levels: `box` is as wide and as long in time as the block.
+Rim read_rim(Source& source, const bw::Box& box, const bw::Block& block, const bw::Links& links);
 
 }  // namespace census

@@ -74,6 +74,9 @@ class FileSource : public Source {
   bw::Coords grain() const override {
     return variables_[0].is_compressed() ? variables_[0].chunk_shape() : Source::grain();
   }
+  std::vector<std::int64_t> chunk_starts() const override {
+    return variables_[0].chunk_boundaries(time_axis);
+  }
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
     return std::prev(encodings_.upper_bound(snapshot))->second;
   }

@@ -70,6 +70,8 @@ class Source {
 
   // The shape of the pieces that can only be read whole.
   virtual bw::Coords grain() const { return {1, 1, 1, 1}; }
+  // The first snapshot of each of those but the first. With several files they may be uneven.
+  virtual std::vector<std::int64_t> chunk_starts() const;
 
   virtual bw::Rereadable rereadable() const { return {}; }
 

@@ -1,0 +1,292 @@
+#include "census/layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+
+#include "census/kernel.hpp"
+
+namespace census {
+namespace {
+
+// Runs count the cells of one snapshot of a block in 32 bits, and are shifted by up to as many.
+constexpr std::int64_t max_block_cells = INT32_MAX;
+
+// A block has rows that are short enough for the processor's cache, and enough of them that its
+// ghosts are a small share.
+constexpr std::int64_t max_block_columns = 2048;
+constexpr std::int64_t usual_block_rows = 300;
+constexpr std::int64_t min_block_rows = 32;
+constexpr std::int64_t min_block_cells = 1 << 17;
+
+// A window is as short as keeps the workers busy, so that the same memory is used over and over.
+// They need several blocks each to even out their loads. And one block collects each snapshot, so a
+// window with few snapshots would end with most workers waiting.
+constexpr std::int64_t blocks_per_worker = 4;
+constexpr std::int64_t workers_per_snapshot = 4;
+constexpr std::int64_t window_cells_per_worker = 1 << 22;
+constexpr std::int64_t batch_cells_per_worker = 1 << 21;
+
+// The cost of passing compressed chunks between machines, where the whole run costs 1.
+constexpr double cost_of_shared_chunks = 0.15;
+
+// Measured on the synthetic ocean, of which about a fifth is eddy cores.
+constexpr double bytes_per_process = 8 << 20;
+constexpr double candidate_bytes_per_cell = 2.5;  // of a batch
+constexpr double run_bytes_per_cell = 0.6;        // of a window
+
+void check_blocks(const bw::Coords& cells, const bw::Coords& blocks) {
+  constexpr std::array names{"time", "depth", "y", "x"};
+  bw::Coords largest = cells;
+  for (int axis = 0; axis < bw::max_axes; ++axis) {
+    if (blocks[axis] > cells[axis]) {
+      throw bw::BadInput(fmt::format("--blocks asks for {} blocks along {}, but at most {} fit",
+                                     blocks[axis], names[axis], cells[axis]));
+    }
+    largest[axis] = divide_up(cells[axis], blocks[axis]);
+  }
+  if (per_snapshot(largest) > max_block_cells) {
+    throw bw::BadInput(fmt::format("a block may hold {} cells of a snapshot; give more --blocks",
+                                   max_block_cells));
+  }
+}
+
+// The first cell of each block along an axis, and then the end of the axis.
+std::vector<std::int64_t> edges_along(const bw::Grid& grid, Axis axis,
+                                      std::optional<std::int64_t> max_cells = {}) {
+  const bw::Decomposition line({.cells = grid.cells[axis],
+                                .blocks = grid.blocks[axis],
+                                .cuts = {grid.cuts[axis]},
+                                .windows = {{.blocks = INT32_MAX, .max_block_cells = max_cells}}});
+  std::vector<std::int64_t> edges{0};
+  for (std::uint32_t block = 0; block < line.block_count(); ++block) {
+    edges.push_back(line.bounds(bw::BlockId(block)).upper[0]);
+  }
+  return edges;
+}
+
+std::int64_t longest_between(std::span<const std::int64_t> edges) {
+  std::int64_t longest = 0;
+  for (std::size_t i = 1; i < edges.size(); ++i) {
+    longest = std::max(longest, edges[i] - edges[i - 1]);
+  }
+  return longest;
+}
+
+// What is in hand at one time. A row is the blocks that have the same snapshots.
+struct Portion {
+  std::int64_t rows = 1;           // in a window
+  std::int64_t row_snapshots = 1;  // at most
+  std::int64_t levels = 1;         // of a block, in a batch
+
+  std::int64_t snapshots() const { return rows * row_snapshots; }
+};
+
+class Chooser {
+ public:
+  Chooser(const Source& source, const Criteria& criteria, const LayoutRequest& request,
+          const bw::Resources& resources)
+      : source_(source), request_(request), resources_(resources) {
+    grid_.cuts.resize(bw::max_axes);
+    if (request.blocks) {
+      grid_.blocks = *request.blocks;
+    } else {
+      choose_blocks();
+    }
+    check_blocks(cells_, grid_.blocks);
+    stages_ = Stages::choose(cells_, grid_.blocks, criteria.smooth);
+    grid_.ghost = {0, 0, stages_.ghost_width, stages_.ghost_width};
+  }
+
+  Layout choose() {
+    const std::int64_t block_levels = longest_between(edges_along(grid_, depth_axis));
+    Portion portion = wanted_window();
+    portion.levels = request_.batch_levels.value_or(fewest_levels(block_levels));
+    if (!request_.window_snapshots) {
+      shrink_to_fit(portion);
+      portion.rows = best_rows(portion);
+    }
+    if (!request_.batch_levels) portion.levels = best_levels(portion, block_levels);
+    portion.levels = std::min(portion.levels, block_levels);
+    grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
+    return {grid_, stages_, portion.levels, divide_up(block_levels, portion.levels),
+            static_cast<std::uint64_t>(bytes_for(portion))};
+  }
+
+ private:
+  // Blocks are whole chunks in time and depth, so that machines share none. Along y and x the
+  // workers of a machine share chunks at no cost, so a large chunk is divided.
+  void choose_blocks() {
+    bw::Coords shape = cells_;
+    const auto limit = [&](Axis axis, std::int64_t most) {
+      const std::int64_t even = divide_up(cells_[axis], divide_up(cells_[axis], most));
+      const bool divides_chunk = axis >= y_axis && chunk_[axis] > even;
+      shape[axis] = std::min(divides_chunk ? even : round_up(even, chunk_[axis]), cells_[axis]);
+    };
+    const auto halve_while_few = [&](Axis axis, std::int64_t least, std::int64_t wanted) {
+      for (std::int64_t most = shape[axis] / 2; most >= least; most /= 2) {
+        const bool are_few = cells_.product() / shape.product() < wanted;
+        if (shape.product() >= 2 * min_block_cells && are_few) limit(axis, most);
+      }
+    };
+    limit(x_axis, max_block_columns);
+    limit(y_axis, std::max(usual_block_rows, min_block_cells / shape[x_axis]));
+    limit(depth_axis, std::max<std::int64_t>(max_block_cells / shape[y_axis] / shape[x_axis], 1));
+    limit(time_axis, std::min(divide_up(min_block_cells, per_snapshot(shape)),
+                              request_.window_snapshots.value_or(INT64_MAX)));
+    const std::int64_t columns = cells_[y_axis] * cells_[x_axis] / shape[y_axis] / shape[x_axis];
+    halve_while_few(depth_axis, 1, resources_.machines * std::max<std::int64_t>(columns, 1));
+    halve_while_few(y_axis, usual_block_rows / 4, blocks_per_worker * workers_);
+    halve_while_few(depth_axis, 1, blocks_per_worker * workers_);
+    halve_while_few(y_axis, min_block_rows, blocks_per_worker * workers_);
+
+    for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
+      std::vector<std::int64_t>& cuts = grid_.cuts[axis];
+      for (std::int64_t cut = 0; (cut = next_cut(axis, cut, shape[axis])) < cells_[axis];) {
+        cuts.push_back(cut);
+      }
+      grid_.blocks[axis] = std::ssize(cuts) + 1;
+    }
+  }
+
+  // Along time, the chunks of each file start anew.
+  std::int64_t next_cut(Axis axis, std::int64_t cut, std::int64_t length) const {
+    if (axis != time_axis || chunk_[axis] == 1) return cut + length;
+    const auto next = std::ranges::upper_bound(chunk_starts_, cut + length - chunk_[axis]);
+    return next == chunk_starts_.end() ? cells_[axis] : *next;
+  }
+
+  Portion wanted_window() const {
+    const std::int64_t longest = longest_between(edges_along(grid_, time_axis));
+    const std::int64_t all_rows = grid_.blocks[time_axis];
+    if (const auto given = request_.window_snapshots) {
+      return {std::clamp<std::int64_t>(*given / longest, 1, all_rows), std::min(longest, *given)};
+    }
+    const std::int64_t snapshots =
+        round_up(std::max(divide_up(workers_, workers_per_snapshot),
+                          divide_up(workers_ * window_cells_per_worker, per_snapshot(cells_))),
+                 chunk_[time_axis]);
+    const std::int64_t rows = std::min(
+        all_rows, std::max({divide_up(snapshots, longest),
+                            divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
+                            is_compressed() ? std::int64_t{resources_.machines} : 1}));
+    return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
+  }
+
+  // A chunk that two batches share would be read twice.
+  std::int64_t fewest_levels(std::int64_t block_levels) const {
+    const auto is_inside_chunk = [&](std::int64_t edge) {
+      return edge % chunk_[depth_axis] != 0 && edge < cells_[depth_axis];
+    };
+    const bool splits = std::ranges::any_of(edges_along(grid_, depth_axis), is_inside_chunk);
+    return splits ? block_levels : std::min(chunk_[depth_axis], block_levels);
+  }
+
+  // First by what only idles some workers, and then by what reads chunks again.
+  void shrink_to_fit(Portion& portion) const {
+    const auto halve = [&](std::int64_t& count, std::int64_t unit) {
+      while (!fits(portion) && count > unit) count = std::max(count / 2 / unit * unit, unit);
+    };
+    halve(portion.row_snapshots, chunk_[time_axis]);
+    halve(portion.rows, divide_up(chunk_[time_axis], portion.row_snapshots));
+    if (!request_.batch_levels) halve(portion.levels, 1);
+    halve(portion.rows, 1);
+    halve(portion.row_snapshots, 1);
+  }
+
+  // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
+  std::int64_t best_rows(Portion portion) const {
+    const std::vector<std::int64_t> edges = edges_along(grid_, time_axis, portion.row_snapshots);
+    const std::int64_t all_rows = std::ssize(edges) - 1;
+    const std::int64_t fewest = std::min(portion.rows, all_rows);
+    const std::int64_t most = std::min(all_rows, fewest + std::max(fewest, chunk_[time_axis]));
+    const auto cost_of = [&](std::int64_t rows) {
+      double split_chunks = 0;
+      for (std::int64_t row = rows; chunk_[time_axis] > 1 && row < all_rows; row += rows) {
+        split_chunks += std::ranges::binary_search(chunk_starts_, edges[row]) ? 0 : 1;
+      }
+      const bool shares_chunks = is_compressed() && rows % resources_.machines != 0;
+      constexpr double cost_of_doubling = 0.1;  // in memory
+      return static_cast<double>(round_up(all_rows, rows)) / static_cast<double>(all_rows) +
+             split_chunks / static_cast<double>(chunk_starts_.size() + 1) +
+             (shares_chunks ? cost_of_shared_chunks : 0) +
+             cost_of_doubling * static_cast<double>(rows) / static_cast<double>(fewest);
+    };
+    std::pair best(cost_of(fewest), fewest);
+    for (portion.rows = fewest + 1; portion.rows <= most && fits(portion); ++portion.rows) {
+      best = std::min(best, {cost_of(portion.rows), portion.rows});
+    }
+    return best.second;
+  }
+
+  // Enough for the rounds of a batch to cost little, and for every worker to decode a chunk.
+  std::int64_t best_levels(Portion portion, std::int64_t block_levels) const {
+    const std::int64_t unit = portion.levels;
+    const auto wanted = static_cast<double>(resources_.workers *
+                                            std::max(batch_cells_per_worker, chunk_.product() / 2));
+    Portion larger = portion;
+    for (larger.levels += unit;
+         batch_cells(portion) < wanted && portion.levels < block_levels && fits(larger);
+         larger.levels += unit) {
+      portion = larger;
+    }
+    return round_up(divide_up(block_levels, divide_up(block_levels, portion.levels)), unit);
+  }
+
+  // These are for one machine.
+  double batch_cells(const Portion& portion) const {
+    const std::int64_t levels =
+        std::min(portion.levels * grid_.blocks[depth_axis], cells_[depth_axis]);
+    return window_cells(portion) * static_cast<double>(levels) /
+           static_cast<double>(cells_[depth_axis]);
+  }
+  double window_cells(const Portion& portion) const {
+    const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
+    return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
+  }
+  double bytes_for(const Portion& portion) const {
+    const Components<Encoding>& encodings = source_.encodings(0);
+    const auto stored = static_cast<double>(encodings[0].cell_bytes() + encodings[1].cell_bytes());
+    const double floats = 2 * sizeof(float);
+    const double ghosts = Stages::ghost_share(cells_, grid_.blocks, stages_.ghost_width);
+    const double bytes_per_cell = 2 * stored +  // this batch, and the next that is being read
+                                  (stages_.single ? ghosts * stored : (1 + 2 * ghosts) * floats) +
+                                  candidate_bytes_per_cell;
+    return bytes_per_process * (resources_.workers + 1) + batch_cells(portion) * bytes_per_cell +
+           window_cells(portion) * run_bytes_per_cell;
+  }
+  bool fits(const Portion& portion) const {
+    return bytes_for(portion) <= static_cast<double>(resources_.memory_bytes);
+  }
+  bool is_compressed() const { return chunk_.product() > 1; }
+
+  const Source& source_;
+  const LayoutRequest& request_;
+  bw::Resources resources_;
+  std::int64_t workers_ = std::int64_t{resources_.machines} * resources_.workers;
+  bw::Coords cells_ = source_.axes().shape();
+  bw::Coords chunk_ = source_.grain();
+  std::vector<std::int64_t> chunk_starts_ = source_.chunk_starts();
+  bw::Grid grid_{.cells = cells_,
+                 .blocks = cells_,
+                 .periodic = {false, false, false, source_.axes().periodic()}};
+  Stages stages_;
+};
+
+}  // namespace
+
+bw::Box Layout::batch_of(const bw::Box& bounds, std::int64_t batch) const {
+  bw::Box box = bounds;
+  const std::int64_t end = bounds.upper[depth_axis];
+  box.lower[depth_axis] = std::min(bounds.lower[depth_axis] + batch * batch_levels, end);
+  box.upper[depth_axis] = std::min(box.lower[depth_axis] + batch_levels, end);
+  return box;
+}
+
+Layout choose_layout(const Source& source, const Criteria& criteria, const LayoutRequest& request,
+                     const bw::Resources& resources) {
+  return Chooser(source, criteria, request, resources).choose();
+}
+
+}  // namespace census
