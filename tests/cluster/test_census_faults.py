@@ -7,8 +7,9 @@ from shim import FOR_EVER, Shim
 
 CUT = "--smooth 3 --blocks 4,1,4,4"
 LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
-# The ghost swap, a merge of three levels and its way back, three exchanges, and the last merge.
-ROUNDS = 11
+# The ghost swap, two rounds for sigma, three exchanges, three more for the tracks, the catalog's
+# rows, and the last merge with its three levels.
+ROUNDS = 14
 
 
 @pytest.fixture
