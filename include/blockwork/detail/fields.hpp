@@ -3,6 +3,7 @@
 // Finds the fields of a plain struct, so that it serializes with no code at all.
 
 #include <cstddef>
+#include <exception>
 #include <tuple>
 #include <type_traits>
 
@@ -10,7 +11,10 @@ namespace bw::detail {
 
 struct AnyField {
   template <class T>
-  operator T() const;  // NOLINT(google-explicit-constructor): stands in for any initializer
+  operator T() const {  // NOLINT(google-explicit-constructor)
+    // Never called, but Clang wants a definition for an optional field of a type with no linkage.
+    std::terminate();
+  }
 };
 
 inline constexpr std::size_t max_fields = 24;
