@@ -3,6 +3,52 @@
 #include "grids/planes.hpp"
 
 namespace bw::grids {
+namespace {
+
+// How many columns a model may repeat at the start and at the end of each row.
+constexpr std::array<std::pair<int, int>, 3> repeated_columns{{{0, 0}, {0, 1}, {1, 1}}};
+constexpr double min_closed_share = 0.25;
+
+// For each of those, the share of some rows that close into a ring.
+using SeamShares = std::array<double, repeated_columns.size()>;
+
+void add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,
+                     SeamShares& counts) {
+  const std::vector<Position> west = points.positions({{south, 0}, {north, 3}});
+  const std::vector<Position> east =
+      points.positions({{south, points.columns - 2}, {north, points.columns}});
+  for (std::size_t k = 0; k < counts.size(); ++k) {
+    const auto [at_start, at_end] = repeated_columns[k];
+    for (std::int64_t j = 0; j < north - south; ++j) {
+      const Position& first = west[3 * j + at_start];
+      const Position step = difference(west[3 * j + at_start + 1], first);
+      const Position gap = difference(difference(first, east[2 * j + 1 - at_end]), step);
+      counts[k] += 4 * dot(gap, gap) < dot(step, step) ? 1 : 0;
+    }
+  }
+}
+
+// Reading a column costs as much as reading the whole file. So a tall grid is judged by a sample of
+// its rows, unless that leaves any doubt.
+SeamShares seam_shares(const Coordinates2D& points) {
+  constexpr std::int64_t sampled_rows = 32;
+  SeamShares shares{};
+  if (points.rows > 8 * sampled_rows) {
+    for (std::int64_t i = 0; i < sampled_rows; ++i) {
+      const std::int64_t row = (2 * i + 1) * points.rows / (2 * sampled_rows);
+      add_closed_rows(points, row, row + 1, shares);
+    }
+    for (double& share : shares) share /= sampled_rows;
+    const auto is_clear = [](double share) { return share == 0 || share > 2 * min_closed_share; };
+    if (std::ranges::all_of(shares, is_clear)) return shares;
+    shares = {};
+  }
+  add_closed_rows(points, 0, points.rows, shares);
+  for (double& share : shares) share /= static_cast<double>(points.rows);
+  return shares;
+}
+
+}  // namespace
 
 CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns)
     : points_(std::move(points)), stagger_(stagger), columns_(columns) {
@@ -12,26 +58,15 @@ CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t
   find_seam();
 }
 
-// Models repeat no column at the seam, or the first after the last, or one at each end.
 void CellPositions::find_seam() {
-  const std::int64_t rows = points_.rows;
-  const std::int64_t count = points_.columns;
-  if (count < 3) return;
-  const std::vector<Position> west = points_.positions({{0, 0}, {rows, 3}});
-  const std::vector<Position> east = points_.positions({{0, count - 2}, {rows, count}});
-  for (const auto& [first, repeated_at_end] : {std::pair{0, 0}, {0, 1}, {1, 1}}) {
-    std::int64_t closed_rows = 0;
-    for (std::int64_t j = 0; j < rows; ++j) {
-      const Position& start = west[3 * j + first];
-      const Position step = difference(west[3 * j + first + 1], start);
-      const Position gap = difference(difference(start, east[2 * j + 1 - repeated_at_end]), step);
-      closed_rows += 4 * dot(gap, gap) < dot(step, step) ? 1 : 0;
-    }
-    if (4 * closed_rows < rows) continue;
+  if (points_.columns < 3) return;
+  const SeamShares shares = seam_shares(points_);
+  for (std::size_t k = 0; k < repeated_columns.size() && !periodic_; ++k) {
+    if (shares[k] < min_closed_share) continue;
+    const auto [at_start, at_end] = repeated_columns[k];
     periodic_ = true;
-    first_column_ = first;
-    columns_ = count - first - repeated_at_end;
-    return;
+    first_column_ = at_start;
+    columns_ = points_.columns - at_start - at_end;
   }
 }
 

@@ -109,6 +109,15 @@ TEST(Curvilinear, LeavesOutColumnsThatRepeatAtTheSeam) {
   EXPECT_FALSE(CurvilinearGrid(globe(0, -1)).periodic());
 }
 
+TEST(Curvilinear, NeedsAQuarterOfATallGridsRowsToClose) {
+  for (const int closed : {0, 249, 250, 900}) {
+    const auto place = [=](int j, int i) {
+      return std::array{i * (j < closed ? 10.0 : 9), j / 20.0};
+    };
+    EXPECT_EQ(CurvilinearGrid(points(1000, 36, place)).periodic(), closed >= 250) << closed;
+  }
+}
+
 TEST(Curvilinear, PlacesCellsBetweenTheFacesOfU) {
   const Box box{{3, 0}, {4, 1}};
   const auto x = [&](Stagger stagger) {
