@@ -44,6 +44,8 @@ struct RunOptions {
   Recovery recovery = Recovery::replay;
   // The most that a worker spends on letters for replay, if there is memory. The default is 256.
   std::optional<std::uint32_t> replay_log_mb;
+  // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
+  std::optional<std::uint32_t> read_cache_mb;
   bool json = false;
   bool check = false;  // look for flaws in the job, under layouts that the library chooses
   std::vector<Fault> faults;

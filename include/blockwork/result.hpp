@@ -23,6 +23,8 @@ struct Result {
   std::uint64_t commits = 0;
   std::uint64_t recoveries = 0;
   std::uint64_t blocks_moved = 0;
+  // What reading datasets cost the machines of this launcher: "bytes_read", "opens" and so on.
+  std::map<std::string, std::int64_t> input_counts;
   // The program's own fields for the outcome that --json prints.
   std::map<std::string, std::variant<std::string, std::int64_t, double>> notes;
 

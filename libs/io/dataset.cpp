@@ -4,6 +4,7 @@
 #include <blockwork/io/dataset.hpp>
 #include <set>
 
+#include "io/cache/chunk_reader.hpp"
 #include "io/inspection.hpp"
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
@@ -56,6 +57,7 @@ Variable DataFile::variable(const std::string& name) const {
                fmt::format("has no variable '{}'; choose from: {}", name, fmt::join(names, ", ")));
   }
   auto array = std::make_shared<const io::StoredArray>(index_, info - variables().data());
+  io::ChunkReader::offer(array);
   const Coords shape = array->shape();
   Coords origin = shape;
   Coords axes = shape;

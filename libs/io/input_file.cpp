@@ -5,10 +5,13 @@
 #include <pthread.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
+#include <climits>
 #include <cstring>
 #include <mutex>
 
@@ -31,10 +34,21 @@ FileStamp stamp_in(const struct stat& status) {
 
 // Negative if there is no such file.
 int open_descriptor(const std::string& path) {
+  ++detail::input_counters().opens;
   // Without O_NONBLOCK, opening a named pipe would wait for ever.
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0 && errno != ENOENT && errno != ENOTDIR) cannot_read(path, errno);
   return descriptor;
+}
+
+// What is left of the buffers once this many bytes have been put in them.
+std::span<iovec> after(std::span<iovec> buffers, std::size_t bytes) {
+  for (; !buffers.empty() && bytes >= buffers[0].iov_len; buffers = buffers.subspan(1)) {
+    bytes -= buffers[0].iov_len;
+  }
+  if (bytes > 0)
+    buffers[0] = {static_cast<std::byte*>(buffers[0].iov_base) + bytes, buffers[0].iov_len - bytes};
+  return buffers;
 }
 
 // Most descriptors are left to the job's connections.
@@ -157,14 +171,27 @@ void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
 }
 
 void InputFile::read(std::int64_t offset, std::span<std::byte> out) const {
-  check_range(offset, std::ssize(out));
-  while (!out.empty()) {
-    const ssize_t count = pread(descriptor_, out.data(), out.size(), offset);
+  read(offset, std::span(&out, 1));
+}
+
+void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> outs) const {
+  std::vector<iovec> buffers;
+  std::int64_t bytes = 0;
+  for (const std::span<std::byte> out : outs) {
+    if (!out.empty()) buffers.push_back({out.data(), out.size()});
+    bytes += std::ssize(out);
+  }
+  check_range(offset, bytes);
+  for (std::span rest(buffers); !rest.empty();) {
+    const ssize_t count =
+        preadv(descriptor_, rest.data(), std::min<int>(rest.size(), IOV_MAX), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) cannot_read(path_, errno);
     if (count == 0) changed(path_);
-    out = out.subspan(count);
+    ++detail::input_counters().reads;
+    detail::input_counters().bytes_read += count;
     offset += count;
+    rest = after(rest, count);
   }
   has_unchecked_reads_ = is_trusted_;
 }

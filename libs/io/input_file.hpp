@@ -39,6 +39,8 @@ class InputFile {
 
   // Fills `out`, or throws.
   void read(std::int64_t offset, std::span<std::byte> out) const;
+  // Fills them one after another, with one request if the system allows.
+  void read(std::int64_t offset, std::span<const std::span<std::byte>> outs) const;
   std::string read(std::int64_t offset, std::int64_t bytes) const;
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <blockwork/detail/worker_context.hpp>
 
 #include "io/file_index.hpp"
 #include "io/formats/hdf5_index.hpp"
@@ -164,6 +165,8 @@ void StoredArray::decode(std::int64_t chunk, std::span<const std::byte> stored,
   out = out.first(decoded_bytes());
   if (stored.empty()) return fill(out, storage_.fill);
   if (is_compressed()) {
+    ++detail::input_counters().chunks_inflated;
+    detail::input_counters().bytes_inflated += decoded_bytes();
     try {
       decode_chunk(storage_.codecs, skipped_codecs, chunk_shape_, stored, out);
     } catch (const Malformed& error) {

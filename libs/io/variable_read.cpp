@@ -1,9 +1,10 @@
-// Copies a variable's cells out of the chunks that Variable::view gives.
+// Copies a variable's cells out of the chunks that the chunk reader gives.
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
 #include "io/reorder.hpp"
 #include "io/variable_layout.hpp"
@@ -32,16 +33,13 @@ void convert_rows(const Piece& piece, const detail::Cells& values, auto convert)
 
 void read_rows(const Variable& variable, const detail::Cells& values, const Box& box,
                auto convert) {
-  const std::vector<io::ChunkPart> parts = variable.layout().chunks_in(box);
-  if (parts.empty()) return;
+  if (variable.layout().segments_in(box).empty()) return;
   if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
     throw std::out_of_range("the box to be read is not within the array that is to hold it");
   }
-  variable.prefetch(box);
-  for (const io::ChunkPart& part : parts) {  // one at a time, so that only one is pinned
-    for (const Piece& piece : variable.view(part.box)) convert_rows(piece, values, convert);
-    variable.release(part.box);
-  }
+  io::ChunkReader::of_this_process().for_each_piece(
+      variable.layout(), box, io::ChunkReader::Afterwards::release,
+      [&](std::size_t, const Piece& piece) { convert_rows(piece, values, convert); });
 }
 
 template <class Real>

@@ -101,6 +101,10 @@ const auto& setters() {
        [](RunOptions& options, Text text) {
          options.replay_log_mb = whole_number(text, 0, UINT32_MAX, "--replay-log");
        }},
+      {"--read-cache",
+       [](RunOptions& options, Text text) {
+         options.read_cache_mb = whole_number(text, 0, UINT32_MAX, "--read-cache");
+       }},
       {"--kill", [](RunOptions& options,
                     Text text) { options.faults.push_back(parse_fault(Fault::Kind::kill, text)); }},
       {"--freeze",
@@ -174,6 +178,7 @@ std::string RunOptions::help() {
   --commit auto|every|N       commit every N rounds (auto)
   --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
   --replay-log MB             the most that a worker keeps for replay (256, unless the job says)
+  --read-cache MB             the most that a machine keeps of input chunks (1/3 of its memory)
   --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
   --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
   --json                      the outcome as one JSON object on standard output

@@ -131,7 +131,9 @@ class Variable {
 
   // The stored cells of a box, as pieces that cover it once.
   std::vector<Piece> view(const Box& box) const;
-  // Hints that the box will be read soon; and that the caller will not read it again.
+  // Hints that the box will be read soon, so that other threads read its chunks meanwhile; and that
+  // the calling block has finished with it. A chunk's memory is used for another once every block
+  // has released its own cells of it. The read() calls release what they read; view() does not.
   void prefetch(const Box& box) const;
   void release(const Box& box) const;
 

@@ -7,6 +7,7 @@
 #include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/resumption.hpp"
 #include "runtime/launcher/watch.hpp"
+#include "runtime/machine/input_host.hpp"
 
 namespace bw {
 namespace {
@@ -47,6 +48,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   machines.warn_of_faults_not_reached(options.faults);
 
   std::optional<Result> result = deliver(job, ledger, before.ended(), [&](Result& ours) {
+    ours.input_counts = total_input_counts(machines.input_counters());
     say_what_auto_chose(ours);
     write_output(ours, finish, options);
     log.write("delivered", "");

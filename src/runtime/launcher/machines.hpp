@@ -24,6 +24,8 @@ class Machines {
   // What the workers have measured so far, into the logs. The destructor does so too.
   void write_profile();
 
+  const detail::InputCounters& input_counters() const { return meters_.input_counters(); }
+
   bool any_running();
   void ask_to_save();
   void kill_all();  // does not wait for them

@@ -16,6 +16,12 @@ std::uint64_t workers_on_host(const JobFile& file) {
   return std::uint64_t{1} * file.processes * (file.node ? 1 : file.machines);
 }
 
+// It is a limit, of which a job that releases its chunks touches little.
+std::uint64_t read_cache_bytes(const RunOptions& options) {
+  if (options.read_cache_mb) return std::uint64_t{*options.read_cache_mb} << 20;
+  return options.resources().memory_bytes / 3;
+}
+
 JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
   static int launches = 0;
   std::error_code ignored;
@@ -209,7 +215,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
           .file = file,
           .setup = {plan, settings, secret, file.ledger, input,
                     static_cast<std::uint16_t>(file.processes),
-                    static_cast<double>(workers_on_host(file)) / usable_cores()},
+                    static_cast<double>(workers_on_host(file)) / usable_cores(),
+                    read_cache_bytes(options)},
           .etcd = std::move(etcd),
           .dir_is_new = !resumed && !file.node && options.dir.empty(),
           .resumed = resumed.has_value(),

@@ -52,6 +52,9 @@ void print_outcome(const Result& result) {
   }
   outcome["seconds"] = in_thousandths(seconds_since_process_start());
   outcome["read_seconds"] = in_thousandths(result.read_seconds);
+  const auto reads = result.input_counts.find("reads");
+  if (reads != result.input_counts.end() && reads->second > 0)
+    outcome["input"] = result.input_counts;
   outcome["schedules"] = result.schedules;
   outcome["merges"] = Json::array();
   for (const MergeReport& merge : result.merges) outcome["merges"].push_back(json_of(merge));

@@ -5,6 +5,7 @@
 // killed.
 
 #include <atomic>
+#include <blockwork/detail/worker_context.hpp>
 #include <blockwork/ids.hpp>
 #include <vector>
 
@@ -35,6 +36,7 @@ class Meters {
 
   std::span<std::atomic<float>> block_seconds() const { return block_seconds_.all(); }
   std::span<Marks> marks() const { return {static_cast<Marks*>(marks_.get()), workers_}; }
+  detail::InputCounters& input_counters() const { return input_counters_[0]; }
 
   double launched_at() const { return launched_at_; }  // in seconds since 1970
   double seconds() const { return std::chrono::duration<double>(Clock::now() - start_).count(); }
@@ -42,6 +44,7 @@ class Meters {
  private:
   SharedArray<std::atomic<float>> block_seconds_;
   std::shared_ptr<void> marks_;
+  SharedArray<detail::InputCounters> input_counters_{1};
   std::size_t workers_;
   Clock::time_point start_ = Clock::now();
   double launched_at_;

@@ -25,10 +25,11 @@ struct JobSetup {
   Settings settings;
   Secret secret;
   LedgerPlace ledger;
-  Hash input;                         // stamp_of_input() when the job began
-  std::uint16_t workers = 1;          // on each machine
-  double workers_per_core = 1;        // on this host
-  std::vector<Tripwire> tripwires{};  // by rising round
+  Hash input;                          // stamp_of_input() when the job began
+  std::uint16_t workers = 1;           // on each machine
+  double workers_per_core = 1;         // on this host
+  std::uint64_t read_cache_bytes = 0;  // on each machine
+  std::vector<Tripwire> tripwires{};   // by rising round
 
   // How many threads each worker may give to OpenMP and the like.
   int threads() const {

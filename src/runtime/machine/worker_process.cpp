@@ -28,10 +28,12 @@ constexpr Clock::duration slice = 400us;
 constexpr Clock::duration least_spin = 100us;
 constexpr Clock::duration most_spin = 3ms;
 
+using WorkerMessage = std::variant<PeerMessage, InputMessage>;
+
 class WorkerProcess final : public WorkerHost {
  public:
   WorkerProcess(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge)
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory)
       : job_(job),
         life_(life),
         vitals_(vitals),
@@ -44,18 +46,25 @@ class WorkerProcess final : public WorkerHost {
         remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
                 from_peer()),
         local_(io_, job.secret, std::move(sockets.local), from_peer()),
+        input_(io_, job, machine, std::move(memory), life, slot, vitals.block,
+               [this](const Member& to, std::uint16_t its_slot, InputMessage message) {
+                 send_frame(to, its_slot, std::move(message), /*throttled=*/false);
+               }),
         worker_(job.plan, job.settings, life, slot, *this) {
     node_->open(adopt(io_, std::move(sockets.node)),
-                {[this](const Bytes& body) { on_node_message(from_bytes<ToWorker>(body)); },
+                {[this](const Bytes& body) { from_node(from_bytes<ToWorker>(body)); },
                  [this](std::string_view) { io_.stop(); }});
   }
 
   void run() {
     while (!io_.stopped()) {
-      const bool more = worker_.step(slice);
+      const bool more = input_.run_blocks([this] { return worker_.step(slice); });
       meter_.read(worker_);
       heap_.on_round(worker_.slowest().value_or(Round()));
-      const std::optional<Time> wake = worker_.flush();
+      std::optional<Time> wake = worker_.flush();
+      if (const std::optional<Duration> delay = input_.step(/*is_idle=*/!more)) {
+        wake = std::min(wake.value_or(Time::max()), now() + *delay);
+      }
       if (finish_saving() || more) {
         earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
       } else {
@@ -72,10 +81,7 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override {
-    std::unique_ptr<Connection>& connection = connections_[{machine.crew.life, slot}];
-    if (!connection) connection = connect(machine, slot);
-    connection->throttle(throttled_);
-    connection->send(make_frame(message), Haste::at_once);
+    send_frame(machine, slot, std::move(message), throttled_);
   }
 
   void throttle(bool on) override { throttled_ = on; }
@@ -128,6 +134,7 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void await_event(std::optional<Time> wake) {
+    if (wake && *wake <= now()) return;
     const Clock::time_point end = Clock::now() + least_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
       if (io_.poll_one() == 0) continue;
@@ -139,7 +146,29 @@ class WorkerProcess final : public WorkerHost {
   }
 
   FrameParser::OnBody from_peer() {
-    return [this](const Bytes& body) { worker_.on_peer_message(from_bytes<PeerMessage>(body)); };
+    return [this](const Bytes& body) {
+      auto message = from_bytes<WorkerMessage>(body);
+      if (auto* input = std::get_if<InputMessage>(&message))
+        return input_.on_message(std::move(*input));
+      input_.between_callbacks([this, peer = std::get<PeerMessage>(std::move(message))]() mutable {
+        worker_.on_peer_message(std::move(peer));
+      });
+    };
+  }
+
+  void from_node(ToWorker message) {
+    const auto* orders = std::get_if<Orders>(&message);
+    if (orders != nullptr && orders->view) input_.on_view(orders->view);
+    input_.between_callbacks(
+        [this, message = std::move(message)]() mutable { on_node_message(std::move(message)); });
+  }
+
+  void send_frame(const Member& machine, std::uint16_t slot, const WorkerMessage& message,
+                  bool throttled) {
+    std::unique_ptr<Connection>& connection = connections_[{machine.crew.life, slot}];
+    if (!connection) connection = connect(machine, slot);
+    connection->throttle(throttled);
+    connection->send(make_frame(message), Haste::at_once);
   }
 
   std::unique_ptr<Connection> connect(const Member& machine, std::uint16_t slot) {
@@ -151,7 +180,8 @@ class WorkerProcess final : public WorkerHost {
         to, [this, life, slot, peer = machine.node.name](std::string_view why) {
           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
           connections_.erase({life, slot});
-          worker_.on_broken(life);
+          input_.on_broken(life);
+          input_.between_callbacks([this, life] { worker_.on_broken(life); });
         });
   }
 
@@ -171,6 +201,7 @@ class WorkerProcess final : public WorkerHost {
   std::map<std::pair<Life, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
   bool is_saving_ = false;  // part of a checkpoint may still be queued for the node
+  InputHost input_;
   Worker worker_;
 };
 
@@ -203,7 +234,7 @@ std::string worker_name(Life life, std::uint16_t slot) {
 }
 
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge) {
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory) {
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
   vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
@@ -216,7 +247,8 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
   if (job.plan.on_worker_start) job.plan.on_worker_start(job.threads());
   vitals.in_callback = false;
   const BufferCache buffers;
-  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge).run();
+  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge, std::move(memory))
+      .run();
 }
 
 }  // namespace bw

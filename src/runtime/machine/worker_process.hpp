@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/machine/input_host.hpp"
 #include "runtime/machine/setup.hpp"
 #include "transport/crowding_gauge.hpp"
 
@@ -27,6 +28,6 @@ std::string worker_name(Life life, std::uint16_t slot);
 
 // The whole of a worker process. Returns when its node has gone.
 void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge);
+                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory);
 
 }  // namespace bw

@@ -24,16 +24,18 @@ Crew Workers::start(Life life) {
   kill_all();
   life_ = life;
   vitals_ = SharedArray<Vitals>(job_.workers);
+  // The node lets go of it on return, so its pages are freed when these workers die.
+  const InputMemory memory = InputMemory::map(job_.read_cache_bytes);
   Crew crew{life};
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
-    crew.ports.push_back(start_one(slot));
+    crew.ports.push_back(start_one(slot, memory));
     crew.pids.push_back(processes_.back().pid);
   }
   return crew;
 }
 
 // The sockets are made here, so that they take connections before the worker has even run.
-std::uint16_t Workers::start_one(std::uint16_t slot) {
+std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory) {
   const Network& network = machine_.network;
   auto [ours, theirs] = socket_pair(SOCK_STREAM);
   widen_send_buffer(ours.get());
@@ -42,7 +44,7 @@ std::uint16_t Workers::start_one(std::uint16_t slot) {
       std::move(theirs), listen_on(network.listen, {network.first_port, network.last_port}),
       listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot)))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
-    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_);
+    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_, memory);
   });
   machine_.pids[1 + slot] = pid;
 

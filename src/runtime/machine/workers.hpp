@@ -30,7 +30,7 @@ class Workers {
     Duration still{};  // in the node's own ticks, so that a pause of the whole machine adds nothing
   };
 
-  std::uint16_t start_one(std::uint16_t slot);
+  std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory);
   void kill_all();
   bool check_exit(std::uint16_t slot);
   bool check_stop(std::uint16_t slot);

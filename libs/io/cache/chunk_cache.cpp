@@ -1,0 +1,277 @@
+#include "io/cache/chunk_cache.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <cstring>
+#include <thread>
+#include <vector>
+
+namespace bw::io {
+namespace {
+
+// Chunks that are close in a file are read together, along with what lies between them, such as a
+// node of the index. A gap may also be another machine's chunks, so it must be a small share.
+constexpr std::int64_t max_gap_bytes = 64 << 10;
+constexpr std::int64_t min_bytes_per_gap_byte = 12;
+
+// An uncompressed chunk of this size is read straight into its place. A smaller one is read along
+// with its neighbors, and then copied.
+constexpr std::int64_t min_direct_bytes = 256 << 10;
+
+bool is_read_directly(const StoredArray& array) {
+  return array.is_in_memory() ||
+         (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
+}
+
+Cells load_privately(const Chunk& chunk) {
+  const auto bytes = std::make_shared<Bytes>(chunk.array->decoded_bytes());
+  chunk.array->load(chunk.index, {bytes->data(), bytes->size()});
+  return {bytes, bytes->data()};
+}
+
+}  // namespace
+
+struct ChunkCache::Shared {
+  // The first process to come makes it. The memory's first word says how far that has got.
+  static Shared& in(Buffer memory) {
+    enum Stage : int { zeros, being_made, made };
+    constexpr std::size_t offset = 64;
+    static_assert(offset + sizeof(Shared) <= overhead_bytes - ChunkTable::index_bytes);
+    const std::atomic_ref stage(*reinterpret_cast<int*>(memory.data()));
+    if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
+      const Buffer index = memory.first(overhead_bytes).last(ChunkTable::index_bytes);
+      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes)}};
+      stage = made;
+    }
+    while (stage != made) std::this_thread::yield();
+    return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
+  }
+
+  SharedMonitor monitor{};
+  ChunkTable table;
+};
+
+// A claimed chunk on its way from storage.
+struct ChunkCache::Read {
+  const Chunk* chunk;
+  Entry* entry;
+  ChunkLocation location{};
+
+  bool follows(const Read& before) const {
+    const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
+    return location.file == before.location.file && gap >= 0 &&
+           gap <= std::min(max_gap_bytes, location.bytes / min_bytes_per_gap_byte);
+  }
+};
+
+ChunkCache::ChunkCache(Buffer memory) : shared_(Shared::in(memory)) {}
+
+std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
+
+ChunkCache::State ChunkCache::state(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  const Entry* entry = shared_.table.find(key_of(chunk));
+  return entry == nullptr ? State::absent : entry->state();
+}
+
+ChunkCache::State ChunkCache::want(const Chunk& chunk, std::int64_t last_window, bool queue) {
+  const Lock lock(shared_.monitor);
+  Entry* entry = shared_.table.find_or_add(key_of(chunk));
+  if (entry == nullptr) return State::absent;
+  shared_.table.want(*entry, last_window);
+  if (queue && entry->state() == State::absent) shared_.table.set_state(*entry, State::queued);
+  return entry->state();
+}
+
+void ChunkCache::release(const Chunk& chunk, std::int64_t cells, Demand demand) {
+  const Lock lock(shared_.monitor);
+  Entry* entry = shared_.table.find_or_add(key_of(chunk));
+  if (entry != nullptr) shared_.table.release(*entry, cells, demand);
+}
+
+void ChunkCache::reach_window(std::uint32_t epoch, std::int64_t window) {
+  const Lock lock(shared_.monitor);
+  shared_.table.reach_window(getpid(), epoch, window);
+}
+
+Cells ChunkCache::try_get(const Chunk& chunk, std::uint64_t known_version) {
+  Lock lock(shared_.monitor);
+  if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {
+    const State state = entry->state();
+    if (state == State::ready) return pin(*entry);
+    if (state == State::queued || state == State::reading || state == State::decoding) return {};
+    if (state == State::failed && entry->failed_at > known_version) {
+      const std::string text(reinterpret_cast<char*>(entry->stored.data()), entry->stored.size());
+      if (entry->is_bad_input) throw BadInput(text);
+      throw std::runtime_error(text);
+    }
+    if (Cells cells = fill(lock, *entry, chunk, Priority::now)) return cells;
+    settle(*entry, State::absent);
+  }
+  lock.unlock();
+  return load_privately(chunk);
+}
+
+Cells ChunkCache::try_decode(const Chunk& chunk, Priority priority) {
+  Lock lock(shared_.monitor);
+  Entry* entry = shared_.table.find(key_of(chunk));
+  if (entry != nullptr && entry->state() == State::ready) return pin(*entry);
+  if (entry == nullptr || entry->state() != State::stored) return nullptr;
+  Cells cells = fill(lock, *entry, chunk, priority);
+  if (!cells) shared_.table.set_state(*entry, State::stored);  // nobody has seen the claim
+  return cells;
+}
+
+// Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns null,
+// with the claim and the lock still held.
+Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority) {
+  const bool is_stored = entry.state() == State::stored;
+  shared_.table.set_state(entry, State::decoding);
+  entry.cells = shared_.table.allocate(chunk.array->decoded_bytes(), priority);
+  if (entry.cells.empty()) return nullptr;
+  lock.unlock();
+  try {
+    is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
+              : chunk.array->load(chunk.index, entry.cells);
+  } catch (...) {
+    fail(entry, std::current_exception());
+    throw;
+  }
+  lock.lock();
+  settle(entry, State::ready);
+  return pin(entry);
+}
+
+Cells ChunkCache::pin(Entry& entry) {
+  shared_.table.pin(entry);
+  return {entry.cells.data(), [this, &entry](const std::byte*) {
+            if (is_abandoned_) return;
+            const Lock lock(shared_.monitor);
+            shared_.table.unpin(entry);
+          }};
+}
+
+// Gives up a claim. Needs the lock.
+void ChunkCache::settle(Entry& entry, State state) {
+  shared_.table.set_state(entry, state);
+  shared_.monitor.announce_change();
+}
+
+// Gives up a claim. If the error cannot be passed on, each waiter meets it by itself.
+void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
+  std::string text;
+  bool is_bad_input = false;
+  try {
+    std::rethrow_exception(error);
+  } catch (const std::exception& thrown) {
+    text = thrown.what();
+    is_bad_input = dynamic_cast<const BadInput*>(&thrown) != nullptr;
+  }
+  const Lock lock(shared_.monitor);
+  const Buffer copy = text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::now);
+  settle(entry, copy.empty() ? State::absent : State::failed);
+  std::ranges::copy(std::as_bytes(std::span(text)).first(copy.size()), copy.begin());
+  entry.stored = copy;
+  entry.failed_at = version();
+  entry.is_bad_input = is_bad_input;
+}
+
+bool ChunkCache::claim_if_queued(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  Entry* entry = shared_.table.find(key_of(chunk));
+  if (entry == nullptr || entry->state() != State::queued) return false;
+  shared_.table.set_state(*entry, State::reading);
+  return true;
+}
+
+ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  return *shared_.table.find(key_of(chunk));
+}
+
+void ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
+  std::vector<Read> reads;
+  for (const Chunk& chunk : chunks) {
+    Read read{&chunk, &claimed(chunk)};
+    try {
+      if (begin_read(read)) reads.push_back(std::move(read));
+    } catch (...) {
+      fail(*read.entry, std::current_exception());
+    }
+  }
+  std::ranges::sort(reads, {}, [](const Read& read) {
+    return std::pair(read.location.file.get(), read.location.offset);
+  });
+  for (std::span<const Read> rest = reads; !rest.empty();) {
+    std::size_t count = 1;
+    while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
+    finish_reads(rest.first(count));
+    rest = rest.subspan(count);
+  }
+}
+
+// Returns whether the chunk now has a buffer for its stored bytes. If not, it has been settled.
+bool ChunkCache::begin_read(Read& read) {
+  const auto& [array, index] = *read.chunk;
+  Entry& entry = *read.entry;
+  if (!is_read_directly(*array)) read.location = array->locate(index);
+  const bool is_direct = read.location.bytes == 0;  // also if it was never written
+
+  Lock lock(shared_.monitor);
+  Buffer& buffer = is_direct ? entry.cells : entry.stored;
+  buffer = shared_.table.allocate(is_direct ? array->decoded_bytes() : read.location.bytes,
+                                  Priority::read_ahead);
+  entry.skipped_codecs = read.location.skipped_codecs;
+  if (buffer.empty()) {
+    settle(entry, State::absent);
+    return false;
+  }
+  if (!is_direct) return true;
+  lock.unlock();
+  array->load(index, buffer);
+  lock.lock();
+  settle(entry, State::ready);
+  return false;
+}
+
+void ChunkCache::finish_reads(std::span<const Read> reads) {
+  const ChunkLocation& first = reads.front().location;
+  std::vector<std::byte> gaps(reads.size() > 1 ? max_gap_bytes : 0);
+  std::vector<Buffer> buffers;
+  std::int64_t end = first.offset;
+  for (const Read& read : reads) {
+    if (read.location.offset > end) buffers.emplace_back(gaps.data(), read.location.offset - end);
+    buffers.push_back(read.entry->stored);
+    end = read.location.offset + read.location.bytes;
+  }
+  try {
+    first.file->read(first.offset, buffers);
+  } catch (...) {
+    if (reads.size() == 1) return fail(*reads.front().entry, std::current_exception());
+    for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
+    return;
+  }
+  const Lock lock(shared_.monitor);
+  for (const Read& read : reads) shared_.table.set_state(*read.entry, State::stored);
+  shared_.monitor.announce_change();
+}
+
+std::uint64_t ChunkCache::version() const { return shared_.monitor.version(); }
+
+void ChunkCache::wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout) {
+  shared_.monitor.wait_for_change(known_version, timeout);
+}
+
+void ChunkCache::trim() {
+  const Lock lock(shared_.monitor);
+  shared_.table.trim();
+}
+
+std::size_t ChunkCache::extent_bytes() {
+  const Lock lock(shared_.monitor);
+  return shared_.table.arena().extent();
+}
+
+}  // namespace bw::io

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <blockwork/detail/worker_context.hpp>
+#include <exception>
+
+#include "io/cache/chunk_table.hpp"
+#include "io/cache/shared_monitor.hpp"
+#include "io/stored_array.hpp"
+
+namespace bw::io {
+
+// A decoded chunk, which is not evicted while any copy of this exists.
+using Cells = std::shared_ptr<const std::byte>;
+
+inline ChunkKey key_of(const Chunk& chunk) { return {chunk.array->id(), chunk.index}; }
+
+// One process's access to the chunks of its machine. Whichever thread claims a step (reading a
+// chunk, or decoding it) does it for all, without the lock. Any thread may use it, and it must
+// outlive its Cells.
+class ChunkCache {
+ public:
+  using State = ChunkTable::State;
+  using Priority = ChunkTable::Priority;
+
+  // Of the memory, this much more than the budget goes to the table. Little of it is touched.
+  static constexpr std::size_t overhead_bytes = detail::WorkerContext::index_bytes;
+
+  // `memory` starts as zeros, and is shared with any other processes that use it in this way.
+  explicit ChunkCache(Buffer memory);
+
+  std::size_t budget_bytes() const;
+  State state(const Chunk& chunk);
+
+  // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
+  State want(const Chunk& chunk, std::int64_t last_window, bool queue);
+  void release(const Chunk& chunk, std::int64_t cells, Demand demand);
+  void reach_window(std::uint32_t epoch, std::int64_t window);
+
+  // Reads and decodes the chunk as far as need be, unless that is queued or another thread is at
+  // it: then it returns null. Cells that the budget has no room for are private to the caller. An
+  // error that another thread has met since `known_version` is thrown here too; after an older one
+  // the chunk is read again.
+  Cells try_get(const Chunk& chunk, std::uint64_t known_version);
+  // The same without any reading: null unless the chunk is stored or ready, and has room.
+  Cells try_decode(const Chunk& chunk, Priority priority);
+
+  // For reading ahead. A claim on a queued chunk must be followed by read_claimed(), which joins
+  // neighbors in a file into one read. Its errors go to those who wait for the chunks.
+  bool claim_if_queued(const Chunk& chunk);
+  void read_claimed(std::span<const Chunk> chunks) noexcept;
+
+  // The version rises whenever a chunk that was claimed is given up.
+  std::uint64_t version() const;
+  void wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout);
+
+  void trim();
+  std::size_t extent_bytes();  // no more than this of the budget is in use
+
+  // In a forked process, where the lock may be held for ever and the pins are the parent's.
+  void abandon() { is_abandoned_ = true; }
+
+ private:
+  using Entry = ChunkTable::Entry;
+  using Lock = std::unique_lock<SharedMonitor>;
+  struct Shared;
+  struct Read;
+
+  Cells pin(Entry& entry);
+  Cells fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority);
+  Entry& claimed(const Chunk& chunk);
+  void settle(Entry& entry, State state);
+  void fail(Entry& entry, const std::exception_ptr& error);
+  bool begin_read(Read& read);
+  void finish_reads(std::span<const Read> reads);
+
+  Shared& shared_;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace bw::io

@@ -1,0 +1,139 @@
+#include "io/cache/chunk_fetcher.hpp"
+
+namespace bw::io {
+namespace {
+
+using State = ChunkFetcher::Fetch::State;
+
+std::int64_t bytes_of(const ChunkPart& part) {
+  return part.box.cells() * part.chunk.array->encoding().cell_bytes();
+}
+
+// The two may be of different views of one array, in which the same box means other cells.
+bool contains(const ChunkPart& outer, const ChunkPart& inner) {
+  if (outer.strides != inner.strides || outer.box.intersect(inner.box) != inner.box) return false;
+  std::int64_t offset = outer.offset;
+  for (int axis = 0; axis < outer.strides.size(); ++axis) {
+    offset += (inner.box.lower[axis] - outer.box.lower[axis]) * outer.strides[axis];
+  }
+  return offset == inner.offset;
+}
+
+// Short of the failure timeout, so that a dead machine's chunks are read here by the time that it
+// is evicted.
+ChunkFetcher::Duration max_silence(const detail::WorkerContext& worker) {
+  return worker.failure_timeout() * 2 / 3;
+}
+
+}  // namespace
+
+Piece ChunkFetcher::Fetch::piece(const Box& box) const {
+  const Box& all = order.part.box;
+  ChunkPart part{.chunk = order.part.chunk, .box = box, .strides = all.shape()};
+  std::int64_t stride = part.chunk.array->encoding().cell_bytes();
+  for (int axis = all.lower.size() - 1; axis >= 0; --axis) {
+    part.offset += (box.lower[axis] - all.lower[axis]) * stride;
+    stride *= std::exchange(part.strides[axis], std::int64_t{stride});
+  }
+  return part.piece({std::make_shared<const Bytes>(cells), cells.data()});
+}
+
+bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
+  if (std::exchange(epoch_, worker_.epoch()) != worker_.epoch()) silence_.clear();
+  return silence_[machine] < max_silence(worker_);
+}
+
+bool ChunkFetcher::has_room_for(const ChunkPart& part) const {
+  return bytes_ + bytes_of(part) <= max_bytes_;
+}
+
+std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::find(const ChunkPart& part) const {
+  for (auto [at, end] = serials_.equal_range(key_of(part.chunk)); at != end; ++at) {
+    const std::shared_ptr<Fetch>& fetch = kept_.at(at->second);
+    if (contains(fetch->order.part, part)) return fetch;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::ask(Order order) {
+  while (!kept_.empty() && !has_room_for(order.part)) forget(kept_.begin());
+  CellsWanted& wanted = order.wanted;
+  wanted.serial = next_serial_++;
+  wanted.chunk = key_of(order.part.chunk);
+  wanted.offset = order.part.offset;
+  wanted.strides = order.part.strides;
+  wanted.shape = order.part.box.shape();
+  worker_.send(worker_.peer_on(order.machine), to_bytes(ChunkMessage(wanted)), {});
+
+  const auto fetch = std::make_shared<Fetch>(Fetch{order});
+  kept_[wanted.serial] = unanswered_[wanted.serial] = fetch;
+  serials_.emplace(wanted.chunk, wanted.serial);
+  bytes_ += bytes_of(order.part);
+  return fetch;
+}
+
+// Blocks go through their cells in order, so one that has released the last cell needs no others.
+void ChunkFetcher::release(BlockId block, const ChunkPart& part) {
+  for (auto [at, end] = serials_.equal_range(key_of(part.chunk)); at != end;) {
+    const auto fetch = kept_.find(at++->second);
+    const Order& order = fetch->second->order;
+    if (order.block != block || order.part.box.upper.size() != part.box.upper.size()) continue;
+    const Box common = order.part.box.intersect(part.box);
+    if (common.cells() > 0 && common.upper == order.part.box.upper) forget(fetch);
+  }
+}
+
+void ChunkFetcher::forget_windows_before(std::int64_t window) {
+  while (!kept_.empty() && kept_.begin()->second->order.wanted.last_window < window) {
+    forget(kept_.begin());
+  }
+}
+
+void ChunkFetcher::forget(Fetches::iterator fetch) {
+  const Order& order = fetch->second->order;
+  auto serial = serials_.lower_bound(order.wanted.chunk);
+  while (serial->second != fetch->first) ++serial;
+  serials_.erase(serial);
+  bytes_ -= bytes_of(order.part);
+  kept_.erase(fetch);
+}
+
+void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells) {
+  const auto found = unanswered_.find(given.serial);
+  if (found == unanswered_.end() || found->second->order.machine != from.machine) return;
+  Fetch& fetch = *found->second;
+  if (std::ssize(cells) == bytes_of(fetch.order.part)) {
+    detail::input_counters().bytes_fetched += std::ssize(cells);
+    fetch.cells = cells;
+    fetch.state = State::arrived;
+  } else {
+    abandon(fetch);
+  }
+  unanswered_.erase(found);
+}
+
+void ChunkFetcher::on_heard(std::uint16_t machine) { silence_[machine] = {}; }
+
+void ChunkFetcher::on_lost(std::uint16_t machine) {
+  silence_[machine] = max_silence(worker_);
+  std::erase_if(unanswered_, [&](const auto& entry) {
+    if (entry.second->order.machine == machine) abandon(*entry.second);
+    return entry.second->state == State::abandoned;
+  });
+}
+
+void ChunkFetcher::on_waited(Duration time) {
+  std::set<std::uint16_t> machines;
+  for (const auto& [serial, fetch] : unanswered_) machines.insert(fetch->order.machine);
+  for (const std::uint16_t machine : machines) {
+    silence_[machine] += time;
+    if (silence_[machine] >= max_silence(worker_)) on_lost(machine);
+  }
+}
+
+void ChunkFetcher::abandon(Fetch& fetch) {
+  fetch.state = State::abandoned;
+  ++detail::input_counters().fetches_abandoned;
+}
+
+}  // namespace bw::io

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <blockwork/detail/worker_context.hpp>
+#include <map>
+
+#include "io/cache/chunk_cache.hpp"
+#include "io/cache/messages.hpp"
+#include "io/variable_layout.hpp"
+
+namespace bw::io {
+
+// Gets a worker's cells from the machines that read their chunks, and keeps them until they are
+// released. It gives up on a machine that refuses, is lost or falls silent, and the caller then
+// reads the chunk here. For the worker's own thread.
+class ChunkFetcher {
+ public:
+  using Duration = detail::WorkerContext::Duration;
+
+  // Cells of one chunk for one block.
+  struct Order {
+    std::uint16_t machine = 0;
+    BlockId block;
+    ChunkPart part;
+    CellsWanted wanted;  // the fields that `part` does not give
+  };
+
+  struct Fetch {
+    enum class State : std::uint8_t { asked, arrived, abandoned };
+
+    Order order;
+    State state = State::asked;
+    Bytes cells{};
+
+    Piece piece(const Box& box) const;  // once it has arrived; `box` lies within the order's
+  };
+
+  ChunkFetcher(detail::WorkerContext& worker, std::int64_t max_bytes)
+      : worker_(worker), max_bytes_(max_bytes) {}
+
+  bool is_worth_asking(std::uint16_t machine);
+  bool has_room_for(const ChunkPart& part) const;
+
+  // An earlier fetch that takes in these cells, or null.
+  std::shared_ptr<const Fetch> find(const ChunkPart& part) const;
+  // Forgets the oldest fetches if that is needed to make room.
+  std::shared_ptr<const Fetch> ask(Order order);
+  // The block has finished with these cells of a chunk.
+  void release(BlockId block, const ChunkPart& part);
+  void forget_windows_before(std::int64_t window);
+
+  void on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells);
+  void on_heard(std::uint16_t machine);
+  void on_lost(std::uint16_t machine);
+  // The worker has listened in vain for this long. It counts against every machine that owes an
+  // answer, so that several dead ones cost no more than one.
+  void on_waited(Duration time);
+
+ private:
+  using Fetches = std::map<std::uint64_t, std::shared_ptr<Fetch>>;  // by serial number
+
+  void forget(Fetches::iterator fetch);
+  void abandon(Fetch& fetch);
+
+  detail::WorkerContext& worker_;
+  std::int64_t max_bytes_;
+  std::int64_t bytes_ = 0;
+  std::uint64_t next_serial_ = 1;
+  Fetches kept_;
+  std::multimap<ChunkKey, std::uint64_t> serials_;  // of those that are kept
+  Fetches unanswered_;
+  std::uint32_t epoch_ = 0;
+  std::map<std::uint16_t, Duration> silence_;  // by machine, in this epoch
+};
+
+}  // namespace bw::io

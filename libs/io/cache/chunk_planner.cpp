@@ -1,0 +1,95 @@
+#include "io/cache/chunk_planner.hpp"
+
+namespace bw::io {
+namespace {
+
+// The memo starts afresh beyond these.
+constexpr std::size_t max_variables = 256;
+constexpr std::size_t max_plans = 1 << 13;
+
+}  // namespace
+
+ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
+                           const VariableLayout& variable, const Box& box)
+    : worker_(worker), variable_(variable), box_(box) {
+  if (worker == nullptr || !BlockMap::fits(variable.shape, worker->decomposition())) return;
+  block_ = worker->running_block();
+  if (!block_) return;
+
+  std::vector<std::int64_t> key(variable.shape.begin(), variable.shape.end());
+  key.push_back(static_cast<std::int64_t>(variable.segments.front().array->id()));
+  if (memo.variables_.size() > max_variables) memo.variables_.clear();
+  std::shared_ptr<Memo::OfVariable>& known = memo.variables_[key];
+  if (!known) {
+    known = std::make_shared<Memo::OfVariable>(
+        Memo::OfVariable{BlockMap(variable.shape, worker->decomposition())});
+  }
+  known_ = known;
+  bounds_ = known_->map.bounds_meeting(*block_, box);
+  if (bounds_ && known_->map.learn_margin(*bounds_, box)) known_->plans.clear();
+}
+
+std::int64_t ChunkPlanner::window() const {
+  return bounds_ ? known_->map.last_window(*bounds_) : 0;
+}
+
+std::int64_t ChunkPlanner::last_window(const ChunkPart& part) const {
+  return known_ ? known_->map.last_window(whole_chunk(part)) : INT64_MAX;
+}
+
+std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part) {
+  if (!known_ || !part.chunk.array->is_compressed()) return std::nullopt;
+  const ChunkPlan planned = plan(part);
+  if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
+
+  const Box chunk = whole_chunk(part);
+  ChunkFetcher::Order order{.machine = *planned.reader, .block = *block_, .part = part};
+  order.wanted.demand_cells = planned.cells_at_reader;
+  order.wanted.last_window = known_->map.last_window(chunk);
+  const Box all = bounds_ ? known_->map.widened(*bounds_).intersect(chunk) : part.box;
+  if (bounds_ && all.intersect(part.box) == part.box) {
+    order.part = variable_.chunks_in(all).front();
+    const bool has_own_cells = bounds_->intersect(chunk).cells() > 0;
+    order.wanted.released_cells = has_own_cells ? known_->map.cells_read(*bounds_, chunk) : 0;
+  }
+  return order;
+}
+
+std::vector<ChunkPart> ChunkPlanner::released_parts() const {
+  if (!known_) return variable_.chunks_in(box_);
+  std::vector<ChunkPart> parts;
+  if (!bounds_) return parts;  // another block's cells, which that block will release
+  for (const Box& box : known_->map.with_margin(*bounds_, box_)) {
+    std::ranges::move(variable_.chunks_in(box), std::back_inserter(parts));
+  }
+  return parts;
+}
+
+Demand ChunkPlanner::demand(const ChunkPart& part) {
+  if (!known_) return {part.chunk.array->chunk_box(part.chunk.index).cells(), /*is_guess=*/true};
+  const ChunkPlan& planned = plan(part);
+  const bool is_reader = planned.reader == worker_->machine();
+  return {is_reader ? planned.cells_at_reader : planned.cells_here, /*is_guess=*/false};
+}
+
+// In the variable's coordinates.
+Box ChunkPlanner::whole_chunk(const ChunkPart& part) const {
+  const Segment& segment = variable_.segments_in(part.box).front();
+  return segment.from_array(part.chunk.array->chunk_box(part.chunk.index));
+}
+
+const ChunkPlan& ChunkPlanner::plan(const ChunkPart& part) {
+  std::map<ChunkKey, ChunkPlan>& plans = known_->plans;
+  const bool is_new_epoch = std::exchange(known_->epoch, worker_->epoch()) != worker_->epoch();
+  if (is_new_epoch || plans.size() > max_plans) plans.clear();
+  const ChunkKey key = key_of(part.chunk);
+  if (const auto found = plans.find(key); found != plans.end()) return found->second;
+
+  // Uncompressed cells cost less to read again than to send.
+  std::optional<std::uint64_t> turn;
+  if (part.chunk.array->is_compressed()) turn = key.array + key.index;
+  return plans[key] = known_->map.plan(whole_chunk(part), turn, worker_->machine(),
+                                       [this](BlockId id) { return worker_->machine_of(id); });
+}
+
+}  // namespace bw::io

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <blockwork/detail/worker_context.hpp>
+#include <map>
+
+#include "io/cache/block_map.hpp"
+#include "io/cache/chunk_fetcher.hpp"
+
+namespace bw::io {
+
+// Decides, for one call of a Variable, where each chunk comes from and how long it is kept. Outside
+// a callback, or if the variable does not have the shape of the job's grid, every chunk is read
+// here and each of its cells is expected to be read once.
+class ChunkPlanner {
+ public:
+  // What a worker has learned and worked out for the variables that it reads. For its own thread.
+  class Memo {
+    friend class ChunkPlanner;
+    struct OfVariable {
+      BlockMap map;
+      std::uint32_t epoch = 0;
+      std::map<ChunkKey, ChunkPlan> plans{};
+    };
+    // By the variable's first array and its shape.
+    std::map<std::vector<std::int64_t>, std::shared_ptr<OfVariable>> variables_;
+  };
+
+  // `worker` may be null.
+  ChunkPlanner(detail::WorkerContext* worker, Memo& memo, const VariableLayout& variable,
+               const Box& box);
+
+  // The block that is calling, if the variable has the shape of the grid.
+  std::optional<BlockId> block() const { return block_; }
+  std::int64_t window() const;  // of the box
+  std::int64_t last_window(const ChunkPart& part) const;
+
+  // Nothing if this machine reads the chunk. The order has all that the block will want of it.
+  std::optional<ChunkFetcher::Order> order_for(const ChunkPart& part);
+
+  // What counts as released once the caller has finished with the box.
+  std::vector<ChunkPart> released_parts() const;
+  Demand demand(const ChunkPart& part);
+
+ private:
+  Box whole_chunk(const ChunkPart& part) const;
+  const ChunkPlan& plan(const ChunkPart& part);
+
+  detail::WorkerContext* worker_;
+  const VariableLayout& variable_;
+  Box box_;
+  std::optional<BlockId> block_;
+  std::shared_ptr<Memo::OfVariable> known_;  // set along with `block_`
+  std::optional<Box> bounds_;                // the block's, if the box meets them
+};
+
+}  // namespace bw::io

@@ -1,0 +1,201 @@
+#include "io/cache/chunk_reader.hpp"
+
+namespace bw::io {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Duration = detail::WorkerContext::Duration;
+using Need = ReadAhead::Need;
+using State = ChunkCache::State;
+
+// A few requests at a time hide the latency of a shared file system.
+constexpr int read_threads = 4;
+
+// A large box is asked for only this far ahead of the copying, so that buffers are reused.
+constexpr std::int64_t lookahead_bytes = 32 << 20;
+constexpr std::size_t min_lookahead_chunks = 8;
+constexpr std::size_t max_lookahead_chunks = 256;
+
+// A worker cannot wait for the network and for the cache at once, so it looks at each in turn.
+constexpr Duration poll_interval = 1ms;
+
+// Pages go back to the system once the machine has read nothing for this long.
+constexpr Duration trim_delay = 2s;
+
+std::size_t lookahead(const ChunkPart& part) {
+  return std::clamp<std::size_t>(lookahead_bytes / part.chunk.array->decoded_bytes(),
+                                 min_lookahead_chunks, max_lookahead_chunks);
+}
+
+}  // namespace
+
+// A part that has been asked for.
+struct ChunkReader::Pending {
+  std::size_t position = 0;
+  const ChunkPart* part = nullptr;
+  Fetch fetch{};  // null if it is read on this machine
+};
+
+ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
+    : worker_(worker), cache_(memory), read_ahead_(cache_, worker != nullptr ? read_threads : 0) {
+  if (worker == nullptr) return;
+  const auto max_fetched_bytes =
+      static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
+  network_.emplace(
+      Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_, find_offered}});
+}
+
+void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
+                                 Afterwards afterwards, const Visit& visit) {
+  const std::vector<ChunkPart> parts = variable.chunks_in(box);
+  ChunkPlanner planner(worker_, memo_, variable, box);
+  std::multimap<ChunkKey, ChunkPart> to_release;
+  if (afterwards == Afterwards::release) {
+    for (const ChunkPart& part : planner.released_parts())
+      to_release.emplace(key_of(part.chunk), part);
+  }
+  const std::uint64_t began_at = cache_.version();
+  std::vector<Pending> pending;
+  for (std::size_t next = 0; next < parts.size() || !pending.empty();) {
+    if (next < parts.size() && pending.size() <= lookahead(parts[next]) / 2) {
+      const std::size_t old = pending.size();
+      const std::size_t end = std::min(parts.size(), next + lookahead(parts[next]) - old);
+      for (; next < end; ++next) pending.push_back({next, &parts[next]});
+      request(planner, std::span(pending).subspan(old), Need::now, /*queue=*/parts.size() > 1);
+    }
+    const std::uint64_t version = cache_.version();
+    const auto done = std::erase_if(pending, [&](Pending& one) {
+      std::optional<Piece> piece = try_get(planner, one, began_at);
+      if (!piece) return false;
+      visit(one.position, std::move(*piece));
+      while (const auto node = to_release.extract(key_of(one.part->chunk)))
+        release(planner, node.mapped());
+      return true;
+    });
+    if (!serve() && done == 0 && !read_ahead_.decode_one()) wait(pending, version);
+  }
+  for (const auto& [key, part] : to_release) release(planner, part);
+}
+
+void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
+  const std::vector<ChunkPart> parts = variable.chunks_in(box);
+  ChunkPlanner planner(worker_, memo_, variable, box);
+  std::vector<Pending> pending;
+  for (const ChunkPart& part : parts) pending.push_back({.part = &part});
+  request(planner, pending, Need::later, /*queue=*/true);
+}
+
+void ChunkReader::release(const VariableLayout& variable, const Box& box) {
+  ChunkPlanner planner(worker_, memo_, variable, box);
+  for (const ChunkPart& part : planner.released_parts()) release(planner, part);
+}
+
+void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
+  cache_.release(part.chunk, part.box.cells(), planner.demand(part));
+  if (!planner.block()) return;
+  network_->fetcher.release(*planner.block(), part);
+  const std::pair place(worker_->epoch(), planner.window());
+  if (std::exchange(epoch_and_window_, place) == place) return;
+  cache_.reach_window(worker_->epoch(), planner.window());
+  network_->fetcher.forget_windows_before(planner.window() - 1);
+}
+
+// Asks another machine for each part, or says that it is wanted here.
+void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need need, bool queue) {
+  queue = queue && read_ahead_.is_available();
+  std::vector<Chunk> coming;
+  for (Pending& pending : parts) {
+    const ChunkPart& part = *pending.part;
+    if (planner.block()) pending.fetch = network_->fetcher.find(part);
+    std::optional<ChunkFetcher::Order> order;
+    if (!pending.fetch) order = planner.order_for(part);
+    if (order && network_->fetcher.is_worth_asking(order->machine) &&
+        cache_.state(part.chunk) == State::absent) {
+      if (need == Need::later && !network_->fetcher.has_room_for(order->part)) continue;
+      pending.fetch = network_->fetcher.ask(std::move(*order));
+    }
+    if (pending.fetch && pending.fetch->state != ChunkFetcher::Fetch::State::abandoned) continue;
+    pending.fetch = nullptr;
+    const State state = cache_.want(part.chunk, planner.last_window(part), queue);
+    if (state == State::queued || state == State::reading || state == State::stored) {
+      coming.push_back(part.chunk);
+    }
+  }
+  read_ahead_.add(std::move(coming), need);
+}
+
+std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
+                                          std::uint64_t began_at) {
+  using FetchState = ChunkFetcher::Fetch::State;
+  const ChunkPart& part = *pending.part;
+  if (pending.fetch && pending.fetch->state == FetchState::arrived)
+    return pending.fetch->piece(part.box);
+  if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
+  if (std::exchange(pending.fetch, nullptr))
+    cache_.want(part.chunk, planner.last_window(part), /*queue=*/false);
+
+  const std::uint64_t version = cache_.version();
+  Cells cells = cache_.try_get(part.chunk, began_at);
+  if (!cells) return std::nullopt;
+  if (cache_.version() != version) serve();  // that may have taken a while
+  return part.piece(std::move(cells));
+}
+
+bool ChunkReader::may_use_network() const { return worker_ != nullptr && worker_->can_poll(); }
+
+// Other machines may be waiting for this worker, even while it waits for them.
+bool ChunkReader::serve() {
+  if (!may_use_network()) return false;
+  const bool has_heard = worker_->poll({});
+  return network_->server.step() || has_heard;
+}
+
+void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_version) {
+  bool awaits_peer = false;
+  for (const Pending& pending : parts) {
+    if (pending.fetch && pending.fetch->state != ChunkFetcher::Fetch::State::asked) return;
+    awaits_peer = awaits_peer || pending.fetch;
+  }
+  if (!awaits_peer) {
+    return cache_.wait_for_change(known_version, may_use_network() ? poll_interval : 1s);
+  }
+  const Clock::time_point start = Clock::now();
+  worker_->poll(poll_interval);
+  // A pause of this machine is not the other's silence.
+  network_->fetcher.on_waited(std::min<Duration>(Clock::now() - start, 100 * poll_interval));
+}
+
+void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes& payload) {
+  const auto message = from_bytes<ChunkMessage>(header);
+  if (const auto* wanted = std::get_if<CellsWanted>(&message)) {
+    return network_->server.on_request(from, *wanted);
+  }
+  network_->fetcher.on_heard(from.machine);
+  if (const auto* given = std::get_if<CellsGiven>(&message)) {
+    network_->fetcher.on_cells(from, *given, payload);
+  }
+}
+
+void ChunkReader::on_lost(std::uint16_t machine) {
+  network_->fetcher.on_lost(machine);
+  network_->server.on_lost(machine);
+}
+
+std::optional<Duration> ChunkReader::step(bool is_idle) {
+  if (network_->server.step() || (is_idle && read_ahead_.decode_one())) return Duration();
+  if (network_->server.has_pending() || read_ahead_.has_pending()) return poll_interval;
+  return trim_if_unused();
+}
+
+std::optional<Duration> ChunkReader::trim_if_unused() {
+  const std::uint64_t version = cache_.version();
+  if (std::exchange(seen_version_, version) != version) trim_at_ = Clock::now() + trim_delay;
+  if (!trim_at_) return std::nullopt;
+  if (const Duration left = *trim_at_ - Clock::now(); left > 0s) return left;
+  cache_.trim();
+  trim_at_.reset();
+  return std::nullopt;
+}
+
+}  // namespace bw::io

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+
+#include "io/cache/chunk_planner.hpp"
+#include "io/cache/chunk_server.hpp"
+
+namespace bw::io {
+
+// What lies beneath a Variable's calls. Each chunk has one reader, which inflates it once and gives
+// its cells to the blocks that need them. See journal/chunk-cache.md.
+//
+//   ChunkCache, ChunkTable    the chunks of one machine, in memory that its workers share
+//   ReadAhead                 the threads that read stored bytes
+//   ChunkPlanner, BlockMap    which machine reads a chunk, and when it is no longer needed
+//   ChunkFetcher, ChunkServer the two ends of a request between machines
+//
+// Any thread may call it, but only a callback's own thread gets cells from other machines.
+class ChunkReader final : public detail::InputService {
+ public:
+  enum class Afterwards : std::uint8_t { keep, release };
+  using Visit = std::function<void(std::size_t position, Piece)>;
+
+  static ChunkReader& of_this_process();
+  // Lets other machines ask for the array's chunks, for as long as it lives.
+  static void offer(const std::shared_ptr<const StoredArray>& array);
+
+  // Without a worker there are no threads, since the program may yet fork.
+  ChunkReader(Buffer memory, detail::WorkerContext* worker);
+
+  // Calls `visit` for each part of `variable.chunks_in(box)`, in the order in which they are ready.
+  void for_each_piece(const VariableLayout& variable, const Box& box, Afterwards afterwards,
+                      const Visit& visit);
+  void prefetch(const VariableLayout& variable, const Box& box);
+  void release(const VariableLayout& variable, const Box& box);
+
+  ChunkCache& cache() { return cache_; }
+
+  void on_message(detail::Peer from, const Bytes& header, const Bytes& payload) override;
+  void on_lost(std::uint16_t machine) override;
+  std::optional<detail::WorkerContext::Duration> step(bool is_idle) override;
+
+ private:
+  using Fetch = std::shared_ptr<const ChunkFetcher::Fetch>;
+  struct Pending;
+  struct Network {
+    ChunkFetcher fetcher;
+    ChunkServer server;
+  };
+
+  static std::shared_ptr<const StoredArray> find_offered(std::uint64_t id);
+  bool may_use_network() const;
+  void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
+  std::optional<Piece> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
+  bool serve();
+  void wait(std::span<const Pending> parts, std::uint64_t known_version);
+  void release(ChunkPlanner& planner, const ChunkPart& part);
+  std::optional<detail::WorkerContext::Duration> trim_if_unused();
+
+  detail::WorkerContext* worker_;
+  ChunkCache cache_;
+  ReadAhead read_ahead_;
+  ChunkPlanner::Memo memo_;
+  std::optional<Network> network_;                                  // if there is a worker
+  std::pair<std::uint32_t, std::int64_t> epoch_and_window_{0, -1};  // of the last release
+  std::uint64_t seen_version_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> trim_at_;
+};
+
+}  // namespace bw::io

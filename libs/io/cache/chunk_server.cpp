@@ -1,0 +1,114 @@
+#include "io/cache/chunk_server.hpp"
+
+#include <algorithm>
+
+namespace bw::io {
+namespace {
+
+using State = ChunkCache::State;
+
+bool lies_in_a_chunk(const CellsWanted& wanted, const StoredArray& array) {
+  const std::int64_t size = array.decoded_bytes();
+  const int axes = wanted.shape.size();
+  if (axes < 1 || axes > max_axes || wanted.strides.size() != axes) return false;
+  if (wanted.chunk.index < 0 || wanted.offset < 0 || wanted.offset > size) return false;
+  std::int64_t end = wanted.offset + array.encoding().cell_bytes();
+  std::int64_t bytes = array.encoding().cell_bytes();
+  for (int axis = 0; axis < axes; ++axis) {
+    const std::int64_t length = wanted.shape[axis];
+    const std::int64_t stride = wanted.strides[axis];
+    if (length < 1 || length > size / bytes) return false;
+    if (length > 1 && (stride < 0 || stride > size / (length - 1))) return false;
+    bytes *= length;
+    end += (length - 1) * stride;
+  }
+  return end <= size && wanted.chunk.index < array.chunk_counts().product();
+}
+
+std::byte* gather(const CellsWanted& wanted, int axis, std::int64_t cell_bytes,
+                  const std::byte* from, std::byte* to) {
+  if (axis == wanted.shape.size()) return std::copy_n(from, cell_bytes, to);
+  if (axis + 1 == wanted.shape.size() && wanted.strides[axis] == cell_bytes) {
+    return std::copy_n(from, wanted.shape[axis] * cell_bytes, to);
+  }
+  for (std::int64_t i = 0; i < wanted.shape[axis]; ++i) {
+    to = gather(wanted, axis + 1, cell_bytes, from + i * wanted.strides[axis], to);
+  }
+  return to;
+}
+
+}  // namespace
+
+void ChunkServer::on_request(detail::Peer from, const CellsWanted& wanted) {
+  const Request request{from, {find_array_(wanted.chunk.array), wanted.chunk.index}, wanted};
+  const Chunk& chunk = request.chunk;
+  if (!chunk.array || !lies_in_a_chunk(wanted, *chunk.array) || !read_ahead_.is_available()) {
+    return answer(request, nullptr);
+  }
+  if (cache_.want(chunk, wanted.last_window, /*queue=*/true) == State::queued) {
+    read_ahead_.add({chunk}, ReadAhead::Need::later);
+  }
+  requests_.push_back(request);
+  searched_version_.reset();
+}
+
+void ChunkServer::on_lost(std::uint16_t machine) {
+  std::erase_if(requests_, [&](const Request& request) { return request.from.machine == machine; });
+}
+
+bool ChunkServer::step() {
+  if (requests_.empty()) return false;
+  reassure_askers();
+  const std::uint64_t version = cache_.version();
+  if (version == searched_version_) return false;
+  const std::size_t before = requests_.size();
+  bool has_decoded = false;
+  for (auto request = requests_.begin(); request != requests_.end();) {
+    const State state = cache_.state(request->chunk);
+    if (state == State::queued || state == State::reading || state == State::decoding ||
+        (state == State::stored && std::exchange(has_decoded, true))) {
+      ++request;
+      continue;
+    }
+    Cells cells;
+    try {
+      cells = cache_.try_decode(request->chunk, ChunkCache::Priority::now);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
+    }
+    if (!cells && cache_.state(request->chunk) != state) {  // another worker came between
+      ++request;
+      continue;
+    }
+    answer(*request, cells);
+    request = requests_.erase(request);
+  }
+  if (!has_decoded) searched_version_ = version;
+  return has_decoded || requests_.size() < before;
+}
+
+// Refuses if `decoded` is null.
+void ChunkServer::answer(const Request& request, const Cells& decoded) {
+  const CellsWanted& wanted = request.wanted;
+  Bytes cells;
+  if (decoded) {
+    const std::int64_t cell_bytes = request.chunk.array->encoding().cell_bytes();
+    cells = Bytes(wanted.shape.product() * cell_bytes);
+    gather(wanted, 0, cell_bytes, decoded.get() + wanted.offset, cells.data());
+    cache_.release(request.chunk, wanted.released_cells, {wanted.demand_cells, false});
+  }
+  worker_.send(request.from, to_bytes(ChunkMessage(CellsGiven{wanted.serial})), std::move(cells));
+}
+
+// Slow storage must not look like a dead machine. But if the storage hangs, this falls silent.
+void ChunkServer::reassure_askers() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - reassured_at_ < worker_.failure_timeout() / 8) return;
+  if (std::exchange(reassured_version_, cache_.version()) == cache_.version()) return;
+  reassured_at_ = now;
+  std::set<detail::Peer> askers;
+  for (const Request& request : requests_) askers.insert(request.from);
+  for (const detail::Peer asker : askers)
+    worker_.send(asker, to_bytes(ChunkMessage(StillReading{})), {});
+}
+
+}  // namespace bw::io

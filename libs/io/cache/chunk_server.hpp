@@ -1,0 +1,48 @@
+#pragma once
+
+#include <blockwork/detail/worker_context.hpp>
+#include <list>
+
+#include "io/cache/messages.hpp"
+#include "io/cache/read_ahead.hpp"
+
+namespace bw::io {
+
+// Gives the workers of other machines their cells of the chunks that this machine reads. Whatever
+// goes wrong, it refuses, and they read the chunk themselves. For the worker's own thread.
+class ChunkServer {
+ public:
+  using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);
+
+  ChunkServer(detail::WorkerContext& worker, ChunkCache& cache, ReadAhead& read_ahead,
+              FindArray find_array)
+      : worker_(worker), cache_(cache), read_ahead_(read_ahead), find_array_(find_array) {}
+
+  void on_request(detail::Peer from, const CellsWanted& wanted);
+  void on_lost(std::uint16_t machine);
+
+  // Answers all that it can, decoding one chunk at most. Returns whether it answered any.
+  bool step();
+  bool has_pending() const { return !requests_.empty(); }
+
+ private:
+  struct Request {
+    detail::Peer from;
+    Chunk chunk;
+    CellsWanted wanted;
+  };
+
+  void answer(const Request& request, const Cells& decoded);
+  void reassure_askers();
+
+  detail::WorkerContext& worker_;
+  ChunkCache& cache_;
+  ReadAhead& read_ahead_;
+  FindArray find_array_;
+  std::list<Request> requests_;                    // as many as the askers have memory for
+  std::optional<std::uint64_t> searched_version_;  // of the cache, when none could be answered
+  std::uint64_t reassured_version_ = 0;
+  std::chrono::steady_clock::time_point reassured_at_;
+};
+
+}  // namespace bw::io

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "io/cache/buffer_arena.hpp"
+
+namespace bw::io {
+
+// Names a chunk in the same way in every process of a job.
+struct ChunkKey {
+  std::uint64_t array = 0;
+  std::int64_t index = 0;
+  friend auto operator<=>(const ChunkKey&, const ChunkKey&) = default;
+};
+
+// How much use a chunk gets before its buffer is free for another.
+struct Demand {
+  std::int64_t cells = 0;  // that will be released, each counted once for every block that reads it
+  bool is_guess = true;    // so a chunk that is wanted again afterwards is kept for good
+};
+
+// Which chunks a machine has, and which of them give way to new ones. It lies in memory that the
+// machine's workers share, does no I/O, and leaves the locking to its caller.
+class ChunkTable {
+ public:
+  // absent -> queued -> reading -> stored -> decoding -> ready, though steps may be skipped. One
+  // thread has claimed a chunk that is being read or decoded, and the others wait for it.
+  enum class State : std::uint8_t { absent, queued, reading, stored, decoding, ready, failed };
+
+  // What a new buffer may cost.
+  enum class Priority : std::uint8_t {
+    read_ahead,    // no chunk that is still wanted, and at most half of the memory
+    decode_ahead,  // the same, but three quarters
+    now,           // any chunk that is not pinned
+  };
+
+  class Entry {
+   public:
+    State state() const { return state_; }
+
+    Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
+    Buffer cells;   // from `reading` or `decoding` on
+    std::uint32_t skipped_codecs = 0;
+    std::uint64_t failed_at = 0;  // the cache's version then
+    bool is_bad_input = false;
+
+   private:
+    friend class ChunkTable;
+    using Queue = PoolMap<std::uint64_t, Entry*>;  // the least recently used first
+
+    ChunkKey key_;
+    State state_ = State::absent;
+    std::uint32_t pins_ = 0;
+    std::int64_t released_cells_ = 0;
+    std::int64_t last_window_ = INT64_MAX;
+    bool is_finished_ = false;
+    bool is_reused_ = false;
+    Queue* queue_ = nullptr;  // null while it may not be evicted
+    std::uint64_t used_at_ = 0;
+  };
+
+  static constexpr std::size_t max_entries = 1 << 17;
+  static constexpr std::size_t index_bytes = max_entries * 512;  // each may leave two gaps as well
+
+  // Keeps its containers in `index`, which has index_bytes, and the chunks in `buffers`.
+  ChunkTable(Buffer index, Buffer buffers);
+  ChunkTable(const ChunkTable&) = delete;
+
+  // An entry stays valid while the lock is held, or while it is pinned or claimed.
+  Entry* find(ChunkKey key);
+  Entry* find_or_add(ChunkKey key);  // null if every entry is in use
+
+  // Frees the buffers that the new state has no use for.
+  void set_state(Entry& entry, State state);
+  // Empty if there is no room. May evict any chunk that is neither pinned nor claimed.
+  Buffer allocate(std::size_t bytes, Priority priority);
+
+  void pin(Entry& entry);
+  void unpin(Entry& entry);
+  // A block is about to read the chunk, which holds no cell of a window after `last_window`.
+  void want(Entry& entry, std::int64_t last_window);
+  // Once the released cells meet the demand the chunk is finished, and the first to be evicted.
+  void release(Entry& entry, std::int64_t cells, Demand demand);
+  // Chunks of windows that every worker has long left count as finished, since after a recovery
+  // their demand may never be met. A new epoch forgets the workers, as some may have no blocks now.
+  void reach_window(int worker, std::uint32_t epoch, std::int64_t window);
+
+  // Drops the finished chunks, and gives unused pages back to the system.
+  void trim();
+  const BufferArena& arena() const { return arena_; }
+
+ private:
+  void requeue(Entry& entry);
+  Entry* oldest_finished() const;
+
+  NodePool pool_;
+  BufferArena arena_;
+  PoolMap<ChunkKey, Entry> entries_;
+  Entry::Queue empty_;  // these only remember how many cells have been released
+  Entry::Queue finished_;
+  Entry::Queue wanted_;
+  std::uint64_t clock_ = 0;
+  std::uint32_t epoch_ = 0;
+  PoolMap<int, std::int64_t> windows_;  // by worker
+  std::int64_t window_ = 0;             // the earliest of those
+};
+
+}  // namespace bw::io

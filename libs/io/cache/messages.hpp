@@ -1,0 +1,36 @@
+#pragma once
+
+// What workers of different machines say to each other about chunks.
+
+#include <blockwork/grid.hpp>
+#include <blockwork/serialize.hpp>
+#include <variant>
+
+#include "io/cache/chunk_table.hpp"
+
+namespace bw::io {
+
+struct CellsWanted {
+  std::uint64_t serial = 0;
+  ChunkKey chunk;
+  // Where they lie in the decoded chunk, as in ChunkPart.
+  std::int64_t offset = 0;
+  Coords strides;
+  Coords shape;
+  // For the reader's ChunkTable, since only the asker knows how its variable lies on the grid.
+  std::int64_t released_cells = 0;
+  std::int64_t demand_cells = 0;
+  std::int64_t last_window = 0;
+};
+
+// Its payload has them in C order, or is empty if the asker had better read the chunk itself.
+struct CellsGiven {
+  std::uint64_t serial = 0;
+};
+
+// The reader is getting on with its chunks, though those that were asked for are not ready.
+struct StillReading {};
+
+using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading>;
+
+}  // namespace bw::io

@@ -1,0 +1,135 @@
+#include "runtime/machine/input_host.hpp"
+
+#include <pthread.h>
+#include <sys/mman.h>
+
+namespace bw {
+namespace {
+
+detail::InputCounters own_counters;
+detail::InputCounters* counters = &own_counters;
+detail::WorkerContext* current_context = nullptr;
+detail::InputService& (*get_service)() = nullptr;
+
+}  // namespace
+
+detail::InputCounters& detail::input_counters() { return *counters; }
+detail::WorkerContext* detail::WorkerContext::current() { return current_context; }
+void detail::InputService::install(InputService& (*get)()) { get_service = get; }
+
+std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounters& of_workers) {
+  using Counters = detail::InputCounters;
+  std::map<std::string, std::int64_t> totals;
+  for (const auto& [name, counter] : {std::pair{"opens", &Counters::opens},
+                                      {"reads", &Counters::reads},
+                                      {"bytes_read", &Counters::bytes_read},
+                                      {"chunks_inflated", &Counters::chunks_inflated},
+                                      {"bytes_inflated", &Counters::bytes_inflated},
+                                      {"bytes_fetched", &Counters::bytes_fetched},
+                                      {"fetches_abandoned", &Counters::fetches_abandoned}}) {
+    totals[name] = own_counters.*counter + of_workers.*counter;
+  }
+  return totals;
+}
+
+InputMemory InputMemory::map(std::uint64_t budget_bytes) {
+  const std::size_t bytes = budget_bytes + detail::WorkerContext::index_bytes;
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) return {};
+  madvise(memory, bytes, MADV_DONTDUMP);  // a core dump would touch every page
+  return {{memory, [bytes](void* mapped) { munmap(mapped, bytes); }}, bytes};
+}
+
+InputHost::InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+                     InputMemory memory, Life life, std::uint16_t slot,
+                     const std::atomic<BlockId>& block, Send send)
+    : io_(io),
+      job_(job),
+      memory_(std::move(memory)),
+      life_(life),
+      slot_(slot),
+      block_(block),
+      send_(std::move(send)) {
+  counters = &machine.meters->input_counters();
+  current_context = this;
+  // A callback's child may be killed at any time, so it must keep away from the shared lock.
+  pthread_atfork(nullptr, nullptr, [] { current_context = nullptr; });
+}
+
+InputHost::~InputHost() { current_context = nullptr; }
+
+bool InputHost::run_deferred() {
+  if (deferred_.empty()) return false;
+  for (const auto& event : std::exchange(deferred_, {})) event();
+  return true;
+}
+
+void InputHost::on_view(std::shared_ptr<const View> view) {
+  const std::shared_ptr<const View> before = std::exchange(view_, std::move(view));
+  machine_ = view_->find_alive(life_).value_or(machine_);
+  for (std::size_t i = 0; before && i < before->members.size(); ++i) {
+    const Member& was = before->members[i];
+    const Member& is = view_->members.at(i);
+    if (was.alive && (!is.alive || is.crew.life != was.crew.life)) tell_of_loss(MachineId(i));
+  }
+  for (InputMessage& early : std::exchange(from_later_epochs_, {})) on_message(std::move(early));
+}
+
+// The service knows machines only by number, so it must never hear from a machine's earlier life.
+void InputHost::on_message(InputMessage message) {
+  if (!view_ || message.epoch > view_->epoch)
+    return from_later_epochs_.push_back(std::move(message));
+  const std::optional<MachineId> machine = view_->find_alive(message.life);
+  if (!machine || get_service == nullptr) return;
+  ++service_calls_;
+  get_service().on_message({machine->value, message.slot}, message.header, message.payload);
+}
+
+void InputHost::on_broken(Life life) {
+  if (const auto machine = view_ ? view_->find_alive(life) : std::nullopt) tell_of_loss(*machine);
+}
+
+void InputHost::tell_of_loss(MachineId machine) {
+  ++service_calls_;
+  if (get_service != nullptr) get_service().on_lost(machine.value);
+}
+
+std::optional<Duration> InputHost::step(bool is_idle) {
+  return get_service != nullptr ? get_service().step(is_idle) : std::nullopt;
+}
+
+std::span<std::byte> InputHost::shared_memory() const {
+  return {static_cast<std::byte*>(memory_.mapping.get()), memory_.bytes};
+}
+
+std::optional<BlockId> InputHost::running_block() const {
+  if (std::this_thread::get_id() != thread_ || !is_running_blocks_) return std::nullopt;
+  return block_.load(std::memory_order_relaxed);
+}
+
+std::uint16_t InputHost::machine_of(BlockId block) const {
+  return view_->placement.find(block).worker.machine.value;
+}
+
+detail::Peer InputHost::peer_on(std::uint16_t machine) const {
+  const std::size_t workers = view_->member(MachineId(machine)).crew.ports.size();
+  return {machine, static_cast<std::uint16_t>(slot_ % workers)};
+}
+
+void InputHost::send(detail::Peer to, Bytes header, Bytes payload) {
+  const Member& member = view_->member(MachineId(to.machine));
+  if (!member.alive) return;
+  send_(member, to.slot, {view_->epoch, life_, slot_, std::move(header), std::move(payload)});
+}
+
+bool InputHost::poll(Duration timeout) {
+  const std::uint64_t before = service_calls_;
+  if (timeout > Duration()) io_.run_one_for(timeout);
+  io_.poll();
+  return service_calls_ != before;
+}
+
+Duration InputHost::failure_timeout() const { return pace::silence; }
+
+}  // namespace bw

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <blockwork/detail/worker_context.hpp>
+#include <thread>
+
+#include "protocol/messages.hpp"
+#include "runtime/machine/setup.hpp"
+
+namespace bw {
+
+// Between the input services of two workers. The protocol never sees it.
+struct InputMessage {
+  Epoch epoch;  // the sender's
+  Life life;
+  std::uint16_t slot = 0;
+  Bytes header;
+  Bytes payload;
+};
+
+// The memory for WorkerContext::shared_memory(), which a node maps before it forks a set of
+// workers.
+struct InputMemory {
+  static InputMemory map(std::uint64_t budget_bytes);  // empty if the system refuses
+
+  std::shared_ptr<void> mapping;
+  std::size_t bytes = 0;
+};
+
+// A worker's side of blockwork/detail/worker_context.hpp. It is the process's current context for
+// as long as it lives.
+//
+// A callback that waits for input runs the worker's io_context, so that chunks keep moving. The
+// protocol may not be entered from inside a callback, so its events are put off until that returns.
+class InputHost final : public detail::WorkerContext {
+ public:
+  using Send = std::function<void(const Member& machine, std::uint16_t slot, InputMessage)>;
+
+  // `block` is where the worker writes the block whose callback it enters.
+  InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+            InputMemory memory, Life life, std::uint16_t slot, const std::atomic<BlockId>& block,
+            Send send);
+  InputHost(const InputHost&) = delete;
+  ~InputHost();
+
+  // Calls `step`, which runs callbacks, and then whatever was put off meanwhile.
+  bool run_blocks(const auto& step) {
+    is_running_blocks_ = true;
+    const bool has_more = step();
+    is_running_blocks_ = false;
+    return run_deferred() || has_more;
+  }
+  // Calls `event` now, unless a callback is running.
+  void between_callbacks(auto event) {
+    is_running_blocks_ ? void(deferred_.emplace_back(std::move(event))) : event();
+  }
+
+  // These may be called at any time.
+  void on_view(std::shared_ptr<const View> view);
+  void on_message(InputMessage message);
+  void on_broken(Life life);
+  std::optional<Duration> step(bool is_idle);  // as InputService::step
+
+  std::span<std::byte> shared_memory() const override;
+  int workers() const override { return job_.workers; }
+  std::optional<BlockId> running_block() const override;
+  const Decomposition& decomposition() const override { return job_.plan.decomposition; }
+  std::uint32_t epoch() const override { return view_->epoch.value; }
+  std::uint16_t machine() const override { return machine_.value; }
+  std::uint16_t machine_of(BlockId block) const override;
+  detail::Peer peer_on(std::uint16_t machine) const override;
+  void send(detail::Peer to, Bytes header, Bytes payload) override;
+  bool poll(Duration timeout) override;
+  bool can_poll() const override { return running_block() && view_->members.size() > 1; }
+  Duration failure_timeout() const override;
+
+ private:
+  bool run_deferred();
+  void tell_of_loss(MachineId machine);
+
+  asio::io_context& io_;
+  const JobSetup& job_;
+  InputMemory memory_;
+  Life life_;
+  std::uint16_t slot_;
+  const std::atomic<BlockId>& block_;
+  Send send_;
+  std::thread::id thread_ = std::this_thread::get_id();
+  std::shared_ptr<const View> view_;  // may be newer than the protocol's
+  MachineId machine_;
+  bool is_running_blocks_ = false;
+  std::vector<std::function<void()>> deferred_;
+  std::vector<InputMessage> from_later_epochs_;
+  std::uint64_t service_calls_ = 0;
+};
+
+// For the outcome, by name: the sum of this process's counters and its workers'.
+std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounters& of_workers);
+
+}  // namespace bw

@@ -1,0 +1,163 @@
+"""Each chunk is read and inflated once in a job, and sharing chunks never changes an answer."""
+
+import itertools
+import math
+import signal
+import types
+
+import netCDF4
+import numpy as np
+import pytest
+from cluster import alive
+from harness import BLOCKWORK, words
+from loads import Census
+from oceans import census, check, swirls
+from shim import FOR_EVER
+
+SHARING_JOB = BLOCKWORK.parent / "sharing_job"
+SHAPE = (6, 4, 60, 90)
+SLICES, TILES, LONG = (1, 1, 60, 90), (1, 2, 25, 40), (5, 1, 17, 23)
+
+
+def write(jobs, chunks, shape=SHAPE, zlib=True):
+    values = np.random.default_rng(1).integers(0, 1000, shape)
+    path = jobs.folder / "input.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        axes = [file.createDimension(name, length) for name, length in zip("tzyx", shape)]
+        file.createVariable("u", "f4", axes, zlib=zlib, chunksizes=chunks)[:] = values
+    t, z, y, x = np.ogrid[tuple(map(slice, shape))]
+    return types.SimpleNamespace(path=path, weighted=values * (1 + 1000 * t + 100 * z + 7 * y + x),
+                                 chunks=count_chunks(shape, chunks))
+
+
+def count_chunks(shape, chunks):
+    return math.prod(-(-length // step) for length, step in zip(shape, chunks))
+
+
+def start(jobs, file, *arguments):
+    return jobs.start(file.path, *arguments, program=SHARING_JOB)
+
+
+def sum_with_ghosts(file, blocks):
+    """For blocks that divide the shape evenly."""
+    steps = [length // count for length, count in zip(SHAPE, blocks)]
+    return sum(file.weighted[tuple(slice(max(0, i * step - 1), (i + 1) * step + 1) for i, step in zip(at, steps))].sum()
+               for at in itertools.product(*map(range, blocks)))
+
+
+@pytest.mark.parametrize("layout", ["--processes 4", "--machines 3 --processes 2"])
+@pytest.mark.parametrize("chunks, blocks, how", [
+    (SLICES, "6,1,4,4", "own"), (SLICES, "1,1,4,4", "batches"), (TILES, "1,1,7,3", "own"),
+    (LONG, "6,2,1,1", "own"), (LONG, "3,1,2,2", "batches"), (SHAPE, "2,2,3,3", "own")])
+def test_each_chunk_is_inflated_once(jobs, chunks, blocks, how, layout):
+    file = write(jobs, chunks)
+    outcome = start(jobs, file, blocks, how, layout).outcome()
+    assert outcome["sum"] == file.weighted.sum()
+    assert outcome["input"]["chunks_inflated"] == file.chunks
+    assert outcome["input"]["bytes_read"] < 1.1 * file.path.stat().st_size + 100_000  # each reads the index
+    machines_share_chunks = "--machines" in layout and blocks != "6,1,4,4"
+    assert (outcome["input"]["bytes_fetched"] > 0) == machines_share_chunks
+
+
+@pytest.mark.parametrize("chunks", [SLICES, (2, 2, 20, 30), LONG])
+def test_also_when_blocks_read_their_ghosts(jobs, chunks):
+    file = write(jobs, chunks)
+    expected = sum_with_ghosts(file, (3, 2, 3, 3))
+    outcome = start(jobs, file, "3,2,3,3 ghosts --processes 4").outcome()
+    assert (outcome["sum"], outcome["input"]["chunks_inflated"]) == (expected, file.chunks)
+    assert start(jobs, file, "3,2,3,3 ghosts --machines 3 --processes 2").outcome()["sum"] == expected
+
+
+def test_small_chunks_are_read_together(jobs):
+    file = write(jobs, (1, 1, 10, 10))
+    outcome = start(jobs, file, "3,1,1,1 own --processes 3").outcome()
+    assert outcome["sum"] == file.weighted.sum()
+    assert outcome["input"]["reads"] < file.chunks / 8
+    assert outcome["input"]["opens"] <= 3 + 2  # by each worker, and to inspect it
+
+
+@pytest.mark.parametrize("layout", ["--processes 4", "--machines 2 --processes 2"])
+@pytest.mark.parametrize("chunks, megabytes", [((1, 1, 50, 400), 0), ((1, 1, 200, 400), 1), ((2, 4, 200, 400), 1)])
+@pytest.mark.parametrize("how", ["own", "batches"])
+def test_a_cache_that_is_too_small_only_costs_time(jobs, chunks, megabytes, how, layout):
+    file = write(jobs, chunks, shape=(4, 4, 200, 400))
+    outcome = start(jobs, file, "1,1,3,4", how, layout, "--read-cache", megabytes).outcome()
+    assert outcome["sum"] == file.weighted.sum()
+    assert outcome["input"]["chunks_inflated"] > file.chunks
+
+
+@pytest.mark.parametrize("layout", ["--processes 4", "--machines 3 --processes 2"])
+def test_a_damaged_chunk_is_one_line_whoever_waits_for_it(jobs, layout):
+    file = write(jobs, SLICES)
+    with file.path.open("r+b") as damaged:
+        damaged.seek(file.path.stat().st_size // 2)
+        damaged.write(bytes(500))
+    job = start(jobs, file, "1,1,4,4 own", layout)
+    reason = job.outcome(exit_status=2)["reason"]
+    assert str(file.path) in reason and "damaged" in reason and "\n" not in reason
+    job.check_nothing_crashed()
+
+
+def test_check_reads_without_workers(jobs):
+    file = write(jobs, TILES)
+    job = jobs.spawn([SHARING_JOB, *words(file.path, "2,1,2,2 batches --check --json")], jobs.folder / "job")
+    assert job.outcome()["sum"] == file.weighted.sum()
+
+
+def test_a_reader_that_is_busy_in_a_long_callback_is_done_without(jobs):
+    file = write(jobs, SLICES)
+    outcome = start(jobs, file, "1,1,2,1 own 4 --machines 2 --processes 1").outcome()
+    assert (outcome["sum"], outcome["recoveries"]) == (file.weighted.sum(), 0)
+    assert outcome["input"]["fetches_abandoned"] > 0
+
+
+class CompressedCensus(Census):
+    """Every machine has blocks in every chunk."""
+
+    def __init__(self, folder):
+        shape = (4, 3, 48, 64)
+        self.input = swirls(shape, storage=dict(zlib=True, chunksizes=(1, 1, *shape[2:]))).write(folder / "ocean.nc")
+        self.chunks = 2 * 4 * 3
+        self.options = "--smooth 8 --blocks 1,1,6,2"
+        self.command = [BLOCKWORK, *words("census", self.input, "-o catalog.csv", self.options)]
+        self.commits = ""
+
+
+@pytest.mark.parametrize("victim", ["m0", "m2"], ids=["coordinator", "follower"])
+@pytest.mark.parametrize("fault", ["--kill {}@0", "--freeze {}@0", "--kill {}@1", "--freeze {}@2"])
+def test_a_reader_dies_while_others_wait_for_its_chunks(jobs, fault, victim):
+    load = CompressedCensus(jobs.folder)
+    expected = census(jobs, load.input, load.options, name="expected.csv", layout="--processes 1")
+    assert check(expected, load.input, "--smooth 8")
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", load.input, load.options, "--machines 3 --processes 2 -o", catalog, fault.format(victim))
+    assert job.outcome()["recoveries"] >= 1
+    assert catalog.read_bytes() == expected.read_bytes()
+    job.check_nothing_crashed()
+    assert not [note for note in job.events() if note["event"].endswith("-differs")]
+
+
+@pytest.mark.parametrize("fault", ["cut", "one-way cut", "pause", "power loss"])
+def test_a_separate_reader_fails_while_others_wait_for_its_chunks(jobs, cluster, fault):
+    """The victim can send nothing until the fault, so the others are waiting for it or have given up."""
+    cluster.build(CompressedCensus(jobs.folder)).start()
+    victim = cluster.machines["m1"]
+    for machine in cluster:
+        machine.shim.allow(0 if machine is victim else FOR_EVER)
+    cluster.wait_for(lambda status: len(alive(status)) == 3 and all(
+        machine.shim.sends_made > 0 for machine in cluster if machine is not victim))
+    if fault == "pause":
+        victim.signal(signal.SIGSTOP)
+    elif fault == "power loss":
+        victim.lose_power()
+    else:
+        cluster.network.cut([victim.host], cluster.hosts_besides(victim), one_way=fault != "cut")
+    cluster.finish(without=[victim])
+
+
+def test_a_recovery_reads_the_lost_chunks_once_and_no_others(jobs):
+    """The lost machine's snapshot is spread over all of the survivors."""
+    file = write(jobs, SLICES, shape=(4, 4, 60, 90))
+    outcome = start(jobs, file, "4,1,4,4 own --machines 4 --processes 2 --kill m1@1").outcome()
+    assert (outcome["sum"], outcome["recoveries"]) == (file.weighted.sum(), 1)
+    assert outcome["input"]["chunks_inflated"] <= file.chunks + file.chunks // 4 + outcome["input"]["fetches_abandoned"]

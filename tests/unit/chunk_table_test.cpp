@@ -1,0 +1,146 @@
+#include "io/cache/chunk_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <memory>
+#include <random>
+#include <vector>
+
+namespace bw::io {
+namespace {
+
+using State = ChunkTable::State;
+using Priority = ChunkTable::Priority;
+
+constexpr std::size_t unit = 4096;
+
+struct Memory {
+  explicit Memory(std::size_t size) : bytes(new std::byte[size]), all(bytes.get(), size) {}
+  std::unique_ptr<std::byte[]> bytes;
+  Buffer all;
+};
+
+TEST(BufferArena, BuffersNeverOverlapAndGapsJoinUpAgain) {
+  const Memory index(1 << 20);
+  const Memory memory(1 << 20);
+  NodePool pool(index.all);
+  BufferArena arena(memory.all, pool);
+  std::mt19937 random(1);
+  std::vector<std::pair<Buffer, std::byte>> held;
+  const auto free_one = [&] {
+    std::swap(held[random() % held.size()], held.back());
+    const auto [buffer, mark] = held.back();
+    ASSERT_EQ(std::ranges::count(buffer, mark), std::ssize(buffer));
+    arena.free(buffer);
+    held.pop_back();
+  };
+  for (int step = 0; step < 5000; ++step) {
+    if (step % 100 == 0) arena.trim();
+    const std::size_t bytes = 1 + random() % 40'000;
+    Buffer buffer = arena.reuse(bytes);
+    if (buffer.empty()) buffer = arena.grow(bytes);
+    if (!buffer.empty())
+      std::ranges::fill(buffer, held.emplace_back(buffer, std::byte(step | 1)).second);
+    if (buffer.empty() || random() % 3 == 0) free_one();
+  }
+  while (!held.empty()) free_one();
+  EXPECT_EQ(arena.allocated_bytes(), 0U);
+  EXPECT_EQ(arena.grow(memory.all.size()).size(), memory.all.size());
+}
+
+class ChunkTableTest : public testing::Test {
+ protected:
+  // Returns whether there was room.
+  bool load(std::int64_t chunk, Priority priority = Priority::now, std::int64_t last_window = 0) {
+    ChunkTable::Entry& loaded = entry(chunk);
+    table.want(loaded, last_window);
+    table.set_state(loaded, State::decoding);
+    loaded.cells = table.allocate(unit, priority);
+    table.set_state(loaded, loaded.cells.empty() ? State::absent : State::ready);
+    return has(chunk);
+  }
+  ChunkTable::Entry& entry(std::int64_t chunk) { return *table.find_or_add({7, chunk}); }
+  bool has(std::int64_t chunk) { return entry(chunk).state() == State::ready; }
+
+  Memory index{ChunkTable::index_bytes};
+  Memory buffers{8 * unit};
+  ChunkTable table{index.all, buffers.all};
+};
+
+TEST_F(ChunkTableTest, AFinishedChunkGivesWayBeforeANewPageIsTouched) {
+  for (int chunk = 0; chunk < 100; ++chunk) {
+    ASSERT_TRUE(load(chunk));
+    table.release(entry(chunk), 10, {10, false});
+  }
+  EXPECT_EQ(table.arena().extent(), unit);
+}
+
+TEST_F(ChunkTableTest, AChunkStaysUntilItsDemandIsMet) {
+  table.release(entry(0), 3, {10, false});  // a neighbor's margin, before the chunk is loaded
+  load(0);
+  table.release(entry(0), 6, {10, false});
+  load(1);
+  EXPECT_TRUE(has(0));
+  table.release(entry(0), 1, {10, false});
+  load(2);
+  EXPECT_FALSE(has(0));
+}
+
+TEST_F(ChunkTableTest, AWrongGuessAtTheDemandIsMadeOnlyOnce) {
+  for (int pass = 0; pass < 2; ++pass) {
+    load(0);
+    table.release(entry(0), 10, {10, true});
+    load(1 + pass);
+    EXPECT_EQ(has(0), pass == 1);
+  }
+}
+
+TEST_F(ChunkTableTest, AtTheBudgetTheLeastRecentlyUsedGoesUnlessItIsPinned) {
+  for (int chunk = 0; chunk < 8; ++chunk) load(chunk);
+  table.pin(entry(0));
+  table.want(entry(1), 0);
+  EXPECT_TRUE(load(8));
+  EXPECT_TRUE(has(0) && has(1) && !has(2));
+  for (const int chunk : {1, 3, 4, 5, 6, 7, 8}) table.pin(entry(chunk));
+  EXPECT_FALSE(load(9));
+}
+
+TEST_F(ChunkTableTest, ReadingAheadTakesHalfAndEvictsNothingThatIsWanted) {
+  for (int chunk = 0; chunk < 8; ++chunk) EXPECT_EQ(load(chunk, Priority::read_ahead), chunk < 4);
+  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_TRUE(has(chunk));
+}
+
+TEST_F(ChunkTableTest, ChunksOfWindowsLongPastNeedNoRelease) {
+  for (int window = 0; window < 50; ++window) {
+    table.reach_window(/*worker=*/1, /*epoch=*/1, window);
+    load(window, Priority::now, window);
+    if (window > 0) {
+      EXPECT_TRUE(has(window - 1));
+    }
+  }
+  EXPECT_EQ(table.arena().extent(), 2 * unit);
+}
+
+TEST_F(ChunkTableTest, ButTheyWaitForTheSlowestWorkerOfTheEpoch) {
+  table.reach_window(/*worker=*/1, /*epoch=*/1, 0);
+  load(0);
+  table.reach_window(2, 1, 5);
+  load(5, Priority::now, 5);
+  EXPECT_TRUE(has(0));
+  table.reach_window(2, 2, 6);
+  table.trim();
+  EXPECT_TRUE(!has(0) && has(5));
+}
+
+TEST_F(ChunkTableTest, TheIndexIsBounded) {
+  load(-1);
+  for (std::size_t chunk = 0; chunk < 2 * ChunkTable::max_entries; ++chunk) entry(chunk);
+  EXPECT_TRUE(has(-1));
+  EXPECT_EQ(table.find({7, 0}), nullptr);
+  for (std::size_t chunk = 0; chunk < ChunkTable::max_entries; ++chunk) table.pin(entry(chunk));
+  EXPECT_EQ(table.find_or_add({8, 0}), nullptr);
+}
+
+}  // namespace
+}  // namespace bw::io
