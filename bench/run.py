@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the benchmarks that are named, or all, and prints a table. Meant for 32 idle cores.
 
-BENCH_REPEATS (3), BENCH_SCRATCH (build/bench, 5 GB) and BLOCKWORK (the command) may be set.
+BENCH_REPEATS (3), BENCH_SCRATCH (build/bench, 20 GB) and BLOCKWORK (the command) may be set.
 BENCH_BASELINE names the command of an earlier commit, for `baseline` to compare with.
 """
 import os
@@ -11,6 +11,7 @@ import sys
 import baseline
 import drill
 import eddies
+import reading
 from harness import ROOT, SCRATCH
 
 
@@ -22,7 +23,8 @@ BENCHMARKS = {
     "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
-    "baseline": baseline.compare}
+    "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
+    "late-death": reading.late_death, "baseline": baseline.compare}
 
 if __name__ == "__main__":
     names = sys.argv[1:] or BENCHMARKS

@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""Stores the output of `blockwork synth` the way users store theirs. Land becomes a fill value.
+
+    store_as.py SOURCE.nc OUT.nc slice|default|T,Z,Y,X zlib|zstd|none
+"""
+import itertools
+import os
+import sys
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import h5py
+import netCDF4
+import numpy as np
+import zstandard
+
+FILL = np.float32(1e20)
+
+
+def define(source, out, chunks, codec):
+    with netCDF4.Dataset(source) as given, netCDF4.Dataset(out, "w") as made:
+        axes, shape = given["u"].dimensions, given["u"].shape
+        for name, length in zip(axes, shape):
+            made.createDimension(name, None if name == "time" else length)
+            axis = made.createVariable(name, "f8", (name,))
+            axis.setncatts(given[name].__dict__)
+            axis[:] = given[name][:]
+        named = {"slice": (1, 1, *shape[2:]), "default": None}
+        sizes = named[chunks] if chunks in named else tuple(map(int, chunks.split(",")))
+        for name in "uv":
+            made.createVariable(name, "f4", axes, fill_value=FILL, compression=None if codec == "none" else codec,
+                                complevel=1, shuffle=codec == "zlib", chunksizes=sizes)
+
+
+def pack(field, origin, chunk, codec):
+    cells = field[tuple(slice(first, first + length) for first, length in zip(origin, chunk))]
+    part = np.full(chunk, FILL)
+    np.copyto(part[tuple(map(slice, cells.shape))], cells, where=~np.isnan(cells))
+    if codec == "zlib":
+        return zlib.compress(np.ascontiguousarray(part.view("u1").reshape(-1, 4).T), 1)
+    return zstandard.compress(part.tobytes(), 1) if codec == "zstd" else part.tobytes()
+
+
+def store_as(source, out, chunks, codec):
+    """The NetCDF library would compress on one thread, so the chunks are written past it."""
+    define(source, out, chunks, codec)
+    with h5py.File(source) as given, h5py.File(out, "r+") as made, ThreadPoolExecutor(os.cpu_count()) as pool:
+        for name in "uv":
+            field = np.memmap(source, "f4", "r", given[name].id.get_offset(), given[name].shape)
+            stored = made[name]
+            stored.resize(field.shape)
+            chunk = stored.chunks
+            origins = list(itertools.product(*(range(0, n, step) for n, step in zip(field.shape, chunk))))
+            for origin, data in zip(origins, pool.map(lambda at: pack(field, at, chunk, codec), origins)):
+                stored.id.write_direct_chunk(origin, data)
+
+
+if __name__ == "__main__":
+    store_as(*sys.argv[1:])
