@@ -152,7 +152,8 @@ def test_a_separate_reader_fails_while_others_wait_for_its_chunks(jobs, cluster,
         victim.lose_power()
     else:
         cluster.network.cut([victim.host], cluster.hosts_besides(victim), one_way=fault != "cut")
-    cluster.finish(without=[victim])
+    # Both sides of a cut reach the ledger, so either may be the one that finishes the job.
+    cluster.finish(without=[] if fault.endswith("cut") else [victim])
 
 
 def test_a_recovery_reads_the_lost_chunks_once_and_no_others(jobs):
