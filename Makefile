@@ -25,7 +25,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 	test-python venv lint format soak bench install bundle clean
 
 blockwork:
-	$(call need,build etcd)
+	$(call need,build etcd map)
 	@test -f build/build.ninja || $(call configure,build)
 	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared blockwork_grids_shared blockwork_io_shared
 

@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf libpng)
+pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf)
 find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 
@@ -9,6 +9,11 @@ target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(blockwork_census PUBLIC Blockwork::io PkgConfig::census_formats
                       Blockwork::grids
                       PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
+# The script that draws the map becomes one string in the program.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS output/map.py)
+file(READ output/map.py script)
+file(CONFIGURE OUTPUT map.py.inc CONTENT "R\"script(@script@)script\"" @ONLY)
+target_include_directories(blockwork_census PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 # The census is defined to the bit, so no fused multiply-add. The other two change no value, and
 # let loops that choose between numbers be vectorized.
 target_compile_options(blockwork_census PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)

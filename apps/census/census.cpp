@@ -10,8 +10,9 @@
 #include <filesystem>
 
 #include "arguments/arguments.hpp"
-#include "census/input/file_source.hpp"
+#include "census/input/input.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/output/map.hpp"
 #include "census/output/writers.hpp"
 #include "census/plan.hpp"
 
@@ -56,9 +57,35 @@ void add_seed(CLI::App& app, std::uint64_t& seed) {
       ->transform(whole_number(0, UINT64_MAX));
 }
 
+// Those of grids.md.
+void add_input_options(CLI::App& app, InputOptions& input) {
+  app.add_option("--u", input.u,
+                 "the velocity along the last axis; by default u, uo, UVEL or such");
+  app.add_option("--v", input.v, "the velocity along the axis before it");
+  app.add_option("--ssh", input.ssh,
+                 "a sea-surface height, whose geostrophic flow replaces u and v");
+  CLI::Option* x = app.add_option("--x", input.x, "the cells' longitudes or x; found if left out");
+  CLI::Option* y = app.add_option("--y", input.y, "the cells' latitudes or y");
+  x->needs(y);
+  y->needs(x);
+  const auto add_choice = [&]<class T>(const char* name, std::optional<T>& value,
+                                       const std::map<std::string, T>& choices, const char* help) {
+    const auto choose = [&value, choices](const std::string& word) { value = choices.at(word); };
+    app.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
+  };
+  using enum bw::Stagger;
+  add_choice("--stagger", input.stagger, {{"none", none}, {"after", after}, {"before", before}},
+             "u and v lie at their cell, or on the faces after or before it; found if left out");
+  add_choice("--components", input.components,
+             {{"grid", Orientation::grid}, {"east", Orientation::east}},
+             "u and v point along the grid, or east and north; found if left out");
+  app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
+  app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
+}
+
 struct Request {
   std::vector<std::string> files;
-  Components<std::string> names{"u", "v"};
+  InputOptions input;
   std::optional<std::string> synthetic;
   std::uint64_t seed = 1;
   std::optional<std::string> blocks;
@@ -69,9 +96,10 @@ struct Request {
 
   void describe(CLI::App& app) {
     app.footer(bw::RunOptions::help());
-    app.add_option("FILE", files, "NetCDF files or Zarr stores, joined along time in this order");
+    app.add_option("FILE", files,
+                   "NetCDF files or Zarr stores, in order of time; and any grid file");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
-    app.add_option("--map", map, "a PNG of the last eddies and all tracks; blue is cyclonic");
+    app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
     app.add_option("--window", layout.window_snapshots, "snapshots at a time; chosen if left out")
@@ -81,10 +109,8 @@ struct Request {
     app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma")
         ->transform(
             real_number("a negative number, such as -2e-11", [](double w) { return w < 0; }));
-    app.add_flag("--zero-is-land", criteria.zero_is_land, "a cell where u and v are zero is land");
+    add_input_options(app, input);
     app.option_defaults()->always_capture_default();
-    app.add_option("--u", names[0], "the variable with the velocity along x");
-    app.add_option("--v", names[1], "the variable with the velocity along y");
     app.add_option("--smooth", criteria.smooth, "passes of smoothing")
         ->transform(whole_number(0, most_smoothing));
     app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations")
@@ -98,6 +124,8 @@ struct Request {
   void check() const {
     require(files.empty() == synthetic.has_value(),
             "give either input files or --synthetic T,Z,Y,X");
+    require(!synthetic || !input.describes_grid(),
+            "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
     require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
             fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
     bw::check_writable(catalog);
@@ -113,6 +141,11 @@ struct Request {
               fmt::format("the map would replace the input {}; choose another path", file));
     }
   }
+
+  Input open() const {
+    if (!synthetic) return open_input(files, input);
+    return {make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
+  }
 };
 
 }  // namespace
@@ -125,10 +158,12 @@ int main(bw::RunOptions options) {
   arguments::parse(app, options.arguments);
   request.check();
   if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
-  const std::unique_ptr<Source> source =
-      request.synthetic
-          ? make_synthetic(parse_shape(*request.synthetic, "--synthetic"), request.seed)
-          : open_files(bw::Dataset(request.files), request.names);
+  const std::optional<Python> python =
+      request.map ? std::optional(Python::with_matplotlib()) : std::nullopt;
+  const Input input = request.open();
+  const std::unique_ptr<Source>& source = input.source;
+  request.criteria.zero_is_land = input.zero_is_land;
+  options.announcement = input.summary;
   const Survey survey{
       *source, request.criteria,
       choose_layout(*source, request.criteria, request.layout, options.resources())};
@@ -137,9 +172,9 @@ int main(bw::RunOptions options) {
     const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
     bw::write_by_rename(request.catalog,
                         [&](const std::string& path) { write(catalog, source->axes(), path); });
-    if (request.map) {
+    if (request.map && python) {
       bw::write_by_rename(*request.map, [&](const std::string& path) {
-        write_map(catalog, *source, request.criteria.zero_is_land, path);
+        write_map(*python, request.catalog, *source, request.criteria.zero_is_land, path);
       });
     }
     result.notes["eddies"] = catalog.size();

@@ -46,6 +46,9 @@ struct Axes {
   bool periodic() const;  // in x
 };
 
+// The `source` attribute of the files that `blockwork synth` writes.
+inline constexpr const char* synth_source = "blockwork synth";
+
 inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
 
 // What the coordinates imply for each column, row and level, in the words of census.md.

@@ -63,8 +63,9 @@ void Variable::read_unpacked(const detail::Cells& values, const Box& box) const 
   throw std::invalid_argument("values are unpacked to float or double");
 }
 
-Array<float> Variable::sample(const Box& box) const {
-  Array<float> values(box);
+template <std::floating_point T>
+Array<T> Variable::sample(const Box& box) const {
+  Array<T> values(box);
   for (const io::ChunkPart& part : layout_->chunks_in(box)) {
     const auto& [array, chunk] = part.chunk;
     Piece piece{part.box, nullptr, part.strides, &array->encoding()};
@@ -74,10 +75,13 @@ Array<float> Variable::sample(const Box& box) const {
     }
     const Bytes stored = array->load_range(chunk, part.offset, bytes);
     piece.first = stored.data();
-    convert_rows(piece, values.cells(), unpack<float>);
+    convert_rows(piece, values.cells(), unpack<T>);
   }
   return values;
 }
+
+template Array<float> Variable::sample(const Box&) const;
+template Array<double> Variable::sample(const Box&) const;
 
 void Variable::read_stored(const detail::Cells& values, const Box& box, DataType type) const {
   const std::int64_t cell_bytes = io::bytes_of(type);

@@ -303,7 +303,7 @@ def test_netcdf_catalog_holds_what_the_csv_does(jobs, land):
         polarity = file["polarity"]
         words = dict(zip(polarity.flag_values, polarity.flag_meanings.split()))
         assert [words[flag] for flag in polarity[:]] == [row["polarity"] for row in rows]
-        for name in set(rows[0] if rows else []) - {"polarity"}:
+        for name in set(rows[0] if rows else []) - {"polarity", "date"}:
             np.testing.assert_allclose(file[name][:], [float(row[name]) for row in rows], rtol=1e-8)
 
 
@@ -311,4 +311,4 @@ def test_a_catalog_of_many_rows(jobs):
     path = swirls((3, 1, 300, 400), size=0.2).write(jobs.folder / "ocean.nc")
     options = "--smooth 0 --min-cells 1"
     assert len(check(census(jobs, path, options), path, options)) > 30000
-    assert len(read_rows(jobs.folder / "catalog.csv")[0]) == 15
+    assert len(read_rows(jobs.folder / "catalog.csv")[0]) == 16

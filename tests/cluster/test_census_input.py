@@ -137,10 +137,6 @@ def add_latitudes(file):
     return latitudes
 
 
-def make_tripolar(file):
-    add_latitudes(file)[-1] += np.linspace(0, 20, len(file["x"]))
-
-
 def put_depth_first(file):
     for name in "uv":
         file.renameVariable(name, f"old_{name}")
@@ -157,10 +153,8 @@ def test_latitudes_that_agree_with_the_axis_are_no_reason_to_refuse(jobs):
 @pytest.mark.parametrize("spoil, says", [
     (stagger, "staggered"),
     (bend, "curvilinear"),
-    (make_tripolar, "curvilinear"),
     (put_depth_first, "time comes second"),
     (transpose, "swap them"),
-    (lambda file: file.renameVariable("depth", "level"), "'depth' has no 1-D coordinate"),
     (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
     (lambda file: file["y"].delncattr("units"), "units"),
     (lambda file: file["y"].setncattr("units", "km"), "both in degrees"),

@@ -14,7 +14,7 @@
 #include "census/analysis/runs.hpp"
 #include "census/analysis/stages.hpp"
 #include "census/analysis/stencils.hpp"
-#include "census/input/file_source.hpp"
+#include "census/input/input.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
 #include "census/layout.hpp"
@@ -204,8 +204,8 @@ TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
 TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
   const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
   write_field(*make_synthetic({1, 1, 8, 8}, 1), SynthGrid::rectilinear, 0, 1, path);
-  const std::unique_ptr<Source> source = open_files(bw::Dataset({path}), {"u", "v"});
-  const std::function<void()> check = source->rereadable().check_reads.at(0);
+  const std::unique_ptr<Source> source = open_input({path}, {}).source;
+  const std::function<void()> check = source->rereadable().check_reads.back();
   source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0)->read(0, {0, 0, 8, 8});
   std::ofstream(path, std::ios::app).put(0);
   EXPECT_THROW(check(), bw::BadInput);

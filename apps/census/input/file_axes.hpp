@@ -1,33 +1,22 @@
 #pragma once
 
-#include <blockwork/io/dataset.hpp>
+// The 1-D coordinates of the input. Each call throws bw::BadInput for what census.md refuses.
 
-#include "census/input/source.hpp"
+#include "census/geometry.hpp"
+#include "census/input/file_variable.hpp"
 
 namespace census {
 
-// The grid on which one file holds u and v.
-struct FileAxes {
-  Axes axes;
-  std::vector<Axis> stored;  // the axis that each of their dimensions stands for
-};
+// Sets `x`, `y` and `spherical`.
+void set_rectilinear_axes(const CoordinatePair& pair, Axes& axes);
 
-// Throws bw::BadInput for a grid that census.md refuses.
-FileAxes read_axes(const bw::DataFile& file, const bw::VariableInfo& u, const bw::VariableInfo& v);
+// The field's levels: 0, 1, 2... if they have no coordinate.
+Coordinate read_depth(const FileVariable& field);
 
-// The 1-D coordinate variable of a dimension. The second refuses missing values; the third also
-// units other than degrees or lengths, and values that neither rise nor fall. They throw
-// bw::BadInput.
-Coordinate read_coordinate(const bw::DataFile& file, const std::string& name);
-Coordinate read_spatial(const bw::DataFile& file, const std::string& name);
-Coordinate read_horizontal(const bw::DataFile& file, const std::string& name);
+// Sets `time`, `calendar` and `dates` from the files of one field, once `snapshots` is set.
+void set_times(std::span<const FileVariable> parts, Axes& axes);
 
-// Throws bw::BadInput if the file's 1-D axes only stand for a curvilinear grid. It may inflate a
-// whole 2-D variable, which is too slow to do for each of many files.
-void refuse_if_curvilinear(const bw::DataFile& file, const bw::VariableInfo& u, const Axes& axes);
-
-// Adds the snapshots of a later file. Throws bw::BadInput if it has another grid.
-void join_axes(Axes& joined, const Axes& later, const std::string& first_path,
-               const std::string& later_path);
+// Checks that a later file of a field has the same x, y and depth as the first.
+void check_same_axes(const FileVariable& first, const FileVariable& later);
 
 }  // namespace census

@@ -1,21 +1,19 @@
 #include "census/input/file_source.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <blockwork/errors.hpp>
 
-#include "census/input/file_axes.hpp"
+#include "census/input/model_readers.hpp"
+#include "census/input/model_rows.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 namespace {
 
 // Gives the cells where they lie in the dataset's chunks, which it pins for one level at a time.
-class FileReader : public Reader {
+class PlainReader : public Reader {
  public:
-  FileReader(const Components<bw::Variable>& variables, const bw::Box& box, std::int64_t snapshot)
-      : variables_(variables), slice_(box) {
+  PlainReader(const std::vector<ModelField>& fields, const bw::Box& box, std::int64_t snapshot)
+      : fields_(fields), slice_(box) {
     slice_.lower[time_axis] = snapshot;
     slice_.upper[time_axis] = snapshot + 1;
   }
@@ -24,7 +22,7 @@ class FileReader : public Reader {
     if (level != level_) {
       slice_.lower[depth_axis] = level;
       slice_.upper[depth_axis] = level + 1;
-      pieces_ = {variables_[0].view(slice_), variables_[1].view(slice_)};
+      pieces_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
       level_ = level;
     }
     return {read_component(0, rect), read_component(1, rect)};
@@ -54,7 +52,7 @@ class FileReader : public Reader {
     return {joined.data(), row_bytes};
   }
 
-  const Components<bw::Variable>& variables_;
+  const std::vector<ModelField>& fields_;
   bw::Box slice_;
   std::int64_t level_ = -1;
   Components<std::vector<bw::Piece>> pieces_;
@@ -63,120 +61,109 @@ class FileReader : public Reader {
 
 class FileSource : public Source {
  public:
-  // `encodings` has those of each file, by its first snapshot.
-  FileSource(Axes axes, Components<bw::Variable> variables,
-             std::map<std::int64_t, Components<Encoding>> encodings)
-      : axes_(std::move(axes)),
-        variables_(std::move(variables)),
-        encodings_(std::move(encodings)) {}
+  explicit FileSource(ModelGrid model) : model_(std::move(model)) {
+    if (model_.has_heights()) geometry_.emplace(model_.axes);
+    if (!model_.is_plain) return;
+    const bw::Encoding* latest = nullptr;  // each file has its own
+    for (std::int64_t t = 0; t < model_.axes.snapshots; ++t) {
+      const bw::Encoding& of_u = u().encoding_at({t, 0, 0, 0});
+      if (std::exchange(latest, &of_u) != &of_u)
+        encodings_[t] = {of_u, v().encoding_at({t, 0, 0, 0})};
+    }
+  }
 
-  const Axes& axes() const override { return axes_; }
+  const Axes& axes() const override { return model_.axes; }
   bw::Coords grain() const override {
-    return variables_[0].is_compressed() ? variables_[0].chunk_shape() : Source::grain();
+    return u().is_compressed() ? u().chunk_shape() : Source::grain();
   }
   std::vector<std::int64_t> chunk_starts() const override {
-    return variables_[0].chunk_boundaries(time_axis);
+    return u().chunk_boundaries(time_axis);
   }
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
     return std::prev(encodings_.upper_bound(snapshot))->second;
   }
-  bw::Rereadable rereadable() const override {
-    return variables_[0].rereadable() + variables_[1].rereadable();
-  }
+  bw::Rereadable rereadable() const override { return model_.rereadable; }
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
-    return std::make_unique<FileReader>(variables_, box, snapshot);
+    if (model_.is_plain) return std::make_unique<PlainReader>(model_.fields, box, snapshot);
+    return geometry_ ? make_geostrophic_reader(model_, *geometry_, snapshot)
+                     : make_velocity_reader(model_, snapshot);
   }
+
   void prefetch(const bw::Box& box) override {
-    for (const bw::Variable& variable : variables_) variable.prefetch(box);
+    for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+      const bw::Variable& values = model_.fields[c].values;
+      for (const bw::Box& part :
+           ModelRows(model_, values).stored_boxes(model_.cells_read(c, box))) {
+        values.prefetch(part);
+      }
+    }
   }
+
+  // A face beyond the last cell goes with that cell.
   void release(const bw::Box& box) override {
-    for (const bw::Variable& variable : variables_) variable.release(box);
+    for (const ModelField& field : model_.fields) {
+      bw::Box own = box;
+      for (const Axis axis : {y_axis, x_axis}) {
+        if (box.upper[axis] == model_.axes.shape()[axis]) ++own.upper[axis];
+      }
+      own = own.intersect(field.values.box());
+      if (box.cells() > 0 && own.cells() > 0) field.values.release(own);
+    }
   }
 
   std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land) override {
-    const std::int64_t columns = axes_.shape()[x_axis];
-    const bw::Box snapshot{{0, 0, 0, 0}, {1, axes_.shape()[depth_axis], 1, columns}};
-    const bool by_size = variables_[0].slice(snapshot).is_compressed();
-    if (!by_size && variables_[1].slice(snapshot).is_compressed()) return {};
+    const bw::Coords cells = model_.axes.shape();
+    const bw::Box snapshot{{0, 0, 0, 0}, {1, cells[depth_axis], 1, 1}};
+    const bool by_size = u().slice(snapshot).is_compressed();
+    if (!by_size && v().slice(snapshot).is_compressed()) return {};
+    // Some models have a row or a column of faces fewer than of cells.
+    const std::int64_t rows = std::min(cells[y_axis], v().shape()[y_axis]);
+    const std::int64_t columns = std::min(cells[x_axis], u().shape()[x_axis]);
+    const bool has_zeros =
+        zero_is_land || model_.zero_is_land || model_.stagger != bw::Stagger::none;
     std::vector<float> sea;
     for (const auto [level, row] : lines) {
-      const bw::Box line{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
-      by_size ? add_stored_sizes(line, sea) : add_sea(line, zero_is_land, sea);
+      const std::int64_t j = std::min(row, rows - 1);
+      const bw::Box line{{0, level, j, 0}, {1, level + 1, j + 1, columns}};
+      by_size ? add_stored_sizes(line, sea) : add_sea(line, has_zeros, sea);
+      sea.insert(sea.end(), cells[x_axis] - columns, 0);
     }
     return sea;
   }
 
  private:
+  const bw::Variable& u() const { return model_.fields.front().values; }
+  const bw::Variable& v() const { return model_.fields.back().values; }
+
   // Land takes next to no room once it is compressed, and a chunk's size is known without reading
   // it.
   void add_stored_sizes(const bw::Box& line, std::vector<float>& sea) const {
-    const std::int64_t step = variables_[0].chunk_shape()[x_axis];
+    const std::int64_t step = u().chunk_shape()[x_axis];
     for (bw::Coords cell = line.lower; cell[x_axis] < line.upper[x_axis]; cell[x_axis] += step) {
       sea.insert(sea.end(), std::min(step, line.upper[x_axis] - cell[x_axis]),
-                 static_cast<float>(variables_[0].stored_bytes_per_cell(cell)));
+                 static_cast<float>(u().stored_bytes_per_cell(cell)));
     }
   }
 
   void add_sea(const bw::Box& line, bool zero_is_land, std::vector<float>& sea) const {
-    const bw::Array<float> u = variables_[0].sample(line);
-    const bw::Array<float> v = variables_[1].sample(line);
-    for (std::size_t i = 0; i < u.values().size(); ++i) {
-      sea.push_back(is_sea(u.values()[i], v.values()[i], zero_is_land) ? 1 : 0);
+    const bw::Array<float> east = u().sample(line);
+    const bw::Array<float> north = v().sample(line);
+    for (std::size_t i = 0; i < east.values().size(); ++i) {
+      sea.push_back(is_sea(east.values()[i], north.values()[i], zero_is_land) ? 1 : 0);
     }
   }
 
-  Axes axes_;
-  Components<bw::Variable> variables_;
-  std::map<std::int64_t, Components<Encoding>> encodings_;
+  ModelGrid model_;
+  std::optional<Geometry> geometry_;  // for the slope of a height
+  // By the first snapshot that has them. All but a plain grid's readers give plain floats.
+  std::map<std::int64_t, Components<Encoding>> encodings_{{0, {}}};
 };
-
-const bw::VariableInfo& find_velocity(const bw::DataFile& file, const std::string& name) {
-  if (const bw::VariableInfo* variable = file.find(name)) return *variable;
-  std::vector<std::string> names;
-  for (const bw::VariableInfo& variable : file.variables()) names.push_back(variable.name);
-  throw bw::BadInput(fmt::format("{}: has no variable '{}'; choose --u and --v from: {}",
-                                 file.path(), name, fmt::join(names, ", ")));
-}
-
-bw::Variable with_all_axes(const bw::Variable& variable, const std::vector<Axis>& stored) {
-  std::vector<int> axes(bw::max_axes, bw::Variable::new_axis);
-  for (int i = 0; i < std::ssize(stored); ++i) axes[stored[i]] = i;
-  return variable.with_axes(axes);
-}
 
 }  // namespace
 
-std::unique_ptr<Source> open_files(const bw::Dataset& dataset,
-                                   const Components<std::string>& names) {
-  const std::string& first_path = dataset.files()[0].path();
-  std::optional<Axes> axes;
-  Components<std::vector<bw::Variable>> parts;
-  std::map<std::int64_t, Components<Encoding>> encodings;
-  for (const bw::DataFile& file : dataset.files()) {
-    const bw::VariableInfo& u = find_velocity(file, names[0]);
-    const FileAxes grid = read_axes(file, u, find_velocity(file, names[1]));
-    if (!axes) refuse_if_curvilinear(file, u, grid.axes);
-    for (const int c : {0, 1}) {
-      parts[c].push_back(with_all_axes(file.variable(names[c]), grid.stored));
-      if (grid.axes.snapshots == 0) continue;
-      encodings[axes ? axes->snapshots : 0][c] = parts[c].back().encoding_at({0, 0, 0, 0});
-    }
-    if (axes) {
-      join_axes(*axes, grid.axes, first_path, file.path());
-    } else {
-      axes = grid.axes;
-    }
-  }
-  if (axes->snapshots == 0) {
-    throw bw::BadInput(
-        fmt::format("{}: holds no snapshots, as its time axis is empty", first_path));
-  }
-  return std::make_unique<FileSource>(
-      std::move(*axes),
-      Components<bw::Variable>{bw::Variable::join(parts[0], time_axis),
-                               bw::Variable::join(parts[1], time_axis)},
-      std::move(encodings));
+std::unique_ptr<Source> make_file_source(ModelGrid model) {
+  return std::make_unique<FileSource>(std::move(model));
 }
 
 }  // namespace census

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <blockwork/io/dataset.hpp>
-#include <memory>
-
+#include "census/input/model_grid.hpp"
 #include "census/input/source.hpp"
 
 namespace census {
 
-// The variables `names` of the dataset's files, joined along time. Checks every file's grid, and
-// throws bw::BadInput for the first that is at fault.
-std::unique_ptr<Source> open_files(const bw::Dataset& dataset,
-                                   const Components<std::string>& names);
+// A plain grid gives its cells as they are stored. Any other gives east and north velocities as
+// floats, and has applied --zero-is-land itself.
+std::unique_ptr<Source> make_file_source(ModelGrid model);
 
 }  // namespace census

@@ -26,6 +26,9 @@ struct Rect {
     return {box.lower[y_axis], box.lower[x_axis], box.upper[y_axis] - box.lower[y_axis],
             box.upper[x_axis] - box.lower[x_axis]};
   }
+  bw::Box box() const {
+    return {{first_row, first_column}, {first_row + rows, first_column + columns}};
+  }
   std::int64_t cells() const { return rows * columns; }
   Rect intersect(const Rect& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }

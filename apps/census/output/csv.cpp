@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::string_view header =
     "id,track,snapshot,rotation,polarity,cells,x,y,depth,top,bottom,area,radius,min_w,"
-    "mean_vorticity\n";
-constexpr std::size_t most_row_chars = 15 * most_decimal_chars;
+    "mean_vorticity";
+constexpr std::size_t most_row_chars = 16 * most_decimal_chars;
 
 // Text that many rows share, padded so that it is copied without a branch.
 class Word {
@@ -56,6 +56,7 @@ class Printer {
  public:
   explicit Printer(const Axes& axes)
       : levels_(axes.depth.values.begin(), axes.depth.values.end()),
+        dates_(axes.dates.begin(), axes.dates.end()),
         polarities_{Word(axes.spherical ? "anticyclonic" : ""),
                     Word(axes.spherical ? "cyclonic" : "")} {}
 
@@ -92,11 +93,13 @@ class Printer {
     field(reals.radius.print(index, out));
     field(reals.min_w.print(index, out));
     field(reals.mean_vorticity.print(index, out));
+    if (!dates_.empty()) field(dates_[row.snapshot].print(out));
     out[-1] = '\n';
     return out;
   }
 
   std::vector<Word> levels_;
+  std::vector<Word> dates_;
   std::array<Word, 2> polarities_;
   std::array<Word, 2> rotations_{Word("-1"), Word("1")};
 };
@@ -142,6 +145,7 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
     check(file && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size());
   };
   write(header);
+  write(axes.dates.empty() ? "\n" : ",date\n");
   const Printer printer(axes);
   std::vector<Printout> spare;
   InOrder<Printout> printed([&](Printout printout) {

@@ -77,7 +77,7 @@ Velocities read_faces(Source& source, const bw::Box& box) {
 // Writes all but the values of u and v, and returns their variables.
 Components<int> define_field(NetcdfFile& file, const Axes& axes, SynthGrid grid, std::int64_t first,
                              std::int64_t end) {
-  file.describe(NC_GLOBAL, {{"Conventions", "CF-1.9"}, {"source", "blockwork synth"}});
+  file.describe(NC_GLOBAL, {{"Conventions", "CF-1.9"}, {"source", synth_source}});
   std::vector<int> dimensions;
   const auto add_axis = [&](const char* name, std::span<const double> values,
                             const Attributes& about) {

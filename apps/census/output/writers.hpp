@@ -12,9 +12,6 @@ void write_csv(const Catalog& catalog, const Axes& axes, const std::string& path
 // As CF point data, with a variable for each column.
 void write_netcdf(const Catalog& catalog, const Axes& axes, const std::string& path);
 
-// As a PNG.
-void write_map(const Catalog& catalog, Source& source, bool zero_is_land, const std::string& path);
-
 enum class SynthGrid : std::uint8_t {
   rectilinear,
   curvilinear,  // a C-grid around a displaced pole, named and staggered as MOM6 has it

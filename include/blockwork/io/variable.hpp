@@ -127,7 +127,8 @@ class Variable {
 
   // The same values as read(), for a small box that is read once, such as a row. Of a variable that
   // is not compressed it reads little more than these cells, and it leaves nothing in any cache.
-  Array<float> sample(const Box& box) const;
+  template <std::floating_point T = float>
+  Array<T> sample(const Box& box) const;
 
   // The stored cells of a box, as pieces that cover it once.
   std::vector<Piece> view(const Box& box) const;

@@ -1,0 +1,65 @@
+#pragma once
+
+// What the header of a file says about the place of a variable, in the terms of grids.md.
+
+#include <blockwork/grids/curvilinear.hpp>
+#include <blockwork/io/dataset.hpp>
+#include <optional>
+
+namespace census {
+
+// A variable and the file that has it. Both belong to a bw::Dataset, which outlives this.
+struct FileVariable {
+  const bw::DataFile* file;
+  const bw::VariableInfo* info;
+
+  const std::string& name() const { return info->name; }
+  int rank() const { return static_cast<int>(info->shape.size()); }
+  std::int64_t rows() const { return info->shape.end()[-2]; }
+  std::int64_t columns() const { return info->shape.back(); }
+  bw::Variable values() const { return file->variable(name()); }
+
+  std::string written_units() const;
+  std::string units() const;  // in lower case
+  bool in_degrees() const { return units().starts_with("degree"); }
+  bool in_degrees_toward(char direction) const;  // 'e' or 'n', in any of CF's spellings
+  std::optional<double> metres() const;          // in one unit, if that is a length
+
+  // The 1-D coordinate of one of its axes. A negative axis counts from the end.
+  std::optional<FileVariable> coordinate(int axis) const;
+  // Whether its first axis is time.
+  bool has_time() const;
+  bool has_depth() const { return rank() == (has_time() ? 4 : 3); }
+
+  // As in 'uo'(time: 12, y: 300, x: 400).
+  std::string describe() const;
+  // Throws bw::BadInput, naming the file.
+  [[noreturn]] void refuse(const std::string& why) const;
+};
+
+// In the order of the files.
+std::vector<FileVariable> variables_named(const bw::Dataset& dataset, const std::string& name);
+// The same, but throws bw::BadInput if there is none, with `option` as the remedy.
+std::vector<FileVariable> required_variables(const bw::Dataset& dataset, const std::string& name,
+                                             const std::string& option);
+
+// Two variables that hold coordinates, both 1-D or both on the last two axes of a field.
+struct CoordinatePair {
+  FileVariable x;
+  FileVariable y;
+
+  bool is_1d() const { return x.rank() == 1; }
+  bw::Coordinates2D points() const;
+  [[noreturn]] void refuse_units() const;  // for being an angle and a length
+};
+
+// The field's last two axes, if they have coordinates in degrees or lengths.
+std::optional<CoordinatePair> own_axes(const FileVariable& field);
+// The longitude and latitude that belong to the field, or else its own axes.
+std::optional<CoordinatePair> own_coordinates(const FileVariable& field,
+                                              const bw::Dataset& dataset);
+// Whether the field names a 2-D latitude that varies along a row, so that its 1-D axes in degrees
+// are only nominal.
+bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes);
+
+}  // namespace census

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "census/input/input_options.hpp"
+#include "census/input/source.hpp"
+
+namespace census {
+
+struct Input {
+  std::unique_ptr<Source> source;
+  // Whether the census has still to apply --zero-is-land. A model's zeros are its own, and must be
+  // found before its velocities are turned.
+  bool zero_is_land = false;
+  std::string summary;  // one line for the user, on what the grid was taken to be
+};
+
+// NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.
+// Throws bw::BadInput, with the reason and the remedy.
+Input open_input(const std::vector<std::string>& paths, const InputOptions& options);
+
+}  // namespace census

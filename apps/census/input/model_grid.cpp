@@ -1,0 +1,292 @@
+#include "census/input/model_grid.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <numeric>
+
+#include "census/input/file_axes.hpp"
+#include "census/input/stagger.hpp"
+
+namespace census {
+namespace {
+
+using bw::Stagger;
+
+void refuse_tiles(const FileVariable& field) {
+  for (const std::string& axis : field.info->dimensions) {
+    if (axis != "face" && axis != "tile") continue;
+    field.refuse(fmt::format("{0} has an axis of tiles; cut out one (ncwa -a {1} -d {1},0)",
+                             field.describe(), axis));
+  }
+}
+
+void check_axes(const FileVariable& field) {
+  const std::vector<std::string>& axes = field.info->dimensions;
+  if (field.rank() > 4) refuse_tiles(field);
+  if (field.rank() < 2 || field.rank() > 4) {
+    field.refuse(
+        fmt::format("{} is not on the axes ([time,] [depth,] y, x); name others with --u and --v",
+                    field.describe()));
+  }
+  if (field.rank() == 4 && !field.file->is_time(axes[0]) && field.file->is_time(axes[1])) {
+    field.refuse("time comes second among the axes; order them as (time, depth, y, x) (ncpdq -a)");
+  }
+}
+
+void check_shapes(const FileVariable& u, const FileVariable& v) {
+  check_axes(u);
+  check_axes(v);
+  if (u.rank() != v.rank()) {
+    u.refuse(fmt::format("{} and {} differ in their number of axes; name others with --u and --v",
+                         u.describe(), v.describe()));
+  }
+  const std::int64_t wider = u.columns() - v.columns();
+  if (std::abs(wider) > 1 || v.rows() - u.rows() != wider) {
+    u.refuse(fmt::format("the shapes of {} and {} fit no stagger; cut both to the same cells",
+                         u.describe(), v.describe()));
+  }
+  if (u.rows() == 0 || v.columns() == 0) u.refuse(fmt::format("{} has no cells", u.describe()));
+}
+
+Stagger choose_stagger(const bw::Dataset& dataset, const FileVariable& u, const FileVariable& v,
+                       const InputOptions& options) {
+  if (options.ssh) return Stagger::none;
+  if (!options.stagger) return find_stagger(u, v, dataset);
+  if (u.columns() != v.columns() && *options.stagger != find_stagger(u, v, dataset)) {
+    u.refuse(fmt::format("the shapes of {} and {} rule out --stagger {}; leave it out",
+                         u.describe(), v.describe(), name_of(*options.stagger)));
+  }
+  return *options.stagger;
+}
+
+bool is_plain(const bw::Dataset& dataset, std::span<const FileVariable> us,
+              std::span<const FileVariable> vs, const InputOptions& options) {
+  if (options.describes_grid() || us.size() != dataset.files().size() || vs.size() != us.size() ||
+      us[0].info->dimensions != vs[0].info->dimensions) {
+    return false;
+  }
+  for (int axis = 0; axis < us[0].rank(); ++axis) {
+    if (!us[0].coordinate(axis)) return false;
+  }
+  const std::optional<CoordinatePair> axes = own_axes(us[0]);
+  return axes && !has_nominal_axes(us[0], *axes);
+}
+
+bool in_centimetres(const FileVariable& field) {
+  return field.units().starts_with("cm") || field.units().starts_with("centim");
+}
+
+ModelField join_along_time(std::span<const FileVariable> parts) {
+  std::vector<bw::Variable> variables;
+  std::vector<float> scales;
+  for (const FileVariable& part : parts) {
+    check_axes(part);
+    if (!variables.empty()) check_same_axes(parts[0], part);
+    constexpr int absent = bw::Variable::new_axis;
+    const int rank = part.rank();
+    variables.push_back(part.values().with_axes(
+        {part.has_time() ? 0 : absent, part.has_depth() ? rank - 3 : absent, rank - 2, rank - 1}));
+    scales.insert(scales.end(), variables.back().shape()[time_axis],
+                  in_centimetres(part) ? 0.01F : 1);
+  }
+  if (scales.empty()) parts[0].refuse("holds no snapshots, as its time axis is empty");
+  return {bw::Variable::join(variables, time_axis), std::move(scales)};
+}
+
+void set_fields(std::span<const FileVariable> us, std::span<const FileVariable> vs,
+                bool are_heights, ModelGrid& model) {
+  model.fields.push_back(join_along_time(us));
+  if (!are_heights) model.fields.push_back(join_along_time(vs));
+  const bw::Coords& u = model.fields.front().values.shape();
+  const bw::Coords& v = model.fields.back().values.shape();
+  if (u[time_axis] != v[time_axis] || u[depth_axis] != v[depth_axis]) {
+    us[0].refuse(fmt::format(
+        "'{}' has {} snapshots of {} levels, but '{}' has {} snapshots of {} levels; give the same "
+        "files for both",
+        us[0].name(), u[time_axis], u[depth_axis], vs[0].name(), v[time_axis], v[depth_axis]));
+  }
+  for (const ModelField& field : model.fields) {
+    model.rereadable = std::move(model.rereadable) + field.values.rereadable();
+  }
+  model.in_centimetres = in_centimetres(us[0]);
+  model.axes.snapshots = u[time_axis];
+  model.axes.depth = read_depth(us[0]);
+  set_times(us, model.axes);
+}
+
+// Whether the axes before the last two, but for at most `allowed` of them, have length 1.
+bool has_few_leading_axes(const FileVariable& variable, int allowed) {
+  const std::vector<std::int64_t>& shape = variable.info->shape;
+  return std::count_if(shape.begin(), shape.end() - 2, [](auto n) { return n != 1; }) <= allowed;
+}
+
+void check_on_cells(const CoordinatePair& pair, std::int64_t rows, std::int64_t columns) {
+  const auto is_map = [&](const FileVariable& each) {
+    return each.rank() >= 2 && each.rows() == rows && each.columns() == columns &&
+           has_few_leading_axes(each, 0);
+  };
+  if (pair.is_1d() ? pair.y.info->shape == std::vector{rows} && pair.x.columns() == columns
+                   : is_map(pair.x) && is_map(pair.y)) {
+    return;
+  }
+  pair.x.refuse(fmt::format(
+      "{} and {} are not on the {} by {} cells of the velocities; give --x and --y, or if the axes "
+      "are stored as (x, y), swap --u and --v",
+      pair.x.describe(), pair.y.describe(), rows, columns));
+}
+
+// The cells' coordinates, and how they are staggered if they are really those of u's faces.
+struct CellCoordinates {
+  CoordinatePair pair;
+  Stagger stagger = Stagger::none;
+};
+
+CellCoordinates find_coordinates(const bw::Dataset& dataset, const FileVariable& u,
+                                 const FileVariable& v, Stagger stagger,
+                                 const InputOptions& options) {
+  std::optional<CoordinatePair> named;
+  if (options.x && options.y) {
+    named = {required_variables(dataset, *options.x, "--x")[0],
+             required_variables(dataset, *options.y, "--y")[0]};
+  } else if (const std::optional<KnownGrid> known = find_known_grid(dataset)) {
+    named = known->cells;
+  }
+  if (named) {
+    check_on_cells(*named, u.rows(), v.columns());
+    return {*named};
+  }
+  const std::optional<CoordinatePair> own = own_coordinates(u, dataset);
+  if (own && !own->is_1d()) return {*own, stagger};
+  if (const std::optional<FileVariable> x = v.coordinate(-1); own && x) return {{*x, own->y}};
+
+  const auto about = [&](int axis) {
+    const std::optional<FileVariable> found = u.coordinate(axis);
+    return fmt::format("'{}' has {}", u.info->dimensions.end()[axis],
+                       found ? fmt::format("units '{}'", found->units()) : "no 1-D coordinate");
+  };
+  u.refuse(fmt::format(
+      "found no coordinates for '{}': of its axes, {} and {}. If the grid is curvilinear, add the "
+      "model's grid file or give --x and --y; if not, set the axes' units to degrees, m or km",
+      u.name(), about(-2), about(-1)));
+}
+
+// The rest of a large grid is checked as its geometry is computed.
+void check_latitudes(const CoordinatePair& pair, const bw::Coordinates2D& points) {
+  try {
+    for (const bw::Box& rows : sample_rows(points)) points.positions(rows);
+  } catch (const bw::BadInput& error) {
+    pair.y.refuse(fmt::format("in '{}', {}", pair.y.name(), error.what()));
+  }
+}
+
+void set_curvilinear_axes(const CellCoordinates& cells, std::int64_t columns, Axes& axes) {
+  const bw::Coordinates2D points = cells.pair.points();
+  if (!points.metres) check_latitudes(cells.pair, points);
+  const bw::CurvilinearGrid& grid = axes.curvilinear.emplace(points, cells.stagger, columns);
+  if (grid.first_column() + grid.columns() > columns) {
+    cells.pair.x.refuse("u has more columns around the globe than v; give --x and --y");
+  }
+  axes.spherical = grid.spherical();
+  const auto [x_metres, y_metres] =
+      points.metres.value_or(std::array{metres_per_degree, metres_per_degree});
+  axes.x = {std::vector<double>(grid.columns()), cells.pair.x.written_units(), x_metres};
+  axes.y = {std::vector<double>(grid.rows()), cells.pair.y.written_units(), y_metres};
+  std::iota(axes.x.values.begin(), axes.x.values.end(), 0);
+  std::iota(axes.y.values.begin(), axes.y.values.end(), 0);
+}
+
+bw::Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t rows,
+                       std::int64_t columns, bool at_surface) {
+  const int rank = mask.rank();
+  if (rank >= 2 && mask.rows() == rows && mask.columns() == columns &&
+      has_few_leading_axes(mask, 1)) {
+    int level_axis = bw::Variable::new_axis;
+    for (int axis = 0; axis < rank - 2; ++axis) {
+      if (mask.info->shape[axis] != 1) level_axis = axis;
+    }
+    bw::Variable values =
+        mask.values().with_axes({bw::Variable::new_axis, level_axis, rank - 2, rank - 1});
+    const std::int64_t found = values.shape()[depth_axis];
+    if (found == 1 || found == levels || (at_surface && levels == 1)) return values;
+  }
+  mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
+                          mask.describe(), levels, rows, columns));
+}
+
+void drop_repeated_columns(ModelGrid& model) {
+  if (!model.axes.curvilinear || !model.axes.periodic()) return;
+  const bw::CurvilinearGrid& grid = *model.axes.curvilinear;
+  model.repeated_columns = model.fields.back().values.shape()[x_axis] - grid.columns();
+  const auto drop = [&](bw::Variable& variable) {
+    bw::Box kept = variable.box();
+    kept.lower[x_axis] = grid.first_column();
+    kept.upper[x_axis] = std::min(kept.upper[x_axis], grid.first_column() + grid.columns());
+    variable = variable.slice(kept);
+  };
+  for (ModelField& field : model.fields) drop(field.values);
+  if (model.mask) drop(*model.mask);
+}
+
+}  // namespace
+
+bw::Box ModelGrid::cells_read(std::size_t field, bw::Box box) const {
+  for (const Axis axis : {y_axis, x_axis}) {
+    if (has_heights()) {
+      --box.lower[axis];
+      ++box.upper[axis];
+    } else if (stagger != Stagger::none && axis == (field == 0 ? x_axis : y_axis)) {
+      box.lower[axis] += bw::first_face(stagger);
+      box.upper[axis] += bw::first_face(stagger) + 1;
+    }
+  }
+  return box;
+}
+
+ModelGrid find_model_grid(const bw::Dataset& dataset, std::span<const FileVariable> us,
+                          std::span<const FileVariable> vs, const InputOptions& options) {
+  const FileVariable& u = us[0];
+  const FileVariable& v = vs[0];
+  check_shapes(u, v);
+  ModelGrid model;
+  model.is_plain = is_plain(dataset, us, vs, options);
+  model.zero_is_land = options.zero_is_land;
+  if (!model.is_plain) {
+    refuse_tiles(u);
+    model.stagger = choose_stagger(dataset, u, v, options);
+  }
+
+  const std::optional<CoordinatePair> plain_axes = model.is_plain ? own_axes(u) : std::nullopt;
+  const CellCoordinates cells = plain_axes
+                                    ? CellCoordinates{*plain_axes}
+                                    : find_coordinates(dataset, u, v, model.stagger, options);
+  model.rereadable = cells.pair.x.values().rereadable() + cells.pair.y.values().rereadable();
+  model.coordinate_names = fmt::format("{} and {}", cells.pair.x.name(), cells.pair.y.name());
+  if (cells.pair.is_1d()) {
+    set_rectilinear_axes(cells.pair, model.axes);
+  } else {
+    set_curvilinear_axes(cells, v.columns(), model.axes);
+  }
+  if (options.ssh && !model.axes.spherical) {
+    u.refuse("--ssh needs latitudes, and the grid is a plane; give them with --x and --y");
+  }
+  const bool eastward =
+      cells.pair.is_1d() || u.info->text("standard_name").find("eastward") != std::string::npos;
+  if (!options.ssh) {
+    model.components =
+        options.components.value_or(eastward ? Orientation::east : Orientation::grid);
+  }
+
+  set_fields(us, vs, options.ssh.has_value(), model);
+  if (options.mask) {
+    model.mask = find_mask(required_variables(dataset, *options.mask, "--mask")[0],
+                           std::ssize(model.axes.depth.values), u.rows(), v.columns(),
+                           options.ssh.has_value());
+    model.rereadable = std::move(model.rereadable) + model.mask->rereadable();
+  }
+  drop_repeated_columns(model);
+  return model;
+}
+
+}  // namespace census

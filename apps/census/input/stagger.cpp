@@ -1,0 +1,115 @@
+#include "census/input/stagger.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace census {
+namespace {
+
+using bw::Stagger;
+
+constexpr std::int64_t max_sampled_points = 1 << 17;
+
+// How far `to` lies beyond `from`, in steps from `from` to `next`.
+double steps_between(const bw::Position& from, const bw::Position& to, const bw::Position& next) {
+  double along = 0;
+  double step = 0;
+  for (int k = 0; k < 3; ++k) {
+    along += (to[k] - from[k]) * (next[k] - from[k]);
+    step += (next[k] - from[k]) * (next[k] - from[k]);
+  }
+  return along / step;
+}
+
+Stagger from_median(std::vector<double> shifts) {
+  std::ranges::sort(shifts);
+  const double median = (shifts[shifts.size() / 2] + shifts[(shifts.size() - 1) / 2]) / 2;
+  return median < -0.25 ? Stagger::after : median > 0.25 ? Stagger::before : Stagger::none;
+}
+
+// Rule 2: where v's points lie among u's along a row, and u's among v's along a column.
+std::optional<Stagger> from_positions(const CoordinatePair& at_u, const CoordinatePair& at_v) {
+  const bw::Coordinates2D u_points = at_u.points();
+  const bw::Coordinates2D v_points = at_v.points();
+  std::vector<double> along_rows;
+  std::vector<double> along_columns;
+  for (const bw::Box& rows : sample_rows(u_points)) {
+    const std::vector<bw::Position> u = u_points.positions(rows);
+    const std::vector<bw::Position> v = v_points.positions(rows);
+    const std::int64_t columns = u_points.columns;
+    for (std::int64_t at = 0; at + columns < std::ssize(u); ++at) {
+      if ((at + 1) % columns == 0) continue;
+      const double along_row = steps_between(u[at], v[at], u[at + 1]);
+      const double along_column = steps_between(v[at], u[at], v[at + columns]);
+      if (!std::isfinite(along_row) || !std::isfinite(along_column)) continue;
+      along_rows.push_back(along_row);
+      along_columns.push_back(along_column);
+    }
+  }
+  if (along_rows.empty()) return std::nullopt;
+  const Stagger of_x = from_median(std::move(along_rows));
+  const Stagger of_y = from_median(std::move(along_columns));
+  if (of_x != of_y) {
+    at_u.x.refuse(fmt::format(
+        "the stagger is '{}' along x but '{}' along y, as if an axis was reversed; restore the "
+        "model's own order (ncpdq -a), or give --stagger",
+        name_of(of_x), name_of(of_y)));
+  }
+  return of_x;
+}
+
+}  // namespace
+
+std::optional<KnownGrid> find_known_grid(const bw::Dataset& dataset) {
+  struct Names {
+    const char* x;
+    const char* y;
+    Stagger stagger;
+  };
+  for (const Names& names : {Names{"lon_rho", "lat_rho", Stagger::after},  // ROMS and CROCO
+                             {"x_rho", "y_rho", Stagger::after},
+                             {"glamt", "gphit", Stagger::after},    // NEMO
+                             {"geolon", "geolat", Stagger::after},  // MOM6
+                             {"XC", "YC", Stagger::before}}) {      // MITgcm
+    const std::vector<FileVariable> x = variables_named(dataset, names.x);
+    const std::vector<FileVariable> y = variables_named(dataset, names.y);
+    if (!x.empty() && !y.empty()) return KnownGrid{{x[0], y[0]}, names.stagger};
+  }
+  return std::nullopt;
+}
+
+Stagger find_stagger(const FileVariable& u, const FileVariable& v, const bw::Dataset& dataset) {
+  if (u.columns() != v.columns())
+    return u.columns() > v.columns() ? Stagger::before : Stagger::after;
+  const std::optional<CoordinatePair> at_u = own_coordinates(u, dataset);
+  const std::optional<CoordinatePair> at_v = own_coordinates(v, dataset);
+  if (at_u && at_v) {
+    if (const std::optional<Stagger> found = from_positions(*at_u, *at_v)) return *found;
+  }
+  if (u.file == v.file && u.info->dimensions == v.info->dimensions) return Stagger::none;
+  if (const std::optional<KnownGrid> known = find_known_grid(dataset)) return known->stagger;
+  u.refuse(fmt::format(
+      "cannot tell where {} and {} lie, as on a staggered grid without coordinates; add the "
+      "model's grid file, or give --stagger none, after or before",
+      u.describe(), v.describe()));
+}
+
+std::vector<bw::Box> sample_rows(const bw::Coordinates2D& points) {
+  if (points.rows * points.columns <= max_sampled_points || points.rows < 2) {
+    return {{{0, 0}, {points.rows, points.columns}}};
+  }
+  constexpr std::int64_t pairs = 16;
+  std::vector<bw::Box> boxes;
+  for (std::int64_t i = 0; i < pairs; ++i) {
+    const std::int64_t row = (2 * i + 1) * (points.rows - 1) / (2 * pairs);
+    boxes.push_back({{row, 0}, {row + 2, points.columns}});
+  }
+  return boxes;
+}
+
+const char* name_of(Stagger stagger) {
+  return stagger == Stagger::none ? "none" : stagger == Stagger::after ? "after" : "before";
+}
+
+}  // namespace census

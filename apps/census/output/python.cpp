@@ -1,0 +1,73 @@
+#include "census/output/python.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <blockwork/errors.hpp>
+#include <csignal>
+#include <filesystem>
+
+namespace census {
+namespace {
+
+// Printed after a script. Its exit status would not do, since the launcher reaps every child.
+constexpr std::string_view success = "blockwork: done";
+
+// The last line that the script prints, to either stream. With -P, no module in the working
+// directory can stand in for one that the script imports.
+std::string last_line_of(const std::string& program, const std::string& script,
+                         const std::string& argument, int input) {
+  const std::string code = fmt::format("{}\nprint('{}')", script, success);
+  const std::array<const char*, 7> words{program.c_str(),  "-P",   "-Wignore", "-c", code.c_str(),
+                                         argument.c_str(), nullptr};
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return "cannot make a pipe";
+  const pid_t child = fork();
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (input >= 0) dup2(input, STDIN_FILENO);
+    dup2(ends[1], STDOUT_FILENO);
+    dup2(ends[1], STDERR_FILENO);
+    execvp(words[0], const_cast<char* const*>(words.data()));
+    _exit(1);
+  }
+  close(ends[1]);
+  std::string said;
+  std::array<char, 4096> buffer{};
+  for (ssize_t count = 0; (count = read(ends[0], buffer.data(), buffer.size())) != 0;) {
+    if (count > 0) said.append(buffer.data(), count);
+    if (count < 0 && errno != EINTR) break;
+  }
+  close(ends[0]);
+  if (child > 0) waitpid(child, nullptr, 0);
+  if (said.ends_with('\n')) said.pop_back();
+  return said.substr(said.rfind('\n') + 1);
+}
+
+}  // namespace
+
+Python Python::with_matplotlib() {
+  std::error_code unknown;
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  std::vector<std::string> programs{self.parent_path() / "python3", "python3", "/usr/bin/python3"};
+  if (const char* chosen = std::getenv("BLOCKWORK_PYTHON")) programs = {chosen};
+  for (const std::string& program : programs) {
+    const char* probe = "import importlib.util; assert importlib.util.find_spec('matplotlib')";
+    if (last_line_of(program, probe, "", -1) == success) return Python(program);
+  }
+  throw bw::BadInput(
+      "--map needs Python 3.11 or later with matplotlib; install python3-matplotlib, or set "
+      "BLOCKWORK_PYTHON to an interpreter that has it");
+}
+
+void Python::run(const std::string& script, const std::string& argument, std::FILE* input) const {
+  std::rewind(input);
+  const std::string said = last_line_of(program_, script, argument, fileno(input));
+  if (said != success) throw bw::JobFailed(fmt::format("{} failed: {}", program_, said));
+}
+
+}  // namespace census

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdio>
+#include <string>
+#include <vector>
+
+namespace census {
+
+// A Python interpreter that has matplotlib.
+class Python {
+ public:
+  // Takes the first that will do of: $BLOCKWORK_PYTHON alone, if that is set; the one beside this
+  // program, as in a virtual environment; the one on the PATH; and the system's.
+  // Throws bw::BadInput if none will.
+  static Python with_matplotlib();
+
+  // Runs a script on the whole of `input`, and waits for it. Throws bw::JobFailed if it fails.
+  void run(const std::string& script, const std::string& argument, std::FILE* input) const;
+
+ private:
+  explicit Python(std::string program) : program_(std::move(program)) {}
+
+  std::string program_;
+};
+
+}  // namespace census
