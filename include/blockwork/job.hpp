@@ -5,6 +5,10 @@
 
 namespace bw {
 
+// For what a main() does before it has a Job, such as opening its input: in a `catch (...)`, prints
+// the error as one line and exits, with status 2 for BadInput and otherwise 1.
+using detail::exit_on_error;
+
 // A plan over blocks that each hold a `State`: declare the steps in order, then call run().
 //
 // Callbacks run later, in worker processes forked by run(), and may run again after a failure. So

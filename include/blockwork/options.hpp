@@ -60,7 +60,9 @@ struct RunOptions {
   static RunOptions parse(int argc, const char* const* argv);
   static std::string help();
   // What these options come to, with the defaults filled in. Every machine of a job and every
-  // resume of it gets the same answer, as it must if the plan is to be the same.
+  // resume of it gets the same answer, as it must if the plan is to be the same. Real machines
+  // that differ get the figures of the first to ask, so under `blockwork node` it waits for the
+  // ledger, and throws BadInput if that cannot be used.
   Resources resources() const;
   void warn_of_misspellings() const;    // such as --machine, which the program may well ignore
   void exit_if_asked_for_help() const;  // prints it, if --help is the program's only argument

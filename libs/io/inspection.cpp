@@ -1,9 +1,13 @@
 #include "io/inspection.hpp"
 
 #include <sched.h>
+#include <zstd.h>
 
 #include <algorithm>
+#include <blockwork/sharing.hpp>
 #include <deque>
+#include <filesystem>
+#include <unordered_map>
 
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
@@ -52,36 +56,28 @@ std::optional<Bytes> read_coordinate(const std::shared_ptr<const FileIndex>& ind
   }
 }
 
-}  // namespace
-
-FileIndex inspect_file(const std::string& path) {
-  const auto index = std::make_shared<FileIndex>(inspect_header(path));
-  for (std::size_t i = 0; i < index->variables.size(); ++i) {
-    if (index->variables[i].dimensions != std::vector{index->variables[i].name}) continue;
-    if (const std::optional<Bytes> cells = read_coordinate(index, i)) {
-      Storage& storage = index->storage[i];
-      storage.chunks = InMemory{*cells};
-      storage.chunk_shape = storage.extent = storage.shape;
-      storage.codecs.clear();
+// Thousands of files mostly have the same coordinates, of which this keeps one copy.
+class CoordinatePool {
+ public:
+  void share(FileIndex& index) {
+    for (Storage& storage : index.storage) {
+      auto* const memory = std::get_if<InMemory>(&storage.chunks);
+      if (memory == nullptr) continue;
+      auto known = known_.find(memory->cells.text());
+      if (known == known_.end()) {
+        const Bytes copy =
+            Bytes::copy_of(memory->cells.text());  // lets go of the message around it
+        known = known_.emplace(copy.text(), copy).first;
+      }
+      memory->cells = known->second;
     }
   }
-  return std::move(*index);
-}
 
-void CoordinatePool::share(FileIndex& index) {
-  for (Storage& storage : index.storage) {
-    auto* const memory = std::get_if<InMemory>(&storage.chunks);
-    if (memory == nullptr) continue;
-    auto known = known_.find(memory->cells.text());
-    if (known == known_.end()) {
-      const Bytes copy = Bytes::copy_of(memory->cells.text());  // lets go of the message around it
-      known = known_.emplace(copy.text(), copy).first;
-    }
-    memory->cells = known->second;
-  }
-}
+ private:
+  std::unordered_map<std::string_view, Bytes> known_;
+};
 
-std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
+std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
   using Outcome = std::variant<FileIndex, std::string>;  // or the error
   const std::size_t processes = count_processes(paths.size());
   std::deque<Forked> children;
@@ -106,6 +102,104 @@ std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
     pool.share(indexes.emplace_back(std::get<FileIndex>(std::move(outcome))));
   }
   return indexes;
+}
+
+// The headers of a series of files are nearly alike, so they shrink to a small fraction.
+Bytes compress(const Bytes& bytes) {
+  const Bytes packed(ZSTD_compressBound(bytes.size()));
+  const std::size_t size =
+      ZSTD_compress(packed.data(), packed.size(), bytes.data(), bytes.size(), 3);
+  if (ZSTD_isError(size) != 0) throw std::bad_alloc();
+  return packed.slice(0, size);
+}
+
+Bytes decompress(const Bytes& packed) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  Bytes bytes(size < ZSTD_CONTENTSIZE_ERROR ? size : 0);
+  if (ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size()) != size) {
+    throw Malformed("the index of the input that another machine made is damaged");
+  }
+  return bytes;
+}
+
+// Cuts a list of files into parts for bw::share_work. There are few, as every machine asks the
+// ledger about each.
+class Parts {
+ public:
+  Parts(std::span<const std::string> paths, std::size_t min_files)
+      : paths_(paths), count_(std::clamp<std::size_t>(paths.size() / min_files, 1, max_parts)) {}
+
+  std::vector<Bytes> share(std::string_view kind, auto compute) const {
+    return share_work(topic(kind), count_, [&](std::size_t part) {
+      const std::size_t first = paths_.size() * part / count_;
+      return compute(paths_.subspan(first, paths_.size() * (part + 1) / count_ - first));
+    });
+  }
+
+ private:
+  static constexpr std::size_t max_parts = 16;
+
+  // A machine that has other files under the same names must not take this index for theirs. A few
+  // of their times mostly tell; if not, the workers find out.
+  Bytes topic(std::string_view kind) const {
+    constexpr std::size_t max_samples = 4;
+    std::vector<std::string> names{std::string(kind)};
+    std::vector<std::int64_t> times;
+    std::error_code ignored;
+    for (const std::string& path : paths_) {
+      names.insert(names.end(), {path, std::filesystem::absolute(path, ignored)});
+    }
+    const std::size_t samples = std::min(paths_.size(), max_samples);
+    for (std::size_t i = 0; i < samples; ++i) {
+      const std::string& path =
+          paths_[(paths_.size() - 1) * i / std::max<std::size_t>(samples - 1, 1)];
+      times.push_back(std::filesystem::last_write_time(path, ignored).time_since_epoch().count());
+    }
+    return to_bytes(names, times);
+  }
+
+  std::span<const std::string> paths_;
+  std::size_t count_;
+};
+
+}  // namespace
+
+FileIndex inspect_file(const std::string& path) {
+  const auto index = std::make_shared<FileIndex>(inspect_header(path));
+  for (std::size_t i = 0; i < index->variables.size(); ++i) {
+    if (index->variables[i].dimensions != std::vector{index->variables[i].name}) continue;
+    if (const std::optional<Bytes> cells = read_coordinate(index, i)) {
+      Storage& storage = index->storage[i];
+      storage.chunks = InMemory{*cells};
+      storage.chunk_shape = storage.extent = storage.shape;
+      storage.codecs.clear();
+    }
+  }
+  return std::move(*index);
+}
+
+std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
+  if (!shares_work()) return inspect_here(paths);
+  constexpr std::size_t min_files_in_a_part = 64;
+  const auto inspect = [](auto some) { return compress(to_bytes(inspect_here(some))); };
+  CoordinatePool pool;
+  std::vector<FileIndex> indexes;
+  for (const Bytes& part : Parts(paths, min_files_in_a_part).share("index", inspect)) {
+    for (FileIndex& index : from_bytes<std::vector<FileIndex>>(decompress(part))) {
+      pool.share(indexes.emplace_back(std::move(index)));
+    }
+  }
+  return indexes;
+}
+
+std::vector<FileStamp> shared_stamps(std::span<const std::string> paths) {
+  if (!shares_work()) return FileStamp::of(paths);
+  const auto look = [](auto some) { return to_bytes(FileStamp::of(some)); };
+  std::vector<FileStamp> stamps;
+  for (const Bytes& part : Parts(paths, 1).share("stamps", look)) {
+    std::ranges::copy(from_bytes<std::vector<FileStamp>>(part), std::back_inserter(stamps));
+  }
+  return stamps;
 }
 
 }  // namespace bw::io

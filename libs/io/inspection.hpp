@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "io/file_index.hpp"
 
 namespace bw::io {
@@ -10,16 +8,11 @@ namespace bw::io {
 // BadInput.
 FileIndex inspect_file(const std::string& path);
 
-// The same for each of these, in several child processes. Throws for the first that is at fault.
+// The same for each of these, in several child processes, and once for all the machines of a job.
+// Throws for the first that is at fault.
 std::vector<FileIndex> inspect_files(std::span<const std::string> paths);
 
-// Thousands of files mostly have the same coordinates, of which this keeps one copy.
-class CoordinatePool {
- public:
-  void share(FileIndex& index);
-
- private:
-  std::unordered_map<std::string_view, Bytes> known_;
-};
+// FileStamp::of, once for all the machines of a job.
+std::vector<FileStamp> shared_stamps(std::span<const std::string> paths);
 
 }  // namespace bw::io

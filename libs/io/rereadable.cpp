@@ -1,5 +1,7 @@
 #include "io/rereadable.hpp"
 
+#include "io/inspection.hpp"
+
 namespace bw::io {
 
 void InputList::add(const FileIndex& file, std::size_t variable) {
@@ -15,7 +17,7 @@ Rereadable InputList::rereadable() const {
                    .check_reads = {InputFile::check_reads}};
   if (directories_.empty()) return input;
   const std::vector<std::string> directories(directories_.begin(), directories_.end());
-  const std::vector<FileStamp> stamps = FileStamp::of(directories);
+  const std::vector<FileStamp> stamps = shared_stamps(directories);
   for (std::size_t i = 0; i < directories.size(); ++i) {
     input.inspected.emplace_back(directories[i], stamps.at(i));
   }

@@ -53,6 +53,15 @@ inline constexpr Duration accept_retry = 50ms;
 // How often a receiver probes an idle connection, to clear away those from dead machines.
 inline constexpr std::chrono::seconds keep_alive_of_receiver = 60s;
 
+// Work that machines share before a job begins (bw::share_work). Another machine takes over a part
+// that has not been published in this time.
+inline constexpr Duration shared_work_takeover = 3s;
+// An older result may be from before the files were changed, and is not used.
+inline constexpr Duration shared_work_max_age = 60s;
+// How often a machine that waits asks the ledger: at first, and in the end.
+inline constexpr Duration shared_work_min_poll = 10ms;
+inline constexpr Duration shared_work_max_poll = 250ms;
+
 }  // namespace pace
 
 // What is known of full links: on one machine, or the worst of the whole job. Heartbeats queue

@@ -49,6 +49,8 @@ std::vector<LoadedObject> loaded_objects() {
   return objects;
 }
 
+}  // namespace
+
 // Blockwork counts even as a shared library, since messages and saved states have no version.
 std::string program_contents() {
   const std::vector<LoadedObject> objects = loaded_objects();
@@ -59,8 +61,6 @@ std::string program_contents() {
   }
   return contents;
 }
-
-}  // namespace
 
 Hash stamp_of_input(const detail::Plan& plan) {
   std::vector<std::int64_t> stamps;

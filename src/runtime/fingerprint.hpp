@@ -6,6 +6,9 @@
 
 namespace bw {
 
+// Differs between builds of the program or of Blockwork.
+std::string program_contents();
+
 // The sizes and times of the re-readable files. Throws BadInput if one is missing.
 Hash stamp_of_input(const detail::Plan& plan);
 

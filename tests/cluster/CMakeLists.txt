@@ -37,3 +37,7 @@ if(TARGET OpenMP::OpenMP_CXX)
   add_executable(openmp_job openmp_job.cpp)
   target_link_libraries(openmp_job PRIVATE Blockwork::blockwork OpenMP::OpenMP_CXX)
 endif()
+
+add_executable(dataset_job dataset_job.cpp)
+target_include_directories(dataset_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(dataset_job PRIVATE blockwork_io_shared)

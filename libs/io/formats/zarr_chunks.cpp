@@ -71,8 +71,8 @@ ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& 
   ChunkLocation location;
   if (chunks.shards) {
     location = locate_in_shard(directory, chunks, position, array);
-  } else if ((location.file = InputFile::open_if_present(path_of(directory, chunks, position)))) {
-    location.bytes = location.file->size();
+  } else if (const auto file = InputFile::open_if_present(path_of(directory, chunks, position))) {
+    location = {file, 0, file->size()};
   }
   // An absent chunk is the fill value, but not if this machine cannot see the array at all.
   static auto& directories = *new IndexCache<FileStamp>(256);

@@ -38,6 +38,7 @@ struct JobFile {
   LedgerPlace ledger;
   bool own_etcd = false;
   std::optional<NodeOptions> node;
+  std::optional<Resources> resources;  // from which the program chose its plan, if it asked
 };
 
 // How `blockwork resume` and `blockwork node` speak to the program that they become.

@@ -7,6 +7,7 @@
 
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
+#include "runtime/launcher/resources.hpp"
 #include "runtime/words.hpp"
 
 namespace bw {
@@ -33,7 +34,8 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
                .machines = node ? node->machines : options.machines,
                .processes = node && node->processes > 0 ? node->processes : options.processes,
                .own_etcd = !node && options.ledger == "etcd",
-               .node = node};
+               .node = node,
+               .resources = resources_given_out()};
   if (node && file.ordinal > 0) {  // its ledger would answer with the first job's result
     throw BadInput(
         "under blockwork node or slurm a program runs one job: declare all the steps in it, or "

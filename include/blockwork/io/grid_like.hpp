@@ -1,0 +1,31 @@
+#pragma once
+
+//   const bw::RunOptions options = bw::RunOptions::parse(argc, argv);
+//   bw::Job<Tile> job(options, bw::grid_like(sst, options.resources(), {.ghost = {{"lat", 2}}}));
+
+#include <blockwork/io/variable.hpp>
+#include <blockwork/options.hpp>
+
+namespace bw {
+
+// What an analyst says about a grid, by the names of its dimensions.
+struct GridChoices {
+  // If any is given, the blocks are of near equal size, and the other dimensions have one.
+  std::map<std::string, std::int64_t> blocks{};
+  std::map<std::string, std::int64_t> ghost{};
+  std::vector<std::string> periodic{};
+};
+
+// A grid with the variable's shape. Unless they are given, the blocks follow its chunks as far as
+// they can, while there are several for each worker and each is a small part of a worker's memory.
+// Throws BadInput for an unknown dimension.
+Grid grid_like(const Variable& variable, const Resources& resources,
+               const GridChoices& choices = {});
+
+// The same for an array from elsewhere. `chunk_boundaries` has, for each axis, the first cell of
+// every chunk but the first; or it is empty, if the array can be cut anywhere at no cost.
+Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
+               const std::vector<std::vector<std::int64_t>>& chunk_boundaries,
+               const Resources& resources, const GridChoices& choices = {});
+
+}  // namespace bw

@@ -1,0 +1,155 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/io/grid_like.hpp>
+
+#include "io/kernel.hpp"
+
+namespace bw {
+namespace {
+
+using Boundaries = std::vector<std::vector<std::int64_t>>;
+
+// Several blocks for each worker even out the load, and let survivors share a dead machine's.
+constexpr std::int64_t blocks_for_each_worker = 4;
+// In a smaller block the cost of a callback shows, and a larger one is slow to save or to move.
+constexpr std::int64_t min_block_cells = 1 << 16;
+constexpr std::int64_t max_block_cells = 1 << 24;
+// A callback needs room for temporary arrays: this allows for sixteen of float64.
+constexpr std::int64_t memory_bytes_for_each_cell = 128;
+
+std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) {
+  const std::int64_t workers = std::max(resources.workers, 1);
+  const std::int64_t even =
+      io::divide_up(cells, blocks_for_each_worker * workers * std::max(resources.machines, 1));
+  const auto affordable =
+      static_cast<std::int64_t>(resources.memory_bytes / workers / memory_bytes_for_each_cell);
+  return std::clamp(std::min(even, affordable), min_block_cells, max_block_cells);
+}
+
+// The cuts along one axis, which get finer step by step.
+class AxisCuts {
+ public:
+  AxisCuts(std::int64_t cells, const std::vector<std::int64_t>* chunk_boundaries)
+      : cells_(cells), boundaries_(chunk_boundaries) {}
+
+  const std::vector<std::int64_t>& cuts() const { return cuts_; }
+  std::int64_t blocks() const { return std::ssize(cuts_) + 1; }
+  bool splits_chunks() const { return boundaries_ != nullptr && blocks() > chunks(); }
+
+  std::int64_t longest() const {
+    std::int64_t longest = 0;
+    std::int64_t first = 0;
+    for (const std::int64_t cut : cuts_)
+      longest = std::max(longest, cut - std::exchange(first, cut));
+    return std::max(longest, cells_ - first);
+  }
+
+  // About twice as many blocks: of whole chunks, and then of even parts of chunks.
+  AxisCuts finer() const {
+    AxisCuts next(cells_, boundaries_);
+    if (boundaries_ != nullptr && blocks() < chunks()) {
+      const std::int64_t count = 3 * blocks() > chunks() ? chunks() : 2 * blocks();
+      for (std::int64_t i = 1; i < count; ++i) {
+        next.cuts_.push_back((*boundaries_)[chunks() * i / count - 1]);
+      }
+      return next;
+    }
+    const std::int64_t limit = io::divide_up(longest(), 2);
+    std::vector<std::int64_t> ends =
+        boundaries_ != nullptr ? *boundaries_ : std::vector<std::int64_t>();
+    ends.push_back(cells_);
+    std::int64_t first = 0;
+    for (const std::int64_t end : ends) {
+      const std::int64_t count = io::divide_up(end - first, limit);
+      for (std::int64_t i = 1; i <= count; ++i)
+        next.cuts_.push_back(first + (end - first) * i / count);
+      first = end;
+    }
+    next.cuts_.pop_back();
+    return next;
+  }
+
+ private:
+  std::int64_t chunks() const { return std::ssize(*boundaries_) + 1; }
+
+  std::int64_t cells_;
+  const std::vector<std::int64_t>* boundaries_;
+  std::vector<std::int64_t> cuts_;
+};
+
+// Roughly the share of extra work that these cuts cause.
+double cost_of(const AxisCuts& cuts, std::int64_t ghost, bool is_last_axis) {
+  constexpr double cost_of_sharing_chunks = 0.25;
+  constexpr double cells_of_overhead_for_each_row = 32;
+  const double overhead =
+      2.0 * static_cast<double>(ghost) + (is_last_axis ? cells_of_overhead_for_each_row : 0);
+  return overhead / static_cast<double>(cuts.longest()) +
+         (cuts.splits_chunks() ? cost_of_sharing_chunks : 0);
+}
+
+// Refines the cheapest axis, the slowest of equals, until the blocks are small enough.
+void choose_blocks(Grid& grid, const Boundaries& boundaries, const Resources& resources) {
+  const int rank = grid.cells.size();
+  std::vector<AxisCuts> axes;
+  for (int axis = 0; axis < rank; ++axis) {
+    axes.emplace_back(grid.cells[axis], boundaries.empty() ? nullptr : &boundaries[axis]);
+  }
+  const auto largest_block = [&] {
+    std::int64_t cells = 1;
+    for (const AxisCuts& cuts : axes) cells *= cuts.longest();
+    return cells;
+  };
+  const std::int64_t wanted = wanted_block_cells(grid.cells.product(), resources);
+  while (largest_block() > wanted) {
+    std::pair<double, int> cheapest{std::numeric_limits<double>::infinity(), 0};
+    for (int axis = 0; axis < rank; ++axis) {
+      if (axes[axis].longest() == 1) continue;
+      cheapest = std::min(cheapest,
+                          {cost_of(axes[axis].finer(), grid.ghost[axis], axis == rank - 1), axis});
+    }
+    axes[cheapest.second] = axes[cheapest.second].finer();
+  }
+  for (int axis = 0; axis < rank; ++axis) {
+    grid.blocks[axis] = axes[axis].blocks();
+    grid.cuts.push_back(axes[axis].cuts());
+  }
+}
+
+}  // namespace
+
+Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
+               const Boundaries& chunk_boundaries, const Resources& resources,
+               const GridChoices& choices) {
+  const auto rank = static_cast<std::size_t>(shape.size());
+  if (dimensions.size() != rank || (!chunk_boundaries.empty() && chunk_boundaries.size() != rank)) {
+    throw std::invalid_argument("grid_like needs a name and a list of boundaries for each axis");
+  }
+  if (rank == 0 || shape.product() == 0)
+    throw BadInput("the input has no cells to cut into blocks");
+  const auto axis_of = [&](const std::string& name) {
+    const auto found = std::ranges::find(dimensions, name);
+    if (found != dimensions.end()) return static_cast<int>(found - dimensions.begin());
+    throw BadInput(fmt::format("the input has no dimension '{}'; choose from: {}", name,
+                               fmt::join(dimensions, ", ")));
+  };
+  Grid grid{.cells = shape,
+            .blocks = Coords(std::vector<std::int64_t>(rank, 1)),
+            .ghost = Coords(std::vector<std::int64_t>(rank, 0)),
+            .periodic = std::vector<bool>(rank)};
+  for (const auto& [name, width] : choices.ghost) grid.ghost[axis_of(name)] = width;
+  for (const std::string& name : choices.periodic) grid.periodic[axis_of(name)] = true;
+  for (const auto& [name, count] : choices.blocks) grid.blocks[axis_of(name)] = count;
+  if (choices.blocks.empty()) choose_blocks(grid, chunk_boundaries, resources);
+  return grid;
+}
+
+Grid grid_like(const Variable& variable, const Resources& resources, const GridChoices& choices) {
+  Boundaries boundaries;
+  for (int axis = 0; variable.is_compressed() && axis < variable.shape().size(); ++axis) {
+    boundaries.push_back(variable.chunk_boundaries(axis));
+  }
+  return grid_like(variable.dimensions(), variable.shape(), boundaries, resources, choices);
+}
+
+}  // namespace bw

@@ -1,0 +1,48 @@
+// Each register is like a ledger's record that never gets beyond its first version.
+
+#include "storage/blocking_ledger.hpp"
+#include "storage/etcd/gateway.hpp"
+#include "storage/etcd/wire.hpp"
+#include "storage/registers.hpp"
+
+namespace bw::storage {
+namespace {
+
+class EtcdRegisters final : public Registers {
+ public:
+  explicit EtcdRegisters(const LedgerPlace& place)
+      : prefix_(place.key + "/registers/"), gateway_(place, ledger_deadline / 2) {}
+
+  std::optional<Bytes> read(const std::string& name) override {
+    const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
+    return reply ? std::optional(reply->record.bytes) : std::nullopt;
+  }
+
+  std::optional<Bytes> propose(const std::string& name, const Bytes& value, Durable) override {
+    // Most machines come second, and a read is cheaper than a write that fails.
+    std::optional<Bytes> found = read(name);
+    if (!found || !found->empty()) return found;
+    const std::optional<EtcdReply> reply = call(swap_request(EtcdKeys(prefix_ + name), {}, value));
+    if (!reply) return std::nullopt;
+    found = reply->succeeded ? value : read(name);
+    return found && !found->empty() ? found : std::nullopt;
+  }
+
+ private:
+  std::optional<EtcdReply> call(const std::string& request) {
+    const auto answer = gateway_.call(transaction_path, request, Clock::now() + ledger_deadline);
+    return answer.body ? parse_reply(*answer.body) : std::nullopt;
+  }
+
+  const std::string prefix_;
+  Gateway gateway_;
+};
+
+}  // namespace
+
+std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place) {
+  check_etcd_place(place);
+  return std::make_unique<EtcdRegisters>(place);
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,57 @@
+#include "storage/registers.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "storage/seal.hpp"
+
+namespace bw::storage {
+namespace {
+
+// As in the directory ledger, link(2) decides who was first, and no lock is held.
+class DirectoryRegisters final : public Registers {
+ public:
+  explicit DirectoryRegisters(const Path& ledger) : dir_(ledger / "registers") {}
+
+  std::optional<Bytes> read(const std::string& name) override {
+    // Opening the directory makes an NFS client doubt the names that it remembers as absent.
+    const File dir(dir_, O_RDONLY | O_DIRECTORY);
+    const File file(dir_ / name, O_RDONLY);
+    if (!file) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
+    const std::optional<Bytes> sealed = file.read_whole(2 * max_value_bytes);
+    return sealed ? unseal(version, *sealed) : std::nullopt;
+  }
+
+  std::optional<Bytes> propose(const std::string& name, const Bytes& value,
+                               Durable durable) override {
+    const bool must_sync = durable == Durable::yes;
+    std::optional<Bytes> found = read(name);
+    if (found && found->empty()) {
+      std::error_code ignored;  // then the next step fails
+      std::filesystem::create_directories(dir_, ignored);
+      const Path scratch = scratch_name(dir_ / name);
+      const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
+      // Reading it back tells who won, also where NFS repeats a link whose reply was lost.
+      if (file && file.write(0, seal(version, value).text()) && (!must_sync || file.sync())) {
+        std::ignore = ::link(scratch.c_str(), (dir_ / name).c_str());
+      }
+      ::unlink(scratch.c_str());
+      found = read(name);
+    }
+    if (!found || found->empty()) return std::nullopt;
+    return !must_sync || (sync_directory(dir_) && sync_ancestors(dir_)) ? found : std::nullopt;
+  }
+
+ private:
+  static constexpr std::uint64_t version = 1;
+  const Path dir_;
+};
+
+}  // namespace
+
+std::unique_ptr<Registers> open_registers(const LedgerPlace& place) {
+  if (!place.endpoints.empty()) return etcd_registers(place);
+  return std::make_unique<DirectoryRegisters>(place.dir);
+}
+
+}  // namespace bw::storage
