@@ -12,11 +12,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from . import _engine, _node, _options
+from . import _census_input, _engine, _node, _options
 from ._errors import BadInput, JobFailed
 
 if TYPE_CHECKING:
     import pandas
+    import xarray
 
 
 def _command() -> str:
@@ -25,42 +26,93 @@ def _command() -> str:
     return next(str(file.locate()) for file in files if file.parts[-2:] == ("bin", "blockwork"))
 
 
-def census(files: str | os.PathLike | Iterable[str | os.PathLike] = (), *, u: str = "u",
-           v: str = "v", blocks: Sequence[int] | None = None,
+def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Dataset" = (), *,
+           u: str | None = None, v: str | None = None, blocks: Sequence[int] | None = None,
            output: str | os.PathLike | None = None, **options: Any) -> "pandas.DataFrame":
-    """Lists every eddy core in NetCDF files of currents, and links them into tracks.
+    """Lists every eddy core in an ocean's currents, and links them into tracks.
 
     Args:
-        files: joined along time, in this order.
-        u, v: the names of the velocities along x and y.
+        files: NetCDF files or Zarr stores in order of time, and a model's grid file; or an
+            `xarray.Dataset`. One that was only opened is read from its files. One that was sliced
+            or computed is first copied, a slice at a time, to a temporary file (under $TMPDIR).
+        u, v: the names of the velocities along x and y, if they are not the usual ones.
         blocks: how many along time, depth, y and x; chosen if left out.
-        output: a .csv file in which to keep the catalog as well.
-        options: any other option of `blockwork census`, such as `smooth=8`, `min_cells=10`,
-            `synthetic=(4, 2, 256, 512)` or `machines=3`. Run options on a script's command line
-            take precedence.
+        output: a .csv, .nc or .zarr file in which to keep the catalog as well.
+        options: any other option of `blockwork census`, such as `smooth=8`, `ssh="adt"`,
+            `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"` or `machines=3`. Run options on
+            a script's command line take precedence.
 
     Returns:
-        The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome.
+        The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome. Where
+        the input has a calendar, `date` holds timestamps, or text if pandas has no such dates.
         Under `blockwork node`, it returns on one machine and the script ends here on the others.
-    """
-    import pandas
 
-    if output is not None and Path(output).suffix != ".csv":
-        raise BadInput(f"output must end in .csv, and {output} does not")
-    paths = [files] if isinstance(files, (str, os.PathLike)) else list(files)
+    Example:
+        >>> catalog = census(["run_U.nc", "run_V.nc", "mesh_mask.nc"], smooth=4)  # doctest: +SKIP
+    """
     command_line, shared_name = _options.from_command_line(), _node.claim()
+    options |= dict(u=u, v=v, blocks=blocks)
     with contextlib.ExitStack() as cleanup:
+        paths = _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup)
         catalog = output or _scratch_catalog(shared_name, options, cleanup)
-        words = _options.as_words(dict(options, u=u, v=v, blocks=blocks, output=catalog, json=True))
+        words = _options.as_words(dict(options, output=catalog, json=True))
         outcome = _run([*map(os.path.abspath, paths), *words, *command_line.given],
                        is_node=shared_name is not None, prints=command_line.json)
         if "delivered_by" in outcome:  # what follows is for the one machine that has the catalog
             sys.exit(0)
         if output is None:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
-        table = pandas.read_csv(catalog, keep_default_na=False, na_values=["nan", "-nan"],
-                                dtype={"polarity": "category"})
+        table = _read_csv(catalog) if Path(catalog).suffix == ".csv" else _read_variables(catalog)
+    if "date" in table:
+        with contextlib.suppress(ValueError):  # such as the 30th of February
+            table["date"] = table["date"].to_numpy(str).astype("datetime64[s]")
     table.attrs.update({name: value for name, value in outcome.items() if name != "catalog"})
+    return table
+
+
+def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
+              cleanup: contextlib.ExitStack) -> list[str | os.PathLike]:
+    if not hasattr(files, "data_vars"):
+        if hasattr(files, "dims"):
+            raise BadInput("the census takes a Dataset with u and v or a height, not one DataArray")
+        return [files] if isinstance(files, (str, os.PathLike)) else list(files)
+    named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
+    if missing := named - set(files.variables):
+        raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(files.data_vars)}")
+    if paths := _census_input.files_of(files, named):
+        return list(paths)
+    if is_node:
+        raise BadInput("on separate machines, a Dataset must be just as it was opened, since each would "
+                       "make a copy of its own; write it to a shared path first, and pass that")
+    copy = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-")), "dataset.nc")
+    _census_input.copy_to_file(files, named, copy)
+    return [copy]
+
+
+def _read_csv(path: str | os.PathLike) -> "pandas.DataFrame":
+    import pandas
+
+    return pandas.read_csv(path, keep_default_na=False, na_values=["nan", "-nan"],
+                           dtype={"polarity": "category"})
+
+
+def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
+    """A .nc or .zarr catalog, with the columns of a .csv one."""
+    import cftime
+    import pandas
+    import xarray
+
+    engine = "zarr" if os.path.isdir(path) else None
+    with xarray.open_dataset(path, engine=engine, decode_times=False, mask_and_scale=False) as catalog:
+        table = pandas.DataFrame({name: column.values for name, column in catalog.variables.items()})
+        flags = catalog["polarity"].attrs
+        words = dict(zip(flags["flag_values"], flags["flag_meanings"].replace("undefined", "").split(" ")))
+        table["polarity"] = table["polarity"].map(words).astype("category")
+        if "time" in table:
+            times, about = table.pop("time"), catalog["time"].attrs
+            with contextlib.suppress(KeyError, ValueError):  # its units name no dates
+                dates = cftime.num2date(times.unique(), about["units"], about.get("calendar", "standard"))
+                table["date"] = times.map(dict(zip(times.unique(), (date.isoformat() for date in dates))))
     return table
 
 
