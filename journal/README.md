@@ -22,6 +22,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | page | decision |
 | --- | --- |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
+| [quarantine](quarantine.md) | A failure is first taken for its machine's, and the ledger remembers it; a hang is judged against its peers. |
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
 | [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |

@@ -10,8 +10,8 @@
 
 #include "commands.hpp"
 #include "runtime/launcher/delivery.hpp"
+#include "runtime/launcher/health_news.hpp"
 #include "runtime/launcher/printing.hpp"
-#include "runtime/launcher/status.hpp"
 #include "runtime/launcher/stop_signals.hpp"
 #include "runtime/words.hpp"
 #include "slurm_nodes.hpp"
@@ -198,6 +198,8 @@ class Allocation {
   }
 
   void show(const bw::Status& status) {
+    if (health_news_.is_awaiting_retry(status, bw::Clock::now())) return;
+    for (const std::string& news : health_news_.take(status)) bw::say(news);
     std::string line = fmt::format(
         "{}, {} of {} machines", name_of(status.state),
         std::ranges::count(status.machines, true, &bw::Status::Machine::alive), steps_.size());
@@ -234,6 +236,7 @@ class Allocation {
   bw::JobDir dir_;
   const Step* last_to_exit_ = nullptr;
   const Step* exited_early_ = nullptr;  // before the ending, so it cannot say why the job failed
+  bw::HealthNews health_news_;
   std::string shown_;
   bw::Clock::time_point shown_at_;
 };

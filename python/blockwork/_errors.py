@@ -3,6 +3,8 @@ import sys
 import traceback
 from types import TracebackType
 
+from . import _engine
+
 _LONGEST_REPORT_CHARS = 16_000  # it is kept in the ledger, which is small
 
 
@@ -40,8 +42,10 @@ def _encodable(text: str) -> str:
 def _exit_plainly(kind, error, frames, otherwise=sys.excepthook):
     """An uncaught failure already holds all there is to say: the launcher's frames add nothing."""
     if not isinstance(error, (BadInput, JobFailed)) or sys.flags.inspect or hasattr(sys, "ps1"):
-        return otherwise(kind, error, frames)
+        otherwise(kind, error, frames)
+        return _engine.report_failed_start(_encodable(f"{kind.__name__}: {error}"))
     print(f"blockwork: {error}", file=sys.stderr)
+    _engine.report_failed_start(_encodable(str(error)))
     sys.exit(2 if isinstance(error, BadInput) else 1)
 
 

@@ -37,6 +37,8 @@ NB_MODULE(_engine, module) {
   // A script's job and its callbacks refer to each other until the interpreter ends.
   nanobind::set_leak_warnings(false);
   nanobind::register_exception_translator(engine::translate);
+  module.def("report_failed_start",
+             [](const std::string& reason) { bw::detail::report_failed_start(reason); });
   engine::bind_grid(module);
   engine::bind_model_grids(module);
   auto job = engine::bind_plan(module);

@@ -3,7 +3,9 @@
 #include "protocol/block_order.hpp"
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/copies.hpp"
+#include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/coordinator/network_probe.hpp"
+#include "protocol/coordinator/quarantine.hpp"
 #include "protocol/ledger_view.hpp"
 
 namespace bw {
@@ -24,12 +26,15 @@ class Coordinator {
   // A candidate for the next epoch, before its blocks are placed.
   struct Change {
     View view;
+    Health health;
     std::vector<bool> lost;  // by machine
     bool rollback = false;
     std::string why{};  // empty if nothing calls for a new epoch
 
     void evict(MachineId machine, std::string_view reason);
     void explain(std::string_view reason);
+    // Whether a member besides `machine` is alive and not quarantined.
+    bool has_healthy_member_besides(std::string_view machine) const;
   };
 
   struct CurrentReport {
@@ -52,7 +57,14 @@ class Coordinator {
 
   // coordinator/failures.cpp
   std::optional<Record> end_in_failure() const;
-  void add_crashes(std::vector<Crash>& crashes, const std::vector<bool>& lost) const;
+  std::optional<Incident> find_crash(const Member& member) const;
+  std::optional<Incident> find_exception(const Member& member) const;
+  std::vector<std::string> candidates_for_blocks() const;
+  std::vector<LongCall> long_calls() const;
+  void count_losses(Change& change) const;
+  void evict_failing_machines(Change& change) const;
+  std::optional<Record> release_machines() const;
+  void note_quarantines(const Health& next) const;
 
   // coordinator/schedules.cpp
   std::optional<Record> choose_schedules();
@@ -86,7 +98,7 @@ class Coordinator {
   bool is_cut_stuck() const;
   bool is_anyone_restoring() const;
   BlockRanges find_missing(const Copies& copies, const BlockRanges& to_restore) const;
-  std::vector<Capacity> capacities(const View& view) const;
+  std::vector<Capacity> capacities(const View& view, const Health& health) const;
   Record begin_epoch(Change change, const BlockRanges& lost, const Copies& copies) const;
 
   const Record& record() const { return ledger_.record(); }
@@ -98,6 +110,7 @@ class Coordinator {
   LedgerView& ledger_;
   const BlockId root_block_ = BlockOrder(context_.plan).root();
   Roll roll_;
+  QuarantineTimer quarantine_timer_;
   NetworkProbe probe_{context_};
   bool has_news_ = false;
   Time decided_at_{};

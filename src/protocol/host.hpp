@@ -64,6 +64,14 @@ class Ledger {
   virtual void write_pulse(Bytes pulse) = 0;
 };
 
+// One run of a callback. After a rollback, the next may be at the very same site.
+struct CallbackMark {
+  CallSite site;
+  std::uint32_t serial = 0;  // differs from that of the run before
+
+  friend bool operator==(const CallbackMark&, const CallbackMark&) = default;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -90,8 +98,10 @@ class WorkerHost : public Host {
 
   virtual void tell_node(FromWorker message) = 0;
 
-  // Leaves a mark that outlives the process, so that a crash can be blamed. Called very often.
+  // These leave a mark that the node can see while the worker hangs, and after it has crashed.
+  // Called very often.
   virtual void enter_callback(BlockId block, Round round) = 0;
+  virtual void enter_step(std::uint32_t step) = 0;
   virtual void leave_callback() = 0;
 
   // Whether there is memory for a replay log of this size. Called very often.
@@ -121,6 +131,8 @@ class NodeHost : public Host {
   // connected to at once.
   virtual Crew start_workers(Life life) = 0;
   virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
+  // That worker's mark, if it is inside a callback.
+  virtual std::optional<CallbackMark> callback_mark(std::uint16_t slot) = 0;
 
   // The ledger holds an ending. Called once; a coordinator has told the others first.
   virtual void ended(const Record& record) = 0;

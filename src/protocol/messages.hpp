@@ -59,6 +59,7 @@ struct Cut {
 struct Failure {
   Verdict verdict = Verdict::failed;
   std::string reason;
+  CallSite site{};  // of a callback that threw
 };
 
 // What one lap of a loop costs some workers.
@@ -162,6 +163,18 @@ struct Pieces {
   std::uint64_t bytes = 0;
 };
 
+struct RunningCallback {
+  CallSite site;
+  float seconds = 0;  // so far
+};
+
+// The callbacks of one machine that have taken long.
+struct CallbackTimes {
+  std::optional<RunningCallback> running;           // the longest
+  std::map<std::uint32_t, float> finished_seconds;  // the longest of each step
+  float recent_seconds = 0;                         // of the last to finish, if that was lately
+};
+
 // A node's heartbeat to the coordinator.
 struct Report {
   NodeInfo node;
@@ -184,6 +197,7 @@ struct Report {
   bool takes_copies = true;      // its disk can be written, even if its own parts are damaged
   bool save_soon = false;        // the job is about to be stopped
   std::vector<Crash> crashes;
+  CallbackTimes callbacks{};
   Crowding crowding{};  // as this machine has lately measured it
 };
 

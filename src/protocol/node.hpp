@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator.hpp"
 #include "protocol/ledger_view.hpp"
+#include "protocol/node/callback_timer.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
 #include "protocol/node/succession.hpp"
@@ -60,6 +61,8 @@ class Node {
   Epoch workers_epoch_;             // the last that they were told of
   std::vector<Progress> progress_;  // by slot
   std::vector<Crash> crashes_;
+  std::optional<Time> workers_split_at_;  // when one of them lost its connection to another
+  CallbackTimer callback_timer_;
 
   std::pair<std::uint64_t, std::uint64_t> directive_seen_;  // its version and serial
   std::optional<Directive> early_directive_;                // it has overtaken its record

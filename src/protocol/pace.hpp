@@ -37,6 +37,22 @@ inline constexpr Duration slow_callback = 250ms;
 inline constexpr Duration min_checkpoint_cost = 20ms;
 inline constexpr Duration checkpoint_cost_per_machine = 1ms;
 
+// A callback that has run this long is shown in status. One that also takes far longer than its
+// peers is announced a little later, and its block is run elsewhere after `min_hang` at the
+// soonest.
+inline constexpr Duration long_callback = 2s;
+inline constexpr Duration announce_callback_after = 10s;
+inline constexpr Duration min_hang = 30s;
+
+// A machine's first quarantine is several times as long as its failure takes to repair.
+inline constexpr Duration quarantine_after_losses = 10s;
+inline constexpr Duration quarantine_after_error = 30s;
+inline constexpr Duration quarantine_after_hang = 10 * min_hang;
+inline constexpr Duration max_quarantine = 2h;
+inline constexpr Duration failures_remembered = 10min;  // after the last one, or the release
+inline constexpr Duration first_probation = 1s;         // see probation() in quarantine.hpp
+inline constexpr Duration max_probation = 1min;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 

@@ -62,6 +62,14 @@ Bytes describe(const detail::Exchange& exchange) {
   return to_bytes(table);
 }
 
+bool is_declared(const detail::Step& step) {
+  if (const auto* merge = std::get_if<detail::Merge>(&step)) return !merge->internal;
+  if (const auto* work = std::get_if<detail::Work>(&step)) return !work->internal;
+  return std::holds_alternative<detail::Exchange>(step) ||
+         std::holds_alternative<detail::Route>(step) ||
+         std::holds_alternative<detail::GroupMerge>(step);
+}
+
 }  // namespace
 
 void check_plan(const detail::Plan& plan, const Settings& settings) {
@@ -98,6 +106,12 @@ Hash fingerprint_of(const detail::Plan& plan) {
   }
   return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity,
                           plan.rereadable.has_value(), steps, static_cast<bool>(plan.gather)));
+}
+
+std::uint32_t step_number(const detail::Plan& plan, std::uint32_t index) {
+  const std::size_t count = std::min<std::size_t>(index + 1, plan.steps.size());
+  const auto declared = std::ranges::count_if(std::span(plan.steps).first(count), is_declared);
+  return declared + (index < plan.steps.size() ? 0 : 1);
 }
 
 }  // namespace bw

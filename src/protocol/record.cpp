@@ -42,6 +42,10 @@ void validate(const Record& record) {
   };
   if (record.commit) std::ranges::for_each(record.commit->parts, check_part);
   if (record.ending) check_part(record.ending->result);
+  for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
+  for (const auto& [machine, history] : record.health.machines) {
+    check(history.last.site || history.last.kind != Incident::Kind::hung);
+  }
 }
 
 Record decode_record(const Bytes& bytes) {

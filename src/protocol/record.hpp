@@ -11,6 +11,7 @@
 
 #include "core/hash.hpp"
 #include "layout/cost_model.hpp"
+#include "protocol/health.hpp"
 #include "protocol/pace.hpp"
 
 namespace bw {
@@ -109,8 +110,7 @@ struct Ending {
 // A worker process that died inside a callback.
 struct Crash {
   Life life;
-  BlockId block;
-  Round round;
+  CallSite site;
   std::int32_t signal = 0;  // 0 if it exited
 };
 
@@ -131,7 +131,7 @@ struct Record {
   std::shared_ptr<const Commit> commit;  // null before the first
   Schedules schedules;
   Tally tally;
-  std::vector<Crash> crashes;
+  Health health;
   bool replayed = false;    // blocks have been replayed since the last commit or rollback
   bool start_over = false;  // the operator asks to drop the commit and load the input again
   std::optional<Ending> ending;
@@ -156,6 +156,16 @@ struct CheckpointHistory {
   std::vector<double> seconds_per_byte;  // of the last two checkpoints that were timed
 };
 
+// A callback that is taking long, as status shows it.
+struct LongCallback {
+  MachineId machine;
+  BlockId block;
+  Round round;
+  std::uint32_t step = 0;  // as the analyst counts them, from 1; 0 for loading the block
+  float seconds = 0;
+  bool is_outlier = false;  // it has taken far longer than its peers
+};
+
 // Written by the coordinator a few times a second, without syncing or comparing.
 struct Pulse {
   Epoch epoch;
@@ -168,6 +178,7 @@ struct Pulse {
   std::vector<MachineId> silent;  // members not heard from, and not evicted yet
   std::uint32_t reached = 0;      // machines that the coordinator hears
   CheckpointHistory checkpoints;
+  std::vector<LongCallback> long_callbacks;  // the longest few
 };
 
 }  // namespace bw

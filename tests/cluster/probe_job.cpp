@@ -7,6 +7,7 @@
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 // With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
 // A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
+// Where PROBE_DEFECT is set, the machine is a bad one: see suffer_defect().
 
 #include <blockwork/blockwork.hpp>
 #include <csignal>
@@ -43,6 +44,18 @@ void misbehave(const std::string& input, const std::string& mischief, bw::Outbox
   if (mischief == "crash") std::abort();
 }
 
+// PROBE_DEFECT is WHAT-in-WHERE, where WHERE is load (of one block in four) or send.
+void suffer_defect(const std::string& where) {
+  const char* set = std::getenv("PROBE_DEFECT");
+  if (set == nullptr) return;
+  const auto is = [&](const char* what) { return set == what + ("-in-" + where); };
+  if (is("crash")) std::raise(SIGILL);
+  if (is("throw")) throw std::runtime_error("Stale file handle");
+  if (is("bad-input")) throw bw::BadInput("cannot read the sea: Input/output error");
+  if (is("crawl")) std::this_thread::sleep_for(33s);
+  while (is("hang")) std::this_thread::sleep_for(1h);
+}
+
 void run(const bw::RunOptions& options) {
   const std::string input = options.arguments.at(1);
   const std::string mischief = options.arguments.at(2);
@@ -52,11 +65,17 @@ void run(const bw::RunOptions& options) {
   });
 
   bw::Job<Word> job(options, bw::Grid{.cells = 10 * block_count, .blocks = block_count});
-  job.load([](const bw::Block& block) { return Word{block.id().value}; }, bw::Rereadable{{input}});
+  job.load(
+      [](const bw::Block& block) {
+        if (block.id().value % 4 == 1) suffer_defect("load");
+        return Word{block.id().value};
+      },
+      bw::Rereadable{{input}});
   job.repeat(std::stoi(options.arguments.at(0)), [&] {
     job.exchange<Word>(
         ring,
         [=](Word& word, bw::Outbox<Word>& outbox, const bw::Block& block) {
+          suffer_defect("send");
           if (exists(input + ".slow")) crawl(input, mischief, block.id());
           if (block.id().value == 5 && block.round().value == 3) misbehave(input, mischief, outbox);
           const Word message = dice ? std::random_device()() : word;

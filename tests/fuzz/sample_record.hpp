@@ -17,12 +17,14 @@ inline Record sample_record() {
     view.coordinator = node;
   }
   const Part part{.manifest = {1, 2}, .blocks = blocks, .holders = holders};
+  Health health;
+  health.add({Incident::Kind::hung, "0", CallSite()});
   return {.version = 3,
           .generation = Generation{2},
           .view = std::make_shared<View>(view),
           .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {part}}),
           .schedules = {{0, MergeChoice{}}},
-          .crashes = {Crash{.life = Life{1}}},
+          .health = health,
           .ending = Ending{.verdict = Verdict::done, .result = part}};
 }
 

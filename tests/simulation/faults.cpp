@@ -34,6 +34,10 @@ bool is_death(std::string_view kind) {
   return kind.ends_with("-death") || kind == "empty-disk" || kind == "corrupt-disk";
 }
 
+bool is_defect(std::string_view kind) {
+  return kind.ends_with("-machine") || kind == "unreadable-input";
+}
+
 FaultPlan draw_faults(Random& random, Duration job_time) {
   const std::vector<const Harm*> urn = draw_urn(random);
   FaultPlan plan(random.pick({0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6, 10}));

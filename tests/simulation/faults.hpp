@@ -31,6 +31,8 @@ FaultPlan draw_faults(Random& random, Duration job_time);
 
 // The machine is down until the fault is undone.
 bool is_death(std::string_view kind);
+// The machine runs, but is bad for the job.
+bool is_defect(std::string_view kind);
 
 // Carries out a plan, and remembers what it did so that checkers know what to excuse.
 class Faults : public Observer {

@@ -81,6 +81,46 @@ Action worker_crash(World& world, Machine& victim) {
   return nothing;
 }
 
+// ---- Bad machines. A restart does not cure them.
+
+Action give_defect(World& world, Machine& victim, Defect defect) {
+  victim.defect = defect;
+  victim.defect_one_in = world.random.pick({1, 1, 5, 50});
+  return [&victim] {
+    victim.defect = Defect::none;
+    for (const Action& wake : std::exchange(victim.on_mended, {})) wake();
+  };
+}
+
+void flap(World& world, Machine& victim, Duration period, bool is_whole_node) {
+  if (victim.defect != Defect::flaps) return;
+  if (!is_whole_node) {
+    worker_crash(world, victim);
+  } else if (victim.up() && !victim.node()->held() && !victim.node()->has_ended()) {
+    victim.kill();
+    victim.boot();
+  }
+  world.timeline.after(world.random.between(period / 2, period),
+                       [=, &world, &victim] { flap(world, victim, period, is_whole_node); });
+}
+
+Action flapping_machine(World& world, Machine& victim) {
+  Action undo = give_defect(world, victim, Defect::flaps);
+  const auto period = world.random.pick<Duration>({50ms, 500ms, 2s, 8s});
+  flap(world, victim, period, period >= 2s && world.random.one_in(3));
+  return undo;
+}
+
+Action crashing_machine(World& world, Machine& victim) {
+  return give_defect(world, victim, Defect::crashes);
+}
+Action unreadable_input(World& world, Machine& victim) {
+  return give_defect(world, victim, Defect::cannot_read);
+}
+Action hanging_machine(World& world, Machine& victim) {
+  return give_defect(world, victim, Defect::hangs);
+}
+
 // ---- Pauses and clocks
 
 Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
@@ -222,6 +262,10 @@ constexpr std::array harms{
     Harm{"old-disk", 2, false, old_disk},
     Harm{"blackout", 2, false, blackout},
     Harm{"worker-crash", 3, false, worker_crash},
+    Harm{"flapping-machine", 0, true, flapping_machine},
+    Harm{"crashing-machine", 0, true, crashing_machine},
+    Harm{"unreadable-input", 0, true, unreadable_input},
+    Harm{"hanging-machine", 0, true, hanging_machine},
     Harm{"machine-pause", 3, true, machine_pause},
     Harm{"node-pause", 1, true, node_pause},
     Harm{"worker-pause", 2, true, worker_pause},

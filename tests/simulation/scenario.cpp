@@ -82,6 +82,18 @@ void aim_at_the_gathering(Random& random, FaultPlan& faults) {
   }
 }
 
+// It mostly stays bad for good, so that the job has to end in spite of it. In half of the runs it
+// is the only fault, and then the checkers excuse next to nothing.
+void add_bad_machine(Random& random, Scenario& scenario) {
+  Fault fault{.kind = random.pick<const char*>(
+                  {"flapping-machine", "crashing-machine", "unreadable-input", "hanging-machine"})};
+  if (random.one_in(2)) fault.wait = random.between(0s, scenario.job_time / 2);
+  fault.aim = random.pick({Aim::anyone, Aim::coordinator});
+  if (random.one_in(4)) fault.lasts = random.between(0s, 20s);
+  if (random.one_in(2)) scenario.faults.clear();
+  scenario.faults.insert(scenario.faults.begin(), fault);
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
@@ -109,6 +121,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
                             .aim = random.pick({Aim::anyone, Aim::coordinator}),
                             .lasts = random.between(1s, 20s)});
   }
+  if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
   return scenario;
 }
 

@@ -19,6 +19,8 @@ struct Scenario {
 
 // From this seed on, jobs also go by windows and merge along axes.
 inline constexpr std::uint64_t first_seed_with_windows = 1'000'000'000;
+// From this seed on, within each billion, one machine is bad.
+inline constexpr std::uint64_t first_seed_with_a_bad_machine = 500'000'000;
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather = true);
 

@@ -14,7 +14,9 @@ TEST(Notice, OfAnySizeArrivesWholeOrNotAtAll) {
   const auto [launcher, node] = socket_pair(SOCK_DGRAM);
   widen_send_buffer(node.get());
   for (const std::size_t bytes : {10, 100'000, 1'000'000, 3'000'000, 10'000'000}) {
-    const Record record{.view = std::make_shared<View>(), .delivered_by = std::string(bytes, 'x')};
+    Record record;
+    record.view = std::make_shared<View>();
+    record.delivered_by = std::string(bytes, 'x');
     send_notice(node.get(), {.record = record});
     const std::optional<Notice> notice = receive_notice(launcher.get());
     EXPECT_TRUE(notice ? notice->record->delivered_by == record.delivered_by : bytes > 100'000);

@@ -173,6 +173,11 @@ class Running {
   std::uint32_t outer_;
 };
 
+// For a program under `blockwork node` that is about to exit before it has joined its job: tells
+// the other machines why. It waits a few seconds for one of them to begin the job. Otherwise it
+// does nothing, and it never fails.
+void report_failed_start(std::string_view reason) noexcept;
+
 // Prints the exception being handled as one line, and exits with the status that it calls for.
 [[noreturn]] void exit_on_error();
 

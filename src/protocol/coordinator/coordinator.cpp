@@ -24,6 +24,7 @@ Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, Deposed depos
       commit_version_(record().version),
       generation_began_at_(context.now) {
   if (record().commit) pulse_.round = record().commit->round;
+  quarantine_timer_.on_health(record().health, context.now);
 }
 
 void Coordinator::on_record(const Record& before) {
@@ -40,6 +41,7 @@ void Coordinator::on_record(const Record& before) {
   checkpoints_.advance_clock(context_.now, is_running());
   checkpoints_.on_record(before, record());
   roll_.on_view(view());
+  quarantine_timer_.on_health(record().health, context_.now);
   decide();
 }
 
@@ -85,6 +87,7 @@ std::optional<Record> Coordinator::next_record() {
   if (!next) next = change_epoch();
   if (!next) next = choose_schedules();
   if (!next) next = repair(copies);
+  if (!next) next = release_machines();
   errands_ = copies.take_errands();
   return next;
 }

@@ -69,13 +69,16 @@ std::optional<Record> Coordinator::change_epoch() {
 }
 
 bool Coordinator::may_start() const {
-  return roll_.contacts().size() >= context_.settings.machines ||
+  const auto will_not_come = std::ranges::count_if(
+      record().health.machines,
+      [&](const auto& entry) { return !roll_.contacts().contains(entry.first); });
+  return roll_.contacts().size() + will_not_come >= context_.settings.machines ||
          context_.now - roll_.last_arrival() > pace::wait_for_members;
 }
 
 // Finds every reason for a new epoch.
 Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
-  Change change{view(), std::vector<bool>(view().members.size())};
+  Change change{view(), record().health, std::vector<bool>(view().members.size())};
   change.view.placement = {};  // not worth copying yet
   for (const MachineId machine : silent) change.evict(machine, "is silent");
   for (std::size_t i = 0; i < view().members.size(); ++i) {
@@ -83,11 +86,13 @@ Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
     const std::optional<Report>& report = roll_.of(member).report;
     if (report && report->life != member.crew.life) change.evict(MachineId(i), "lost its workers");
   }
+  count_losses(change);
   evict_troublemakers(change);
+  evict_failing_machines(change);
   admit_newcomers(change);
 
-  change.rollback = must_roll_back();
-  if (change.rollback) {
+  if (must_roll_back()) {
+    change.rollback = true;
     change.explain(record().start_over ? "the operator asked to start again"
                                        : "replay is in doubt");
   }
@@ -105,6 +110,12 @@ void Coordinator::Change::evict(MachineId machine, std::string_view reason) {
 void Coordinator::Change::explain(std::string_view reason) {
   constexpr std::size_t longest = 200;
   if (why.size() < longest) why += fmt::format("{}{}", why.empty() ? "" : "; ", reason);
+}
+
+bool Coordinator::Change::has_healthy_member_besides(std::string_view machine) const {
+  return std::ranges::any_of(view.members, [&](const Member& member) {
+    return member.alive && member.node.name != machine && !health.of(member.node.name).quarantined;
+  });
 }
 
 // Those that are cut off from others, or cannot write. They come straight back as newcomers, so
@@ -131,22 +142,27 @@ void Coordinator::evict_troublemakers(Change& change) {
 void Coordinator::admit_newcomers(Change& change) const {
   std::vector<Member>& members = change.view.members;
   for (const auto& [name, contact] : roll_.contacts()) {
-    if (!roll_.present(contact) || !contact.report->crew) continue;
+    if (!roll_.present(contact)) continue;
+    if (change.health.of(name).last.kind == Incident::Kind::not_started)
+      change.health.machines.erase(name);
+    if (!contact.report->crew) continue;
     const Member newcomer{contact.node, *contact.report->crew};
-    if (!contact.machine) {
-      members.push_back(newcomer);
-    } else if (members[contact.machine->value].crew.life != newcomer.crew.life) {
-      members[contact.machine->value] = newcomer;
-    } else {
+    if (contact.machine && members[contact.machine->value].crew.life == newcomer.crew.life)
+      continue;
+    if (context_.now - contact.life_began_at < probation(change.health.of(name)) &&
+        change.has_healthy_member_besides(name)) {
       continue;
     }
+    (contact.machine ? members[contact.machine->value] : members.emplace_back()) = newcomer;
+
     change.explain(name + " joins");
   }
 }
 
 bool Coordinator::must_roll_back() const {
-  const auto is_in_doubt = [](const CurrentReport& one) {
-    return one.report.progress.doubt || one.report.progress.failure;
+  const auto is_in_doubt = [&](const CurrentReport& one) {
+    const Progress& progress = one.report.progress;
+    return progress.doubt || (progress.failure && !find_exception(view().member(one.machine)));
   };
   return record().start_over || std::ranges::any_of(current_reports(), is_in_doubt);
 }
@@ -196,16 +212,20 @@ BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& t
   return blocks.empty() ? everything : blocks;  // without the bookmark, no block can go on
 }
 
-// The machines that are to get blocks: those in good standing, or else the shunned, or else even
-// those whose disks fail.
-std::vector<Capacity> Coordinator::capacities(const View& view) const {
+// The machines that are to get blocks: those in the best standing that there is. A failing disk
+// counts for most, then a quarantine, by its length and its failures, then a broken link.
+std::vector<Capacity> Coordinator::capacities(const View& view, const Health& health) const {
   std::vector<Capacity> best;
-  int best_standing = 0;
+  std::optional<std::tuple<bool, std::int64_t, std::int64_t, bool>> best_standing;
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const Member& member = view.members[i];
     if (!member.alive) continue;
     const Contact& contact = roll_.of(member);
-    const int standing = contact.report->store_failing ? 0 : roll_.shunned(contact) ? 1 : 2;
+    const MachineHistory& history = health.of(member.node.name);
+    const std::optional standing = std::tuple(
+        !contact.report->store_failing,
+        history.quarantined ? -std::int64_t{history.quarantine_seconds} : 0,
+        history.quarantined ? -std::int64_t{history.failures} : 0, !roll_.shunned(contact));
     if (standing > best_standing) best.clear();
     best_standing = std::max(best_standing, standing);
     if (standing == best_standing) {
@@ -219,7 +239,7 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
                                 const Copies& copies) const {
   View& next_view = change.view;
   const Epoch epoch = next_view.epoch = view().epoch + 1;
-  const std::vector<Capacity> machines = capacities(next_view);
+  const std::vector<Capacity> machines = capacities(next_view, change.health);
   const PlacementHints& hints = context_.plan.hints;
   Placement& placement = next_view.placement;
   if (count_blocks(lost) == context_.block_count()) {
@@ -242,7 +262,8 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
     ++next.tally.recoveries;
     next.tally.blocks_moved += count_moved(view().placement, placement);
   }
-  add_crashes(next.crashes, change.lost);
+  note_quarantines(change.health);
+  next.health = std::move(change.health);
 
   const std::string_view event = !view().started() ? "start"
                                  : change.rollback ? "rollback"

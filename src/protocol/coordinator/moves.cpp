@@ -32,7 +32,7 @@ bool Coordinator::move_pays(const Progress& total) {
   }
   double workers = 0;
   bool has_idle_machine = false;
-  for (const Capacity capacity : capacities(view())) {
+  for (const Capacity capacity : capacities(view(), record().health)) {
     workers += capacity.workers;
     has_idle_machine |= !current_report(view().member(capacity.machine))->progress.slowest;
   }
@@ -58,7 +58,7 @@ void Coordinator::move_blocks(Record& next) {
   }
   View moved = view();
   moved.epoch = moved.epoch + 1;
-  moved.placement = balance(view().placement, costs, capacities(moved), moved.epoch);
+  moved.placement = balance(view().placement, costs, capacities(moved, next.health), moved.epoch);
   const std::uint32_t count = count_moved(view().placement, moved.placement);
   if (count == 0) return context_.host.note("move-useless", "no move would even out the load");
   context_.host.note("move", fmt::format("{} blocks, to even out the load", count));

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator.hpp"
+#include "protocol/plan_checks.hpp"
 
 namespace bw {
 namespace {
 
 constexpr Round last_noted_round(64);  // shows where a census spends its time, and bounds the log
+constexpr std::size_t max_long_callbacks_shown = 8;
 
 }  // namespace
 
@@ -37,6 +39,15 @@ void Coordinator::beat() {
   pulse_.saving = cut().stage != Cut::Stage::never;
   pulse_.checkpoints = checkpoints_.policy().history();
   pulse_.missing = missing_;
+  pulse_.long_callbacks.clear();
+  for (const LongCall& call : long_calls()) {
+    if (pulse_.long_callbacks.size() == max_long_callbacks_shown) break;
+    const CallSite& site = call.callback.site;
+    const std::uint32_t step =
+        site.step < CallSite::starting ? step_number(context_.plan, site.step) : 0;
+    pulse_.long_callbacks.push_back(
+        {call.machine, site.block, site.round, step, call.callback.seconds, call.is_outlier});
+  }
   pulse_.reached = std::ranges::count_if(
       roll_.contacts(), [&](const auto& entry) { return roll_.present(entry.second); });
   context_.host.ledger().write_pulse(to_bytes(pulse_));

@@ -44,8 +44,10 @@ void Roll::on_report(Report report) {
     return;  // two nodes go by one name, and the first keeps it
   } else {
     contact.told = {};
-    last_arrival_ = context_.now;
+    // Not after a restart, or a node that keeps restarting could put off the start for ever.
+    if (!contact.report) last_arrival_ = context_.now;
   }
+  if (!contact.report || contact.report->life != report.life) contact.life_began_at = context_.now;
   contact.node = report.node;
   contact.spoke_at = context_.now;
   if (!report.deaf) {

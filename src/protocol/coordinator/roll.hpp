@@ -11,8 +11,9 @@ struct Contact {
   std::optional<MachineId> machine;  // once it has been admitted
   std::optional<Report> report;      // none from a member that only the ledger tells of
   Time heard_at{};                   // or when the wait for it began
-  Time spoke_at{};      // its last report; one that says it is deaf does not count as heard
-  bool broken = false;  // the connection to it, since it was last heard
+  Time spoke_at{};       // its last report; one that says it is deaf does not count as heard
+  Time life_began_at{};  // when its present workers were first heard of
+  bool broken = false;   // the connection to it, since it was last heard
 
   // A machine that has caused trouble gets no blocks or copies for a while, if others can.
   Time shunned_until{};

@@ -46,6 +46,12 @@ void Node::tick() {
   context_.wind_clock();
   if (record().ending) return;
   gauge_crowding();
+  // Most often one of them has died, and it is worth waiting to hear where.
+  if (workers_split_at_ && context_.now - *workers_split_at_ >= pace::silence_after_break)
+    on_worker_lost(std::nullopt);
+  for (std::size_t slot = 0; slot < progress_.size(); ++slot) {
+    callback_timer_.observe(slot, context_.host.callback_mark(slot), context_.now);
+  }
   succession_.tick();
   keeper_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
@@ -188,7 +194,8 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
     restorer_.on_taken(slot, *taken);
   } else {
     progress_[slot] = std::get<Progress>(std::move(message));
-    if (progress_[slot].unreachable.contains(crew_->life)) return on_worker_lost(std::nullopt);
+    if (!workers_split_at_ && progress_[slot].unreachable.contains(crew_->life))
+      workers_split_at_ = context_.now;
     saver_.on_progress(progress_);
   }
   report();
@@ -216,8 +223,10 @@ void Node::save_soon() {
 void Node::begin_life() {
   crew_ = std::make_shared<Crew>(context_.host.start_workers(Life(context_.host.random())));
   admitted_ = false;
+  workers_split_at_.reset();
   workers_epoch_ = {};
   progress_.assign(crew_->ports.size(), {});
+  callback_timer_.restart(crew_->ports.size());
   saver_.begin(record(), *crew_);
   restorer_.forget_workers();
 }
@@ -263,6 +272,7 @@ Report Node::make_report() const {
   report.takes_copies = keeper_.writable();
   report.save_soon = save_after_commits_ == record().tally.commits;
   report.crashes = crashes_;
+  report.callbacks = callback_timer_.times(context_.now);
   report.crowding = context_.crowding_here;
   return report;
 }

@@ -40,7 +40,7 @@ void Succession::on_support(const Support& support) {
 // coordinator and commit.
 void Succession::step_in() {
   const Record& record = ledger_.record();
-  if (!record.commit) return;
+  if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
   if (!ledger_.can_propose()) return ledger_.refresh(pace::pulse);
   if (std::exchange(stepped_in_at_, record.commit->generation) != record.commit->generation) {
     stepped_in_for_.clear();
@@ -64,8 +64,12 @@ void Succession::tick() {
   const auto& view = ledger_.record().view;
   if (!view) return found();
   if (view->coordinator.boot == context_.self.boot) return;
+  // A node that keeps restarting must let the role go. While the job is paused, no epoch records
+  // that it does, and there is no hurry either.
+  const bool may_be_flapping = ledger_.record().health.of(context_.self.name).is_flapping() ||
+                               ledger_.pulse().state == JobState::paused;
   if (view->coordinator.name == context_.self.name &&
-      view->coordinator.address == context_.self.address) {
+      view->coordinator.address == context_.self.address && !may_be_flapping) {
     return take_over("it was this machine, before it restarted");
   }
   // One that is cut off from the ledger can decide nothing, however well it is heard.
@@ -88,12 +92,13 @@ void Succession::tick() {
   }
 }
 
-// Its place in line: live members by their order, and then everyone else.
+// Its place in line: live members that do not flap, by their order, and then everyone else.
 std::size_t Succession::rank() const {
   const View& view = *ledger_.record().view;
   std::size_t ahead = 0;
   for (const Member& member : view.members) {
     if (!member.alive || member.node.boot == view.coordinator.boot) continue;
+    if (ledger_.record().health.of(member.node.name).is_flapping()) continue;
     if (member.node.name == context_.self.name) break;
     ++ahead;
   }

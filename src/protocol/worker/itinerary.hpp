@@ -24,6 +24,7 @@ struct Leg {
     const detail::Work* work;
     std::int64_t iteration;
     std::uint64_t place;
+    std::uint32_t step;
   };
 
   Bookmark start;

@@ -64,7 +64,7 @@ void Worker::guard(BlockId block, Round round, const std::function<void()>& call
         verdict == Verdict::bad_input
             ? ""
             : fmt::format("block {} failed in round {}: ", block.value, round.value);
-    journey_->failure = {verdict, place + abridged(why)};
+    journey_->failure = {verdict, place + abridged(why), {block, round}};
   };
   host_.enter_callback(block, round);
   try {
@@ -88,6 +88,8 @@ void Worker::run(Resident& block) {
     if (block.phase == Phase::ready) {
       if (!prepare(block, leg)) return;
       worked = worked || !leg.chores.empty() || leg.merge == nullptr;
+    } else {
+      host_.enter_step(leg.cursor.step);
     }
     if (block.phase == Phase::prepared && !send(block, leg)) return;
     if (worked && block.has_its_letters()) {
@@ -102,6 +104,7 @@ void Worker::run(Resident& block) {
 void Worker::load(Resident& block) {
   const Round round = block.round - 1;
   host_.enter_callback(block.id, round);
+  host_.enter_step(CallSite::loading);
   if (commit_) {
     Reader reader(block.saved);
     reader(block.data.carried);
@@ -138,9 +141,11 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {
     const Time start = chore.work->reads ? host_.now() : Time();
+    host_.enter_step(chore.step);
     chore.work->run(state, as_block(block, leg, &chore));
     if (chore.work->reads) count_reading_since(start);
   }
+  host_.enter_step(leg.cursor.step);
   if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
   return true;

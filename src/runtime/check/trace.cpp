@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "core/hash.hpp"
+#include "protocol/plan_checks.hpp"
 
 namespace bw::check {
 namespace {
@@ -131,14 +132,6 @@ struct Tracer {
   void operator()(auto& /*loop or condition*/) const {}
 };
 
-bool is_declared(const detail::Step& step) {
-  if (const auto* merge = std::get_if<detail::Merge>(&step)) return !merge->internal;
-  if (const auto* work = std::get_if<detail::Work>(&step)) return !work->internal;
-  return std::holds_alternative<detail::Exchange>(step) ||
-         std::holds_alternative<detail::Route>(step) ||
-         std::holds_alternative<detail::GroupMerge>(step);
-}
-
 }  // namespace
 
 Trace::Trace(const fs::path& file, Tracing tracing)
@@ -192,8 +185,7 @@ Trace::Contents Trace::read() const {
 }
 
 std::string name_of_step(const detail::Plan& plan, std::uint32_t step, std::string_view kind) {
-  const auto number = std::ranges::count_if(std::span(plan.steps).first(step + 1), is_declared);
-  return fmt::format("step {} ({})", number, kind);
+  return fmt::format("step {} ({})", step_number(plan, step), kind);
 }
 
 std::string name_of_callback(const detail::Plan& plan, const Call& call) {

@@ -4,6 +4,7 @@
 
 #include "runtime/check/check.hpp"
 #include "runtime/launcher/delivery.hpp"
+#include "runtime/launcher/failed_start.hpp"
 #include "runtime/launcher/printing.hpp"
 #include "runtime/launcher/resumption.hpp"
 #include "runtime/launcher/watch.hpp"
@@ -91,16 +92,19 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
 
 void detail::exit_on_error() {
   int status = 1;
+  std::string reason;
   try {
     throw;
   } catch (const BadInput& error) {
-    say(error.what());
+    reason = error.what();
     status = 2;
   } catch (const std::exception& error) {
-    say(error.what());
+    reason = error.what();
   } catch (...) {
-    say("an exception of an unknown type");
+    reason = "an exception of an unknown type";
   }
+  say(reason);
+  report_failed_start(reason);
   std::exit(status);
 }
 

@@ -7,6 +7,7 @@
 
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
+#include "runtime/launcher/failed_start.hpp"
 #include "runtime/launcher/resources.hpp"
 #include "runtime/words.hpp"
 
@@ -189,6 +190,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   check_plan(plan, settings);
   check_limits(file);
   const Hash input = stamp_of_input(plan);
+  note_job_identified();
   settings.fingerprint = file.fingerprint =
       with_secret(fingerprint_of_job(plan, options, input), file);
 

@@ -56,7 +56,8 @@ void ProgressDisplay::announce(std::string_view line) {
 }
 
 void ProgressDisplay::show(const Status& status) {
-  announce_changes(status);
+  if (health_news_.is_awaiting_retry(status, Clock::now())) return;
+  if (status.state != JobState::failed) announce_changes(status);
   if (terminal_) {
     draw_bar(status);
   } else if (const std::string line = summary(status);
@@ -81,6 +82,7 @@ void ProgressDisplay::announce_changes(const Status& status) {
       announce(fmt::format("{} is back", machine.name));
     }
   }
+  for (const std::string& line : health_news_.take(status)) announce(line);
   if (status.tally.recoveries > shown_.tally.recoveries) {
     announce(fmt::format("recovery {}: {} blocks moved", status.tally.recoveries,
                          status.tally.blocks_moved - shown_.tally.blocks_moved));

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "runtime/launcher/status.hpp"
+#include "runtime/launcher/health_news.hpp"
 
 namespace bw {
 
@@ -27,6 +27,7 @@ class ProgressDisplay {
   bool terminal_;
   bool bar_drawn_ = false;
   Status shown_;
+  HealthNews health_news_;
   std::set<std::string> lost_;
   std::string last_line_;
   Clock::time_point next_line_at_;

@@ -44,7 +44,7 @@ bool was_taken_up_since(const std::optional<Record>& seen, const Record& record)
 
 void take_back_ending(Record& record) {
   record.ending.reset();
-  record.crashes.clear();
+  record.health = {};
   record.delivered_by.clear();
 }
 

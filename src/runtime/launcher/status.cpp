@@ -32,6 +32,21 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   for (const MachineId silent : pulse.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
   }
+  for (const LongCallback& callback : pulse.long_callbacks) {
+    if (callback.machine.value < status.machines.size()) status.long_callbacks.push_back(callback);
+  }
+}
+
+std::vector<Status::Quarantine> quarantines_of(const Record& record) {
+  std::vector<Status::Quarantine> quarantines;
+  for (const auto& [machine, history] : record.health.machines) {
+    const bool has_started = history.last.kind != Incident::Kind::not_started;
+    const bool is_the_only_one = has_started && record.view->members.size() == 1;
+    if (!history.quarantined || is_the_only_one) continue;
+    quarantines.push_back({machine, describe(history.last), history.failures,
+                           has_started ? history.quarantine_seconds : 0});
+  }
+  return quarantines;
 }
 
 // The later of the launcher's copy and ours: the launcher may lag, and a commit that status has
@@ -89,6 +104,7 @@ Status status_of(const LedgerReading& reading) {
   status.coordinator = record.view->coordinator.name;
   status.tally = record.tally;
   status.record = record;
+  status.quarantines = quarantines_of(record);
   for (const Member& member : record.view->members) {
     std::vector<std::int32_t> pids = {member.node.pid};
     pids.insert(pids.end(), member.crew.pids.begin(), member.crew.pids.end());
@@ -125,6 +141,7 @@ Status look_up_status(const JobDir& dir) {
   status.ledger_answers = answers;
   if (status.state >= JobState::done) return status;
   if (!running || !answers) status.state = JobState::paused;
+  if (!running) status.long_callbacks.clear();
   const bool pids_are_here = !job.node && running && job.host == host_name();
   for (Status::Machine& machine : status.machines) {
     if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
@@ -147,6 +164,20 @@ std::string describe(const BlockRanges& blocks) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string describe(const Status::Quarantine& quarantine) {
+  const std::string length =
+      quarantine.seconds > 0 ? fmt::format(" for {} s", quarantine.seconds) : "";
+  return fmt::format("{} is quarantined{}: {}", quarantine.machine, length, quarantine.reason);
+}
+
+std::string describe(const LongCallback& callback, const Status& status) {
+  return fmt::format("block {} has been in {} of round {} on {} for {:.0f} s{}",
+                     callback.block.value,
+                     callback.step > 0 ? fmt::format("step {}", callback.step) : "the load",
+                     callback.round.value, status.machines[callback.machine.value].name,
+                     callback.seconds, callback.is_outlier ? ", far longer than its peers" : "");
+}
+
 std::string as_json(const Status& status) {
   using Json = nlohmann::ordered_json;
   Json missing = Json::array();
@@ -157,6 +188,20 @@ std::string as_json(const Status& status) {
   for (const auto& [name, alive, pids, store] : status.machines) {
     machines.push_back({{"name", name}, {"alive", alive}, {"pids", pids}, {"store", store}});
   }
+  Json quarantined = Json::array();
+  for (const auto& [name, reason, failures, seconds] : status.quarantines) {
+    quarantined.push_back(
+        {{"name", name}, {"reason", reason}, {"failures", failures}, {"seconds", seconds}});
+  }
+  Json long_callbacks = Json::array();
+  for (const LongCallback& callback : status.long_callbacks) {
+    long_callbacks.push_back({{"machine", status.machines[callback.machine.value].name},
+                              {"block", callback.block.value},
+                              {"step", callback.step},
+                              {"round", callback.round.value},
+                              {"seconds", std::lround(callback.seconds)},
+                              {"far_longer_than_peers", callback.is_outlier}});
+  }
   Json all = {
       {"state", name_of(status.state)},
       {"round", status.round.value},
@@ -165,6 +210,8 @@ std::string as_json(const Status& status) {
       {"missing_blocks", missing},
       {"missing_held_by", status.missing_holders},
       {"machines", machines},
+      {"quarantined", quarantined},
+      {"long_callbacks", long_callbacks},
       {"running", status.running},
       {"ledger_answers", status.ledger_answers},
       {"saving", status.saving},
@@ -205,6 +252,8 @@ std::string as_text(const Status& status) {
     line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
                                 fmt::join(status.missing_holders, ", ")));
   }
+  for (const Status::Quarantine& one : status.quarantines) line("quarantine", describe(one));
+  for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));
   const std::string_view survivor = status.running ? "alive" : "ended";
   for (const Status::Machine& machine : status.machines) {
     line(machine.name,

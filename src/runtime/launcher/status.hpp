@@ -14,6 +14,13 @@ struct Status {
     std::string store;
   };
 
+  struct Quarantine {
+    std::string machine;  // which need not be among `machines`, if it could not even start
+    std::string reason;
+    std::uint32_t failures = 0;
+    std::uint32_t seconds = 0;  // its whole length; 0 for until the machine is started again
+  };
+
   JobState state = JobState::starting;
   bool running = true;  // false once none of its processes is left
   bool ledger_answers = true;
@@ -26,6 +33,8 @@ struct Status {
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' copies
   std::vector<Machine> machines;
+  std::vector<Quarantine> quarantines;
+  std::vector<LongCallback> long_callbacks;
   Tally tally;
   std::string reason;  // if it failed
   std::optional<Record> record;
@@ -43,6 +52,8 @@ Status look_up_status(const JobDir& dir);
 
 std::string_view name_of(JobState state);
 std::string describe(const BlockRanges& blocks);  // "3, 64-95"
+std::string describe(const Status::Quarantine& quarantine);
+std::string describe(const LongCallback& callback, const Status& status);
 std::string as_json(const Status& status);
 std::string as_text(const Status& status);
 

@@ -72,6 +72,9 @@ class NodeProcess final : public NodeHost {
   void allow_for(Crowding crowding) override { gauge_[0].allow_for(crowding); }
   Crew start_workers(Life life) override { return workers_.start(life); }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
+  std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
+    return workers_.callback_mark(slot);
+  }
   void refuse(Failure why) override { send_notice(notice_socket_, {.refusal = std::move(why)}); }
 
   void ended(const Record&) override {

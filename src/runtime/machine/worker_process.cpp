@@ -105,7 +105,12 @@ class WorkerProcess final : public WorkerHost {
     }
     vitals_.block.store(block, std::memory_order_relaxed);
     vitals_.round.store(round, std::memory_order_relaxed);
+    vitals_.serial.store(++callbacks_entered_, std::memory_order_relaxed);
     vitals_.in_callback.store(true, std::memory_order_release);
+  }
+
+  void enter_step(std::uint32_t step) override {
+    vitals_.step.store(step, std::memory_order_relaxed);
   }
 
   void leave_callback() override { vitals_.in_callback.store(false, std::memory_order_release); }
@@ -193,6 +198,7 @@ class WorkerProcess final : public WorkerHost {
   EventLog log_;
   LogPool log_pool_;
   Meter meter_;
+  std::uint32_t callbacks_entered_ = 0;
   Clock::duration earned_spin_{};
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
@@ -237,7 +243,8 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std
                 WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory) {
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
-  vitals.in_callback = true;  // so that a start that always fails ends the job, as a crash does
+  vitals.step = CallSite::starting;
+  vitals.in_callback = true;  // so that a start that fails counts as a crash does
   // For the libraries that a callback loads. It is not safe once there is a second thread.
   setenv("OMP_NUM_THREADS", std::to_string(job.threads()).c_str(), /*replace=*/0);
   start_beating(vitals);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/host.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/machine/setup.hpp"
 #include "transport/crowding_gauge.hpp"
@@ -15,6 +16,12 @@ struct alignas(64) Vitals {
   std::atomic<bool> in_callback;
   std::atomic<BlockId> block;
   std::atomic<Round> round;
+  std::atomic<std::uint32_t> step;
+  std::atomic<std::uint32_t> serial;
+
+  std::optional<CallbackMark> callback_mark() const {
+    return in_callback ? std::optional(CallbackMark{{block, round, step}, serial}) : std::nullopt;
+  }
 };
 
 struct WorkerSockets {

@@ -93,9 +93,8 @@ bool Workers::check_exit(std::uint16_t slot) {
   if (waitpid(processes_[slot].pid, &status, WNOHANG) == 0) return false;
   processes_[slot].pid = 0;
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-  const Vitals& vitals = vitals_[slot];
   std::optional<Crash> crash;
-  if (vitals.in_callback) crash = Crash{life_, vitals.block, vitals.round, signal};
+  if (const auto mark = callback_mark(slot)) crash = Crash{life_, mark->site, signal};
   lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
        crash);
   return true;

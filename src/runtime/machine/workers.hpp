@@ -19,6 +19,9 @@ class Workers {
 
   Crew start(Life life);  // in place of any earlier life
   void tell(std::uint16_t slot, const ToWorker& message);
+  std::optional<CallbackMark> callback_mark(std::uint16_t slot) const {
+    return vitals_[slot].callback_mark();
+  }
   void tick();  // every pace::tick
 
  private:

@@ -18,6 +18,17 @@ struct Watcher {
                     static_cast<int>(call.kind)),
                 call.step, call.block.id().value, call.block.round().value);
     world.tell(&Observer::on_call, worker, call);
+    suffer_defect(worker);
+  }
+
+  void suffer_defect(WorkerProcess& worker) const {
+    Machine& machine = worker.machine;
+    if (machine.defect <= Defect::flaps || !world.random.one_in(machine.defect_one_in)) return;
+    if (machine.defect == Defect::hangs) return machine.on_mended.push_back(worker.hang());
+    world.event("call:defect", &machine);
+    if (machine.defect == Defect::crashes) return worker.crash();
+    if (machine.index % 2 == 0) throw BadInput("Input/output error");
+    throw std::runtime_error("Stale file handle");
   }
 };
 
@@ -109,7 +120,10 @@ void watch(detail::Plan& plan, World& world, Duration cost) {
 }
 
 void RealMischief::misbehave() {
-  if (flaw_ == Flaw::throws) throw std::runtime_error(std::string(complaint));
+  if (flaw_ == Flaw::throws) {
+    world_.event("call:throw", &world_.running->machine);
+    throw std::runtime_error(std::string(complaint));
+  }
   if (flaw_ == Flaw::crashes_always || (flaw_ == Flaw::crashes_twice && crashes_++ < 2)) {
     world_.event("call:crash", &world_.running->machine);
     world_.running->crash();

@@ -28,6 +28,8 @@ foreach(entry ${bugs})
   set(first 1)
   if(bug MATCHES "window|group")
     set(first ${first_seed_with_windows})
+  elseif(bug MATCHES "machine")
+    set(first ${first_seed_with_a_bad_machine})
   endif()
   add_test(NAME Planted.${bug}
            COMMAND simulate_planted --first ${first} --seeds 100000 --processes 2 --until-caught-by ${checker})

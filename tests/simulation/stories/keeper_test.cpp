@@ -51,6 +51,7 @@ struct Surroundings : NodeHost, Store {
   void allow_for(Crowding /*crowding*/) override { std::abort(); }
   Crew start_workers(Life /*life*/) override { std::abort(); }
   void tell_worker(std::uint16_t /*slot*/, ToWorker /*message*/) override { std::abort(); }
+  std::optional<CallbackMark> callback_mark(std::uint16_t /*slot*/) override { std::abort(); }
   void ended(const Record& /*record*/) override { std::abort(); }
   void refuse(Failure /*why*/) override { std::abort(); }
 

@@ -16,6 +16,7 @@ struct Listener : WorkerHost {
   void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage /*message*/) override {}
   void hang_up(Life /*life*/) override {}
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
+  void enter_step(std::uint32_t /*step*/) override {}
   void leave_callback() override {}
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }

@@ -5,6 +5,15 @@
 
 namespace bw::sim {
 
+// What a bad machine does to the job's callbacks.
+enum class Defect : std::uint8_t {
+  none,
+  flaps,        // its workers keep dying, between callbacks
+  crashes,      // as on a processor that lacks an instruction
+  cannot_read,  // callbacks throw
+  hangs,
+};
+
 // A disk, a clock, and at most one live node with its workers.
 class Machine {
  public:
@@ -14,8 +23,11 @@ class Machine {
   const std::string name;
   Disk disk;
   int cut_from_ledger = 0;
-  Duration queue{};         // how long what other machines send to it waits at its link
-  Duration measured_lag{};  // the longest such wait of what it has sent
+  Defect defect = Defect::none;
+  std::uint32_t defect_one_in = 1;  // of its callbacks
+  std::vector<Action> on_mended;    // wakes the workers that hang
+  Duration queue{};                 // how long what other machines send to it waits at its link
+  Duration measured_lag{};          // the longest such wait of what it has sent
 
   Time clock() const;
   void jump_clock(Duration forward) { clock_offset_ += forward; }

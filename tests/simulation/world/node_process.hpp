@@ -37,6 +37,9 @@ class NodeProcess final : public Process, private NodeHost {
   void allow_for(Crowding /*crowding*/) override {}  // here a slow connection never breaks
   Crew start_workers(Life life) override;
   void tell_worker(std::uint16_t slot, ToWorker message) override;
+  std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
+    return crew_.at(slot)->callback_mark();
+  }
   void ended(const Record& record) override;
   void refuse(Failure why) override;
 

@@ -43,6 +43,7 @@ void WorkerProcess::take_turn() {
 void WorkerProcess::end_turn(bool more) {
   world_.running = this;
   turn_due_ = false;
+  turn_.clear();
   if (more) handle(nullptr);
   if (!alive() || (more && world_.random.one_in(3))) return;
   const std::optional<Time> wanted = worker_.flush();
@@ -126,7 +127,22 @@ void WorkerProcess::note(std::string_view event, const std::string& detail) {
 }
 
 void WorkerProcess::enter_callback(BlockId block, Round round) {
-  in_callback_ = Crash{life, block, round, SIGSEGV};
+  mark_.site.block = block;
+  mark_.site.round = round;
+  ++mark_.serial;
+  in_callback_ = true;
+}
+
+void WorkerProcess::spend(Duration time) {
+  spent_ += time;
+  turn_.emplace_back(world_.now() + spent_, mark_);
+}
+
+std::optional<CallbackMark> WorkerProcess::callback_mark() const {
+  for (const auto& [end, mark] : turn_) {
+    if (world_.now() < end) return mark;
+  }
+  return hangs_in_;
 }
 
 void WorkerProcess::kill() {
@@ -138,7 +154,19 @@ void WorkerProcess::kill() {
 void WorkerProcess::crash() {
   if (!alive()) return;
   kill();
-  node_.lose(*this, next_on(to_node_), in_callback_);
+  node_.lose(*this, next_on(to_node_),
+             in_callback_ ? std::optional(Crash{life, mark_.site, SIGSEGV}) : std::nullopt);
+}
+
+Action WorkerProcess::hang() {
+  if (hangs_in_) return [] {};
+  hangs_in_ = mark_;
+  spent_ += 10ms;  // so that this turn ends here, and is not over before the release
+  hold();
+  return [this] {
+    hangs_in_.reset();
+    release();
+  };
 }
 
 Action WorkerProcess::pause() {

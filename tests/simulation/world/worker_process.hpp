@@ -19,11 +19,14 @@ class WorkerProcess final : public Process, private WorkerHost {
   const View* view() const { return view_.get(); }
 
   void hear(ToWorker message);
-  void spend(Duration time) { spent_ += time; }  // inside a callback
+  void spend(Duration time);  // inside a callback
+  std::optional<CallbackMark> callback_mark() const;
 
   void kill();
   // Dies on its own, and its node notices. Inside a callback, that callback is blamed.
   void crash();
+  // Inside a callback, which then does not return. Returns what lets it.
+  Action hang();
   // Returns what wakes it. Its node gives it up if that takes long.
   Action pause();
 
@@ -34,7 +37,8 @@ class WorkerProcess final : public Process, private WorkerHost {
   void hang_up(Life life) override;
   void tell_node(FromWorker message) override;
   void enter_callback(BlockId block, Round round) override;
-  void leave_callback() override { in_callback_.reset(); }
+  void enter_step(std::uint32_t step) override { mark_.site.step = step; }
+  void leave_callback() override { in_callback_ = false; }
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }
 
@@ -50,8 +54,14 @@ class WorkerProcess final : public Process, private WorkerHost {
   InOrder from_node_;
   InOrder to_node_;
   std::shared_ptr<const View> view_;
-  std::optional<Crash> in_callback_;
+  CallbackMark mark_;
+  bool in_callback_ = false;
+  // A turn is run all at once, and then takes its time. These are its callbacks, and when each
+  // ends.
+  std::vector<std::pair<Time, CallbackMark>> turn_;
+  std::optional<CallbackMark> hangs_in_;
   Duration spent_{};  // in this turn
+
   bool turn_due_ = false;
   std::optional<Time> alarm_;
   Worker worker_;

@@ -1,0 +1,96 @@
+#include "protocol/coordinator/quarantine.hpp"
+
+#include "core/require.hpp"
+
+namespace bw {
+namespace {
+
+using Kind = Incident::Kind;
+
+// A process may die by chance, so it takes this many deaths to fail a job. An exception is a
+// statement of the job's own, and two are enough.
+constexpr std::ptrdiff_t fatal_deaths = 3;
+constexpr std::uint32_t failures_before_probation = 4;
+// A job must end even if its failures wander from block to block, or its other machines only flap.
+constexpr std::uint32_t max_tries_on_each_machine = 4;
+
+// Being killed may be anyone's doing, unless it keeps happening at the same block.
+bool are_alike(const Incident& one, const Incident& other) {
+  if (!one.site || !other.site || one.kind == Kind::hung || other.kind == Kind::hung) return false;
+  const bool is_either_killed = one.kind == Kind::lost || other.kind == Kind::lost;
+  return is_either_killed ? one.site->is_at(*other.site) : one.site->round == other.site->round;
+}
+
+bool fails_on_two_machines(const Incident& incident, const Health& health) {
+  if (incident.site->step == CallSite::starting) return false;  // no block has run
+  std::ptrdiff_t count = 0;
+  bool is_on_another = false;
+  for (const Incident& other : health.incidents) {
+    if (!are_alike(incident, other) || !other.site->is_at(*incident.site)) continue;
+    if (incident.kind == Kind::threw && other.kind == Kind::lost) continue;
+    ++count;
+    is_on_another = is_on_another || other.machine != incident.machine;
+  }
+  return is_on_another && (incident.kind == Kind::threw || count >= fatal_deaths);
+}
+
+bool fails_on_every_machine(const Incident& incident, const Health& health,
+                            std::span<const std::string> candidates) {
+  const auto is_alike = [&](const Incident& other) { return are_alike(incident, other); };
+  if (incident.kind != Kind::threw &&
+      std::ranges::count_if(health.incidents, is_alike) < fatal_deaths) {
+    return false;
+  }
+  return std::ranges::all_of(candidates, [&](const std::string& machine) {
+    const MachineHistory& history = health.of(machine);
+    // Each try on a machine that hangs would cost another 30 s.
+    const bool is_of_no_use =
+        history.last.kind == Kind::hung || history.failures >= max_tries_on_each_machine;
+    return history.quarantined && (is_alike(history.last) || is_of_no_use);
+  });
+}
+
+}  // namespace
+
+void QuarantineTimer::on_health(const Health& health, Time now) {
+  std::erase_if(since_, [&](const auto& entry) { return !health.machines.contains(entry.first); });
+  for (const auto& [machine, history] : health.machines) {
+    Since& since = since_[machine];
+    if (since.failures == history.failures && since.quarantined == history.quarantined) continue;
+    since = {history.failures, history.quarantined, now};
+  }
+}
+
+std::optional<Health> QuarantineTimer::expire(const Health& health, Time now) const {
+  BW_REQUIRE(since_.size() == health.machines.size());
+  std::optional<Health> next;
+  for (const auto& [machine, history] : health.machines) {
+    if (history.last.kind == Kind::not_started) continue;  // until it joins
+    const Duration length = history.quarantined ? std::chrono::seconds(history.quarantine_seconds)
+                                                : pace::failures_remembered;
+    if (now - since_.at(machine).time < length) continue;
+    if (!next) next = health;
+    if (history.quarantined) {
+      next->machines.at(machine).quarantined = false;
+    } else {
+      next->machines.erase(machine);
+    }
+  }
+  return next;
+}
+
+Duration probation(const MachineHistory& history) {
+  if (!history.quarantined || history.failures < failures_before_probation) return {};
+  const std::uint32_t doublings = std::min(history.failures - failures_before_probation, 16U);
+  return std::min(pace::first_probation * (1 << doublings), pace::max_probation);
+}
+
+bool is_fault_of_job(const Incident& incident, const Health& health,
+                     std::span<const std::string> candidates) {
+  BW_REQUIRE(health.of(incident.machine).failures > 0);
+  if (!incident.site || incident.kind == Kind::hung) return false;
+  return fails_on_two_machines(incident, health) ||
+         fails_on_every_machine(incident, health, candidates);
+}
+
+}  // namespace bw

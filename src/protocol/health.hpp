@@ -1,0 +1,67 @@
+#pragma once
+
+// What the ledger remembers of machines that have failed the job. It is in the record, and not in
+// the coordinator's memory, because the coordinator may itself be the machine that keeps failing.
+
+#include <blockwork/block.hpp>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace bw {
+
+// Where a worker is in the job's own code.
+struct CallSite {
+  // Stand-ins for a step of the plan.
+  static constexpr std::uint32_t loading = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t starting = loading - 1;  // the worker has no block yet
+
+  BlockId block{};
+  Round round{};
+  std::uint32_t step = loading;  // an index into the plan's steps
+
+  bool is_at(const CallSite& other) const { return block == other.block && round == other.round; }
+  friend bool operator==(const CallSite&, const CallSite&) = default;
+};
+
+// One failure that cost a machine its workers.
+struct Incident {
+  enum class Kind : std::uint8_t {
+    lost,         // they were killed, or stopped, or the machine fell silent
+    crashed,      // a callback ended its process
+    threw,        // a callback threw, which includes every error in reading
+    hung,         // a callback took far longer than its peers
+    not_started,  // the program failed before it could join the job
+  };
+
+  Kind kind = Kind::lost;
+  std::string machine;
+  std::optional<CallSite> site{};  // for `lost`, only if the worker was killed inside a callback
+  std::string detail{};            // one short line
+};
+
+struct MachineHistory {
+  std::uint32_t failures = 0;
+  std::uint32_t quarantine_seconds = 0;  // the length of its latest quarantine
+  bool quarantined = false;              // it gets no blocks, unless no other machine can take them
+  Incident last;
+
+  bool is_flapping() const { return quarantined && last.kind == Incident::Kind::lost; }
+};
+
+struct Health {
+  std::map<std::string, MachineHistory> machines;  // by name; only those that have lately failed
+  std::vector<Incident> incidents;                 // the latest of those that have a site
+
+  const MachineHistory& of(const std::string& machine) const;
+
+  // Counts the incident against its machine. A quarantine lasts twice as long as the one before.
+  void add(Incident incident);
+};
+
+// Such as "block 3 crashed in round 0 (Illegal instruction)".
+std::string describe(const Incident& incident);
+
+}  // namespace bw

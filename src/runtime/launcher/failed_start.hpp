@@ -1,0 +1,14 @@
+#pragma once
+
+// Under `blockwork node`, a program may fail on one machine before it has joined the job, most
+// often because that machine cannot read the input. It knows too little then to talk to the other
+// nodes, so it leaves word in the ledger. They name it in status, and do not wait for it.
+
+#include <blockwork/detail/plan.hpp>
+
+namespace bw {
+
+// From now on this process knows its job, and detail::report_failed_start() does nothing.
+void note_job_identified();
+
+}  // namespace bw

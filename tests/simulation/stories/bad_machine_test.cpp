@@ -1,0 +1,83 @@
+// What the documents promise about one bad machine, beyond the end of the job that the checkers
+// see.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+Scenario plain_job(std::size_t machines, Duration job_time) {
+  Scenario scenario{
+      .job = {.grid = {.blocks = 12}}, .declare = exchange_and_merge, .job_time = job_time};
+  scenario.hardware.crews.assign(machines, 2);
+  scenario.settings.machines = machines;
+  return scenario;
+}
+
+// Runs it under several seeds, and shows each end to `check`.
+void run_seeds(Scenario scenario, const std::function<void(const Record&, Outcome&)>& check) {
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    sim::Run run(scenario, false);
+    Outcome outcome = run.finish();
+    ASSERT_FALSE(outcome.violation) << outcome.violation->text;
+    ASSERT_EQ(run.world().ledger.record()->ending->verdict, Verdict::done);
+    check(*run.world().ledger.record(), outcome);
+  }
+}
+
+// Nothing can be committed or replayed, so each loss of blocks starts the whole job again.
+TEST(BadMachine, OneThatFlapsCostsTwoRollbacksAtMost) {
+  for (const std::size_t machine : {0, 2}) {
+    Scenario scenario = plain_job(3, 20s);
+    scenario.settings.recovery = Recovery::rollback;
+    scenario.settings.save_bytes_per_second = 1e-3;
+    scenario.faults = {{.kind = "flapping-machine", .wait = 1s, .machine = machine}};
+    run_seeds(scenario,
+              [](const Record& record, Outcome&) { EXPECT_LE(record.tally.recoveries, 2); });
+  }
+}
+
+TEST(BadMachine, SeveralThatCrashOrCannotReadAtOnceBlameNoBlock) {
+  for (const char* kind : {"crashing-machine", "unreadable-input"}) {
+    Scenario scenario = plain_job(6, 1s);
+    scenario.faults = {{.kind = kind, .machine = 0}, {.kind = kind, .machine = 3}};
+    run_seeds(scenario, [](const Record&, Outcome&) {});
+  }
+}
+
+// Each callback takes up to several minutes, and some take four times as long as others.
+TEST(BadMachine, NoneIsSuspectedWhenEveryCallbackIsSlow) {
+  run_seeds(plain_job(3, 30min),
+            [](const Record& record, Outcome&) { EXPECT_EQ(record.tally.recoveries, 0); });
+}
+
+// The blocks of one machine take 100 s in each of several rounds, on whichever machine.
+DeclaredJob job_with_slow_blocks(const JobShape& shape, Mischief& mischief) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  job.repeat(5, [&] {
+    job.each([&mischief](Tile&, const Block& block) {
+      for (int i = 0; i < 4 && block.id().value / 4 == 1; ++i) mischief.linger();
+    });
+  });
+  return {job.plan()};
+}
+
+TEST(BadMachine, BlocksThatAreSlowEverywhereCostOneRecovery) {
+  Scenario scenario = plain_job(3, 1s);
+  scenario.declare = job_with_slow_blocks;
+  // A fault that is not over keeps the checkers from setting a time limit, and excuses the
+  // eviction.
+  scenario.faults = {{.kind = "clock-jump", .lasts = 2h}};
+  run_seeds(scenario, [](const Record& record, Outcome& outcome) {
+    EXPECT_EQ(record.tally.recoveries, 1);
+    EXPECT_EQ(outcome.events["release"], 1);
+    EXPECT_LT(outcome.took, 2 * 5 * 100s + 40s);  // no longer than where they were, two on a worker
+  });
+}
+
+}  // namespace
+}  // namespace bw::sim
