@@ -6,7 +6,19 @@ namespace {
 
 bool can_finish(Machine& machine) {
   return machine.up() && !machine.node()->held() && machine.cut_from_ledger == 0 &&
-         machine.disk.full == 0;
+         machine.disk.full == 0 && machine.defect == Defect::none;
+}
+
+// Only a cut excuses the job from using a machine that is sound.
+bool has_only_bad_machines(World& world) {
+  const Record* record = world.ledger.record();
+  const auto is_bad = [](const Machine& machine) { return machine.defect != Defect::none; };
+  const auto is_of_use = [&](const Member& member) {
+    return member.alive && can_finish(world.machine_named(member.node.name));
+  };
+  return record != nullptr && record->view->started() && world.network.count_cuts() > 0 &&
+         std::ranges::any_of(world.machines, is_bad) &&
+         std::ranges::none_of(record->view->members, is_of_use);
 }
 
 // An answer has to be written somewhere. Only a cut excuses the job from using a machine with room.
@@ -40,7 +52,8 @@ void Operator::on_second() {
   const Record* record = world_.ledger.record();
   // A machine that is cut off or stopped can learn of the ending only once it is repaired.
   const bool ended = record != nullptr && record->ending;
-  if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_)) {
+  if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_) ||
+      has_only_bad_machines(world_)) {
     faults_.repair();
   } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + patience) {
     world_.tell(&Observer::on_stuck, *world_.ledger.pulse());

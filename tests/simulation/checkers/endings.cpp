@@ -1,4 +1,5 @@
-// Promise 4: a job ends once, in the ledger, and fails only if a callback of its own does.
+// Promise 4: a job ends once, in the ledger, and fails only if a callback of its own does,
+// on two machines or on the only one.
 
 #include "checkers/checker.hpp"
 #include "jobs/watch.hpp"
@@ -15,14 +16,36 @@ class Endings : public Checker {
     if (before != nullptr && before->ending) {
       expect(to_bytes(before->ending) == to_bytes(after.ending), "the ending was changed");
     } else if (after.ending) {
-      judge(*after.ending);
+      judge(*after.ending, *after.view);
       expect(after.ending->verdict != Verdict::done || !after.commit ||
                  after.ending->round >= after.commit->round,
              "the job ends before its last commit");
     }
   }
 
-  void judge(const Ending& ending) {
+  void on_event(std::string_view event, Machine* machine) override {
+    if (event == "call:defect") has_met_defect_ = true;
+    if (event == "call:defect" || event == "call:throw" || event == "call:crash")
+      failed_on_.insert(machine);
+  }
+
+  // The job cannot be expected to try a machine that it has no touch with, or whose disk fails.
+  bool has_another_machine(const View& view) const {
+    const std::vector<std::string>& struck = truth_.faults.struck();
+    const auto is_local = [](const std::string& kind) { return is_death(kind) || is_defect(kind); };
+    if (!std::ranges::all_of(struck, is_local)) return false;
+    return std::ranges::any_of(view.members, [&](const Member& member) {
+      Machine& machine = world_.machine_named(member.node.name);
+      return !failed_on_.contains(&machine) && !truth_.faults.victims().contains(machine.index);
+    });
+  }
+
+  void judge(const Ending& ending, const View& view) {
+    if (ending.verdict != Verdict::done && !failed_on_.empty()) {
+      expect(failed_on_.size() > 1 || !has_another_machine(view),
+             "the job is blamed for what failed on one machine: {}", ending.reason);
+      if (has_met_defect_) return;
+    }
     const Flaw flaw = truth_.scenario.job.flaw;
     if (flaw != Flaw::throws && flaw != Flaw::crashes_always) {
       expect(ending.verdict == Verdict::done, "a sound job failed: {}", ending.reason);
@@ -42,6 +65,9 @@ class Endings : public Checker {
     expect(real != nullptr && real->ending && to_bytes(real->ending) == to_bytes(record.ending),
            "{} reports an ending that is not in the ledger", machine.name);
   }
+
+  std::set<const Machine*> failed_on_;
+  bool has_met_defect_ = false;
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
-// Once faults stop, the job ends and every live node learns of it.
+// Once faults stop, the job ends and every live node learns of it. A machine that flaps, crashes or
+// hangs for good counts as a fault that has stopped: the job must get past it.
 
 #include "checkers/checker.hpp"
 #include "jobs/watch.hpp"
@@ -24,7 +25,14 @@ class Liveness : public Checker {
     const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * pace::tick +
                            4 * blocks * disk_latency;
     return 60s + 2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
-           (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s);
+           (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
+           time_to_notice_a_hang();
+  }
+
+  // A hang is noticed only once it has taken ten times as long as the slowest of its peers.
+  Duration time_to_notice_a_hang() const {
+    if (!truth_.faults.has_struck("hanging-machine")) return 0s;
+    return truth_.scenario.job.lingers ? 10 * RealMischief::linger_time : 30s;
   }
 
   void on_second() override {

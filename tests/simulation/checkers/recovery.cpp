@@ -37,7 +37,8 @@ class Recoveries : public Checker {
     }
   }
 
-  void on_event(std::string_view event, Machine* /*machine*/) override {
+  void on_event(std::string_view event, Machine* machine) override {
+    if (event == "call:throw") throwers_.insert(machine->index);
     if (event != "letter-differs" && event != "letter-unexpected" && event != "value-differs")
       return;
     expect(!truth_.deterministic(), "{}, though every callback is deterministic", event);
@@ -59,19 +60,21 @@ class Recoveries : public Checker {
   }
 
   void evicted(const Member& member) {
-    if (callback_crashes() || !only_deaths()) return;
-    expect(truth_.faults.victims().contains(world_.machine_named(member.node.name).index),
-           "{} was evicted though nothing happened to it", member.node.name);
+    const std::vector<std::string>& struck = truth_.faults.struck();
+    const bool has_one_bad_machine = struck.size() == 1 && is_defect(struck.front());
+    if (callback_crashes() || !(only_deaths() || has_one_bad_machine)) return;
+    expect(is_victim(member), "{} was evicted though nothing happened to it", member.node.name);
   }
 
   bool may_roll_back(const Record& before) const {
     const View& old = *before.view;
     const Settings& settings = world_.settings;
-    if (callback_crashes() || !only_deaths() || truth_.faults.struck().size() > 1) return true;
-    if (truth_.faults.struck().empty()) return false;
+    if (callback_crashes() || !only_deaths() ||
+        truth_.faults.struck().size() + throwers_.size() > 1)
+      return true;
+    if (truth_.faults.struck().empty() && throwers_.empty()) return false;
     const auto survives = [&](const Placement::Run& run) {
-      const Machine& machine = world_.machine_named(old.member(run.worker.machine).node.name);
-      return !truth_.faults.victims().contains(machine.index);
+      return !is_victim(old.member(run.worker.machine));
     };
     const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
     return settings.recovery == Recovery::rollback || replay_is_suspect ||
@@ -96,6 +99,12 @@ class Recoveries : public Checker {
     last->second = place;
   }
 
+  // A machine on which a callback has thrown is evicted, to try the block on another.
+  bool is_victim(const Member& member) const {
+    const std::size_t index = world_.machine_named(member.node.name).index;
+    return truth_.faults.victims().contains(index) || throwers_.contains(index);
+  }
+
   bool callback_crashes() const {
     const Flaw flaw = truth_.scenario.job.flaw;
     return flaw == Flaw::crashes_always || flaw == Flaw::crashes_twice;
@@ -109,6 +118,7 @@ class Recoveries : public Checker {
   }
 
   std::optional<Time> started_at_;
+  std::set<std::size_t> throwers_;
   std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;
