@@ -84,7 +84,10 @@ class Decomposition {
   std::uint32_t block_count() const { return block_count_; }
 
   // A grid without windows counts as one window.
-  std::int64_t window() const { return window_; }
+  std::int64_t window() const { return window_.value_or(0); }
+  // As first made, and for a callback outside Job::each_window, it gives the first window's bounds.
+  // Those cells are only a part of the input, and reading just them is most likely a mistake.
+  bool is_outside_windows() const { return declared_->windows && !window_; }
   std::int64_t window_count() const;
   std::int64_t window_of(const Coords& cell) const;    // std::out_of_range outside the grid
   Decomposition in_window(std::int64_t window) const;  // std::out_of_range if there is none
@@ -107,7 +110,7 @@ class Decomposition {
   std::shared_ptr<const Grid> divided_;  // the same, after Windows::max_block_cells
   Coords blocks_;
   std::uint32_t block_count_ = 0;
-  std::int64_t window_ = 0;
+  std::optional<std::int64_t> window_;
 };
 
 // The blocks along a Z-order curve, for Job::order.

@@ -4,13 +4,13 @@ from ._block import Block, Merged, Moment, Outbox, Postbox
 from ._census import census
 from ._engine import Links
 from ._errors import BadInput, JobFailed
-from ._grid import Grid
+from ._grid import Grid, Windows
 from ._job import Job, Result
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
 
 __all__ = [
     "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
-    "Postbox", "Result", "arguments", "census",
+    "Postbox", "Result", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
 ]

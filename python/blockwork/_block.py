@@ -44,7 +44,7 @@ class Moment:
     """What is the same for every block at one point of the plan."""
 
     def __init__(self, grid: Grid, lent: Any) -> None:
-        self.grid = grid
+        self.grid = self._declared_grid = grid
         self._lent = lent
         self._values: dict[Merged, Any] = {}
 
@@ -56,13 +56,20 @@ class Moment:
     def get(self, merged: Merged[T]) -> T:
         """The latest result of a merge. Its arrays are shared between blocks, and read-only."""
         if merged not in self._values:
-            parts = merged._parts(self.grid, self._lent)
+            parts = merged._parts(self._declared_grid, self._lent)
             self._values[merged] = _pickling.unpack([memoryview(p).toreadonly() for p in parts])
         return self._values[merged]
 
 
 class Block(Moment):
     """The block for which a callback runs."""
+
+    def __init__(self, grid: Grid, lent: Any) -> None:
+        super().__init__(grid, lent)
+        self.window: int | None = lent.window() if grid.windows else 0
+        """Counted from 0; None in a step outside `Job.each_window`, if the grid has windows."""
+        if self.window:
+            self.grid = grid.in_window(self.window)
 
     @property
     def id(self) -> int:
@@ -116,6 +123,9 @@ class Block(Moment):
         block's part of it is read. Masked cells become NaN, as in xarray. Dimensions that have
         names are matched to the grid's by name, and any others come last in the result.
         """
+        if self.window is None:
+            raise BadInput("the grid has windows, so read a block's cells in a step inside "
+                           "`with job.each_window():`")
         axes, order = len(self.grid.cells), self.grid._dimensions.match(source)
         along = dict(zip(order, self.bounds))
         index = tuple(along.get(position, slice(None)) for position in range(len(order)))

@@ -60,12 +60,15 @@ def _objection(array: Any, shape: tuple[int, ...]) -> str | None:
 
 def ghost_arrays(finders: Sequence[Callable], grid: Grid) -> Callable[[Any, Any], tuple[list, int]]:
     """Finds and checks the arrays of a swap, and hashes the types of their cells."""
-    ghost_shape = functools.cache(grid.ghost_shape)
+    @functools.lru_cache(maxsize=1 << 16)
+    def ghost_shape(window: int | None, block: int) -> tuple[int, ...]:
+        return grid.in_window(window or 0).ghost_shape(block)
+
     blocks_seen: set[int] = set()
 
     def arrays_of(state: Any, lent: Any) -> tuple[list, int]:
         block = lent.id()
-        shape = ghost_shape(block)
+        shape = ghost_shape(lent.window(), block)
         arrays = [finder(lent, state) for finder in finders] or [state]
         for array in arrays:
             if objection := _objection(array, shape):

@@ -1,3 +1,5 @@
+import copy
+import dataclasses
 import math
 import operator
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
@@ -15,10 +17,32 @@ def whole_numbers(given: int | Sequence[int]) -> list[int]:
     return [operator.index(n) for n in (given if isinstance(given, Iterable) else [given])]
 
 
+def _axis_number(axis: Any, axis_of: Mapping[Hashable, int]) -> int:
+    if isinstance(axis, str) and axis not in axis_of:
+        raise BadInput(f"the grid has no axis named {axis!r}; its names are {list(axis_of)}, "
+                       "which `dims` sets")
+    return axis_of[axis] if axis in axis_of else operator.index(axis)
+
+
 def neighbors_named(name: Neighbors) -> object:
     if name not in ("all", "faces"):
         raise BadInput(f"neighbors must be 'all' or 'faces', not {name!r}")
     return _engine.Neighbors[name]
+
+
+@dataclasses.dataclass(frozen=True)
+class Windows:
+    """Takes a long axis a few blocks at a time, so that memory does not depend on its length.
+
+    Args:
+        axis: its number or its name.
+        blocks: how many blocks along it are in each window.
+        max_block_cells: if given, a longer block is divided at the multiples of this.
+    """
+
+    axis: int | Hashable = 0
+    blocks: int = 1
+    max_block_cells: int | None = None
 
 
 class Grid:
@@ -35,18 +59,26 @@ class Grid:
         dims: the names of the axes, by which the dimensions of variables are matched to them. By
             default they come from the first variable that `load` is given, or else from the first
             that is read.
+        windows: to go along one axis in `Windows`; see `Job.each_window`. Then `blocks`, ids and
+            positions are those of one window, and `block.grid` has the present window's bounds.
     """
 
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = ()) -> None:
+                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
+                 windows: Windows | None = None) -> None:
         if isinstance(cells, Mapping):
             dims = dims or list(cells)
             cells = [cells[name] for name in dims]
+        self.windows = windows
+        axis_of = {name: axis for axis, name in enumerate(dims)}
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
-            [bool(p) for p in periodic], [whole_numbers(along) for along in cuts])
+            [bool(p) for p in periodic], [whole_numbers(along) for along in cuts],
+            windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
+                                        windows.max_block_cells))
+        self.window_count: int = self._decomposition.window_count()
         self.cells: tuple[int, ...] = self._decomposition.cells()
         self.blocks: tuple[int, ...] = self._decomposition.blocks()
         self.ghost: tuple[int, ...] = self._decomposition.ghost()
@@ -54,6 +86,12 @@ class Grid:
         self.block_count: int = math.prod(self.blocks)
         self.interior: Slices = tuple(slice(width, -width or None) for width in self.ghost)
         """Picks a block's own cells out of an array that has the ghost layer."""
+
+    def in_window(self, window: int) -> "Grid":
+        """The same grid, with the bounds that its blocks have in that window."""
+        other = copy.copy(self)
+        other._decomposition = self._decomposition.in_window(window)
+        return other
 
     def position(self, block: int) -> tuple[int, ...]:
         """Where a block lies in the grid of blocks."""
@@ -79,6 +117,11 @@ class Grid:
     def ghost_shape(self, block: int) -> tuple[int, ...]:
         """Of a block with the ghost layer on every side, also past the edges of the grid."""
         return tuple(count + 2 * width for count, width in zip(self.shape(block), self.ghost))
+
+    def axis_numbers(self, axes: int | Hashable | Sequence[int | Hashable]) -> list[int]:
+        """The numbers of one axis or several, each given by its number or its name."""
+        several = axes if isinstance(axes, (list, tuple)) else [axes]
+        return [_axis_number(axis, self._dimensions.axis_of) for axis in several]
 
     def adjacent(self, neighbors: Neighbors = "all", axes: Sequence[int] = ()) -> _engine.Links:
         """Links between adjacent blocks, along the given axes only (by default, all of them)."""

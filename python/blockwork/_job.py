@@ -10,7 +10,7 @@ import numpy as np
 from . import _engine, _fields, _forking, _identity, _merging, _node, _options, _pickling, _state
 from ._block import Merged, Moment, Outbox, Postbox, finder_of, with_block
 from ._errors import BadInput
-from ._grid import Grid, Neighbors, neighbors_named
+from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._random import Generators
 from ._variables import Variables
 
@@ -51,8 +51,9 @@ class Job:
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = ()) -> None:
-        self.grid = Grid(cells, blocks, ghost, periodic, cuts, dims)
+                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
+                 windows: Windows | None = None) -> None:
+        self.grid = Grid(cells, blocks, ghost, periodic, cuts, dims, windows)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._generators = Generators()
@@ -117,6 +118,15 @@ class Job:
         self._plan.each(lambda state, lent: _new_or(state, call(lent, state)))
         return work
 
+    def read(self, work: Callback) -> Callback:
+        """As `each`, for a step that reads input, as a job with windows does in every window.
+
+        Its time counts as reading. Name the input in `load(..., rereadable=)`.
+        """
+        call = self._callback(work, 1)
+        self._plan.read(lambda state, lent: _new_or(state, call(lent, state)))
+        return work
+
     def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all") -> None:
         """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
 
@@ -172,6 +182,25 @@ class Job:
                                                   self._combiner(combine),
                                                   _merging.hints(schedule)))
 
+    def merge_along(self, axes: int | Hashable | Sequence[int | Hashable],
+                    value_of: Callable[..., T], combine: Callable[[T, T], T],
+                    receive: Callable[..., Any], *, to: Literal["all", "first"] = "all",
+                    ways: int = 8) -> None:
+        """A merge for each group of blocks that differ only in their position along `axes`.
+
+        With `axes="time"`, a group is the blocks that cover one place at all times. Each group
+        merges by itself, as in `merge`, and then `receive(state, result)` is called for all its
+        blocks, or only for its first. `receive` may return a new state. `ways` is a power of two:
+        how many values are combined in one place in each round. It changes no bit of the result.
+        """
+        if to not in ("all", "first"):
+            raise BadInput(f"`to` must be 'all' or 'first', not {to!r}")
+        call, tell = self._callback(value_of, 1), self._callback(receive, 2)
+        self._plan.merge_along(
+            self.grid.axis_numbers(axes), lambda state, lent: call(lent, state),
+            self._combiner(combine),
+            lambda state, result, lent: _new_or(state, tell(lent, state, result)), to == "all", ways)
+
     def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
              receive: Callable[..., Any], *, schedule: Sequence[int] = ()) -> Merged[T]:
         """A merge that also calls `receive(state, before)`: to number things across blocks, say.
@@ -222,6 +251,15 @@ class Job:
         count = operator.index(count)
         return self._scope(lambda: self._plan.open_repeat(count), self._plan.close_repeat)
 
+    def each_window(self) -> contextlib.AbstractContextManager[None]:
+        """`with job.each_window():` runs the steps inside it for each window of the grid, in order.
+
+        There `block.bounds` and `block.read` are those of the present window, and may be empty in
+        the last. A block keeps its state from one window to the next, and should keep little, since
+        that is where `--commit auto` saves it and where blocks are moved.
+        """
+        return self._scope(self._plan.open_windows, self._plan.close_repeat)
+
     def repeat_while(self,
                      again: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
         """Runs the steps declared inside it once, and then for as long as `again(now)` is true.
@@ -262,6 +300,8 @@ class Job:
         """
         from ._zarr import ZarrOutput
 
+        if self.grid.windows:
+            raise BadInput("write_zarr writes each block once, so it cannot go by windows")
         if self._open_scopes > 0:
             raise BadInput("write_zarr runs once: declare it outside loops and conditions")
         if any(output.path == Path(path).absolute() for output in self._outputs):

@@ -1,5 +1,6 @@
 // Grids and links. Block ids are plain numbers in Python, and coordinates are tuples.
 
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
 
 #include "engine.hpp"
@@ -32,16 +33,25 @@ bw::Coords checked(const bw::Decomposition& decomposition, const Numbers& coords
 }
 
 void bind_decomposition(nb::module_& module) {
+  using namespace nb::literals;
   using Self = bw::Decomposition;
+  nb::class_<bw::Windows>(module, "Windows")
+      .def(nb::init<int, std::int64_t, std::optional<std::int64_t>>(), "axis"_a, "blocks"_a,
+           "max_block_cells"_a.none());
   nb::class_<Self>(module, "Decomposition")
-      .def("__init__",
-           [](Self* self, const Numbers& cells, const Numbers& blocks, const Numbers& ghost,
-              const std::vector<bool>& periodic, const std::vector<Numbers>& cuts) {
-             new (self)
-                 Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic, cuts});
-           })
+      .def(
+          "__init__",
+          [](Self* self, const Numbers& cells, const Numbers& blocks, const Numbers& ghost,
+             const std::vector<bool>& periodic, const std::vector<Numbers>& cuts,
+             const std::optional<bw::Windows>& windows) {
+            new (self) Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic,
+                             cuts, windows});
+          },
+          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "cuts"_a, "windows"_a.none())
+      .def("window_count", &Self::window_count)
+      .def("in_window", &Self::in_window)
       .def("cells", [](const Self& self) { return tuple_of(self.grid().cells); })
-      .def("blocks", [](const Self& self) { return tuple_of(self.grid().blocks); })
+      .def("blocks", [](const Self& self) { return tuple_of(self.blocks()); })
       .def("ghost", [](const Self& self) { return tuple_of(self.grid().ghost); })
       .def("position",
            [](const Self& self, std::int64_t block) {

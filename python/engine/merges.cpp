@@ -19,16 +19,26 @@ auto combiner(Callback combine) {
   };
 }
 
+auto receiver(Callback receive) {
+  return [receive](State& state, const Value& merged, const bw::Block& block) {
+    state.set(call_for(block, receive, state.object(), merged.object));
+  };
+}
+
 std::uint32_t merge(Job& job, Callback value_of, Callback combine, const bw::MergeHints& hints) {
   return job.merge(valuer(value_of), combiner(combine), hints).index;
 }
 
 std::uint32_t scan(Job& job, Callback value_of, nb::object initial, Callback combine,
                    Callback receive, const bw::MergeHints& hints) {
-  const auto receiver = [receive](State& state, const Value& before, const bw::Block& block) {
-    state.set(call_for(block, receive, state.object(), before.object));
-  };
-  return job.scan(valuer(value_of), Value{initial}, combiner(combine), receiver, hints).index;
+  return job.scan(valuer(value_of), Value{initial}, combiner(combine), receiver(receive), hints)
+      .index;
+}
+
+void merge_along(Job& job, const std::vector<int>& axes, Callback value_of, Callback combine,
+                 Callback receive, bool to_all, std::uint32_t ways) {
+  job.merge_along(axes, valuer(value_of), combiner(combine), receiver(receive),
+                  {to_all ? bw::Receivers::all : bw::Receivers::first, ways});
 }
 
 nb::object to_python(const bw::Bytes& bytes) { return nb::bytearray(bytes.data(), bytes.size()); }
@@ -85,6 +95,7 @@ void bind_merges(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::MergeHints>(module, "MergeHints")
       .def(nb::init<std::vector<std::uint32_t>, bw::Split>());
   job.def("merge", merge)
+      .def("merge_along", merge_along)
       .def("scan", scan, "value_of"_a, "initial"_a.none(), "combine"_a, "receive"_a, "hints"_a)
       .def("merge_arrays", merge_arrays);
 }

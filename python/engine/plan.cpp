@@ -36,6 +36,11 @@ void bind_loans(nb::module_& module) {
   bind_moment<bw::Moment>(module, "Moment");
   bind_moment<bw::Block>(module, "Block")
       .def("id", [](const Block& self) { return self.get().id().value; })
+      .def("window",
+           [](const Block& self) -> std::optional<std::int64_t> {
+             if (self.get().decomposition().is_outside_windows()) return std::nullopt;
+             return self.get().window();
+           })
       .def("seed", [](const Block& self) { return self.get().seed(); })
       .def("round", [](const Block& self) { return self.get().round().value; });
   bind_box<Postbox>(module, "Postbox");
@@ -51,10 +56,10 @@ void load(Job& job, Callback make, const std::optional<std::vector<std::string>>
            files ? std::optional(bw::Rereadable{*files}) : std::nullopt);
 }
 
-void each(Job& job, Callback work) {
-  job.each([work](State& state, const bw::Block& block) {
+auto worker(Callback work) {
+  return [work](State& state, const bw::Block& block) {
     state.set(call_for(block, work, state.object()));
-  });
+  };
 }
 
 template <class Box>
@@ -100,6 +105,7 @@ void bind_scopes(nb::class_<Job>& job_class) {
   using Scope = std::uint32_t;
   job_class
       .def("open_repeat", [](Job& job, std::int64_t count) { return job.plan().open_loop(count); })
+      .def("open_windows", [](Job& job) { return job.plan().open_windows(); })
       .def("close_repeat", [](Job& job, Scope scope) { job.plan().close_repeat(scope); })
       .def("open_loop", [](Job& job) { return job.plan().open_loop(); })
       .def("close_loop",
@@ -134,7 +140,8 @@ nb::class_<Job> bind_plan(nb::module_& module) {
              job.hint({weights, stripe});
            })
       .def("load", load, "make"_a, "files"_a.none())
-      .def("each", each)
+      .def("each", [](Job& job, Callback work) { job.each(worker(work)); })
+      .def("read", [](Job& job, Callback work) { job.read(worker(work)); })
       .def("exchange", exchange)
       .def("exchange_until_quiet", exchange_until_quiet)
       .def("swap_ghosts", swap_ghosts)

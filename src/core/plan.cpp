@@ -93,8 +93,8 @@ std::uint32_t Plan::open_windows() {
   if (std::ranges::any_of(steps, is_around)) {
     throw BadInput("each_window cannot stand inside another each_window");
   }
-  while (std::ssize(later_windows) + 1 < decomposition.window_count()) {
-    later_windows.push_back(decomposition.in_window(std::ssize(later_windows) + 1));
+  while (std::ssize(windows) < decomposition.window_count()) {
+    windows.push_back(decomposition.in_window(std::ssize(windows)));
   }
   const std::uint32_t scope = open_loop(decomposition.window_count());
   std::get<Loop>(steps[scope]).over_windows = true;

@@ -273,7 +273,7 @@ BlockId Decomposition::owner(const Coords& cell) const {
 Box Decomposition::bounds(BlockId block) const {
   Coords at = position(block);
   if (const auto& windows = declared_->windows) {
-    at[windows->axis] += window_ * blocks_[windows->axis];
+    at[windows->axis] += window() * blocks_[windows->axis];
   }
   Box box{divided_->cells, divided_->cells};
   for (int axis = 0; axis < axes(); ++axis) {

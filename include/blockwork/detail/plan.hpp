@@ -129,14 +129,14 @@ struct Plan {
 
   bool reads_after_loading() const;
   bool has_windows() const;  // a loop over them
-  const Decomposition& decomposition_in(std::int64_t window) const {
-    return window == 0 ? decomposition : later_windows[window - 1];
+  const Decomposition& decomposition_in(std::optional<std::int64_t> window) const {
+    return window ? windows[*window] : decomposition;
   }
 
-  std::uint32_t serial = next_serial();      // tells the jobs of one program apart, from 1
-  Decomposition decomposition;               // of the first window
-  std::vector<Decomposition> later_windows;  // once there is a loop over them
-  std::vector<BlockId> order;                // of merging; empty for C order
+  std::uint32_t serial = next_serial();  // tells the jobs of one program apart, from 1
+  Decomposition decomposition;
+  std::vector<Decomposition> windows;  // once there is a loop over them
+  std::vector<BlockId> order;          // of merging; empty for C order
   PlacementHints hints;
   std::string identity;  // whatever else decides the answer
 

@@ -2,6 +2,7 @@
 
 #include <blockwork/array.hpp>
 #include <blockwork/block.hpp>
+#include <blockwork/errors.hpp>
 #include <blockwork/input.hpp>
 #include <blockwork/io/encoding.hpp>
 #include <map>
@@ -107,6 +108,9 @@ class Variable {
   // swapped.
   template <class T = float>
   Array<T> read(const Block& block) const {
+    if (block.decomposition().is_outside_windows()) {
+      throw BadInput("the grid has windows, so read a block's cells in a step inside each_window");
+    }
     Array<T> values(block.ghost_bounds());
     read_into(values, block.bounds());
     return values;

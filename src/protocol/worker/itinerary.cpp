@@ -141,7 +141,7 @@ bool Itinerary::walk(Leg& leg, int& fresh_loops) const {
 
   const detail::Step& step = plan_.steps[cursor.step];
   if (const auto* work = std::get_if<detail::Work>(&step)) {
-    leg.chores.push_back({work, cursor.iteration(), cursor.place(), cursor.step});
+    leg.chores.push_back({work, cursor.iteration(), cursor.window, cursor.place(), cursor.step});
     ++cursor.step;
   } else if (const auto* when = std::get_if<detail::When>(&step)) {
     cursor.step = holds(when->holds, when->decider) ? cursor.step + 1 : when->end;

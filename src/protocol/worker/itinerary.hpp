@@ -23,6 +23,7 @@ struct Leg {
   struct Chore {
     const detail::Work* work;
     std::int64_t iteration;
+    std::optional<std::int64_t> window;
     std::uint64_t place;
     std::uint32_t step;
   };

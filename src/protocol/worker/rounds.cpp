@@ -240,7 +240,8 @@ Block Worker::as_block(const Resident& block, const Leg& leg, const Leg::Chore* 
   const Moment moment = chore != nullptr
                             ? Moment(leg.start.values, chore->iteration, chore->place)
                             : Moment(leg.start.values, leg.cursor.iteration(), leg.place);
-  return {plan_.decomposition_in(leg.cursor.window.value_or(0)), block.id, block.round, moment};
+  return {plan_.decomposition_in(chore != nullptr ? chore->window : leg.cursor.window), block.id,
+          block.round, moment};
 }
 
 [[gnu::flatten]] inline void Worker::post(Letter&& letter) {
