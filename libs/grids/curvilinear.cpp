@@ -20,6 +20,8 @@ constexpr std::int64_t tile_columns = 512;
 
 std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
 
+bool is_usable(const Position& p) { return std::abs(p[2]) < sin_of_89_degrees; }
+
 // One row, from the positions of its cells and their neighbors. The planes of `turn` and
 // `gradient` are `plane` floats apart.
 template <bool Spherical>
@@ -44,7 +46,7 @@ GRIDS_KERNEL void measure_row(const Position* south, const Position* center, con
     const double bx = dot(along_column, to_east) * radius;
     const double by = dot(along_column, to_north) * radius;
     const double det = ax * by - ay * bx;
-    const double a = std::sqrt(ax * ax + ay * ay);
+    const double a = is_usable(center[i]) ? std::sqrt(ax * ax + ay * ay) : NAN;
     const double b = std::sqrt(bx * bx + by * by);
     area[i] = std::abs(det) / 4;
     turn[i] = static_cast<float>(ax / a);
@@ -102,8 +104,7 @@ class CurvilinearGrid::Impl {
       measure(row - (count + 2), row, row + (count + 2), count, plane_, turn_.as<float>() + at,
               gradient_.as<float>() + at, areas_.as<double>() + at);
       std::copy_n(row, count, positions_.as<Position>() + at);
-      std::transform(row, row + count, usable_.as<std::uint8_t>() + at,
-                     [](const Position& p) { return std::abs(p[2]) < sin_of_89_degrees; });
+      std::transform(row, row + count, usable_.as<std::uint8_t>() + at, is_usable);
     }
   }
 

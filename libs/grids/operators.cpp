@@ -34,9 +34,8 @@ GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std:
   const auto& t = metrics.turn;
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < count; ++i) {
-    const float along_row = metrics.usable[i] != 0 ? u[i] : NAN;
-    east[i] = t[0][i] * along_row + t[1][i] * v[i];
-    north[i] = t[2][i] * along_row + t[3][i] * v[i];
+    east[i] = t[0][i] * u[i] + t[1][i] * v[i];
+    north[i] = t[2][i] * u[i] + t[3][i] * v[i];
   }
 }
 

@@ -70,14 +70,11 @@ struct StoredRow {
   bool zero_is_land;
 };
 
-enum class Turning : std::uint8_t { rectilinear, already_east, by_metrics };
-
-template <bool Staggered, Turning How>
+template <bool Staggered, bool Turned>
 CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics, std::int64_t count,
                                 float* __restrict east, float* __restrict north) {
   const StoredRow in = stored;
   const std::array<const float*, 4> t = metrics.turn;
-  const std::uint8_t* usable = metrics.usable;
   const float land_speed = in.zero_is_land ? 0 : undefined;  // no speed equals `undefined`
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < (count & -lanes); ++i) {
@@ -90,17 +87,14 @@ CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics,
       v = cell[1];
     }
     u = std::abs(u) + std::abs(v) == land_speed ? undefined : u;
-    if constexpr (How != Turning::rectilinear) u = usable[i] != 0 ? u : undefined;
-    east[i] = How == Turning::by_metrics ? t[0][i] * u + t[1][i] * v : u * in.signs[0];
-    north[i] = How == Turning::by_metrics ? t[2][i] * u + t[3][i] * v : v * in.signs[1];
+    east[i] = Turned ? t[0][i] * u + t[1][i] * v : u * in.signs[0];
+    north[i] = Turned ? t[2][i] * u + t[3][i] * v : v * in.signs[1];
   }
 }
 
-template <bool Staggered>
-auto velocity_kernel(const ModelGrid& model) {
-  if (!model.axes.curvilinear) return velocity_row<Staggered, Turning::rectilinear>;
-  return model.components == Orientation::east ? velocity_row<Staggered, Turning::already_east>
-                                               : velocity_row<Staggered, Turning::by_metrics>;
+CENSUS_KERNEL void mark_unusable(const std::uint8_t* usable, std::int64_t count,
+                                 float* __restrict cells) {
+  for (std::int64_t i = 0; i < count; ++i) cells[i] = usable[i] != 0 ? cells[i] : undefined;
 }
 
 class VelocityReader : public Reader {
@@ -120,7 +114,9 @@ class VelocityReader : public Reader {
     Metrics metrics{};
     if (model_.axes.curvilinear) metrics = model_.axes.curvilinear->metrics(rect.box());
 
-    const auto kernel = staggered_ ? velocity_kernel<true>(model_) : velocity_kernel<false>(model_);
+    const auto kernel = staggered_
+                            ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
+                            : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
     StoredRow stored{
         .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
         .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
@@ -135,6 +131,9 @@ class VelocityReader : public Reader {
       stored.north = north_.data();
       kernel(stored, metrics.at(j, 0), canvas_.stride(), canvas_.row(0, j), canvas_.row(1, j));
       mask_.apply(rect.first_row + j, canvas_.row(0, j));
+      if (model_.axes.curvilinear && !turned_) {
+        mark_unusable(metrics.at(j, 0).usable, rect.columns, canvas_.row(0, j));
+      }
     }
     if (staggered_) mark_cells_that_lack_a_face(rect);
     return canvas_.planes();
@@ -172,6 +171,7 @@ class VelocityReader : public Reader {
   const ModelGrid& model_;
   std::int64_t snapshot_;
   bool staggered_ = model_.stagger != bw::Stagger::none;
+  bool turned_ = model_.axes.curvilinear && model_.components == Orientation::grid;
   std::int64_t shift_ = bw::first_face(model_.stagger);
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
@@ -229,20 +229,18 @@ class GeostrophicReader : public Reader {
       value *= scale;
       value = is_sea(value, value, model_.zero_is_land) ? value : undefined;
     }
-    if (model_.axes.curvilinear) mark_unusable(*model_.axes.curvilinear, rect, height);
+    if (model_.axes.curvilinear) mark_unusable_cells(*model_.axes.curvilinear, rect, height);
     return height;
   }
 
-  static void mark_unusable(const bw::CurvilinearGrid& grid, const Rect& rect,
-                            bw::Array<float>& height) {
+  static void mark_unusable_cells(const bw::CurvilinearGrid& grid, const Rect& rect,
+                                  bw::Array<float>& height) {
     const std::int64_t south = std::max<std::int64_t>(rect.first_row, 0);
     const std::int64_t north = std::min(rect.first_row + rect.rows, grid.rows());
     const auto mark = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
       const Metrics metrics = grid.metrics({{south, inside}, {north, inside + count}});
       for (std::int64_t j = south; j < north; ++j) {
-        const std::uint8_t* usable = metrics.at(j - south, 0).usable;
-        float* cells = &height(j, column);
-        for (std::int64_t i = 0; i < count; ++i) cells[i] = usable[i] != 0 ? cells[i] : undefined;
+        mark_unusable(metrics.at(j - south, 0).usable, count, &height(j, column));
       }
     };
     bw::for_each_stretch(rect.first_column, rect.first_column + rect.columns, grid.columns(),

@@ -94,7 +94,8 @@ class CurvilinearGrid {
     std::array<const float*, 4> gradient;  // d/dx = [0]*(e - w) + [1]*(n - s); d/dy has [2], [3]
     const double* area;
     const Position* position;
-    const std::uint8_t* usable;  // 0 where the position is missing, or past 89 degrees
+    // 0 where the position is missing, or past 89 degrees. `turn` is NaN there.
+    const std::uint8_t* usable;
     std::int64_t stride;
 
     Metrics at(std::int64_t rows_on, std::int64_t columns_on) const;

@@ -29,7 +29,7 @@ constexpr std::int64_t first_face(Stagger stagger) { return stagger == Stagger::
   const float e = flow(east);
   const float s = flow(south);
   const float n = flow(north);
-  const bool closed = (w == 0) & (e == 0) & (s == 0) & (n == 0);
+  const bool closed = (std::abs(w) + std::abs(e)) + (std::abs(s) + std::abs(n)) == 0;
   const float half = closed ? std::numeric_limits<float>::quiet_NaN() : 0.5F;
   return {(w + e) * half, (s + n) * half};
 }
