@@ -144,18 +144,6 @@ CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {
   return impl_->metrics(planes);
 }
 
-CurvilinearGrid::Metrics CurvilinearGrid::Metrics::at(std::int64_t rows_on,
-                                                      std::int64_t columns_on) const {
-  const std::int64_t offset = rows_on * stride + columns_on;
-  Metrics moved = *this;
-  for (const float*& plane : moved.turn) plane += offset;
-  for (const float*& plane : moved.gradient) plane += offset;
-  moved.area += offset;
-  moved.position += offset;
-  moved.usable += offset;
-  return moved;
-}
-
 std::array<double, 2> CurvilinearGrid::coordinates_of(const Position& position) const {
   const auto [p0, p1, p2] = position;
   if (const auto& metres = impl_->cells.points().metres) {

@@ -78,9 +78,8 @@ class Feed {
     std::vector<float> buffer;
   };
 
-  // A band fits the cache, in case the reader has to make it.
   void read_band(std::int64_t row) {
-    const std::int64_t rows = std::max<std::int64_t>((1 << 16) / own_.columns, 32);
+    const std::int64_t rows = field_.own.band_rows(own_.columns);
     band_ = {row, own_.first_column, std::min(rows, own_.first_row + own_.rows - row),
              own_.columns};
     planes_ = field_.own.read(level_, band_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "census/geometry.hpp"
+#include "census/kernel.hpp"
 
 namespace census {
 
@@ -47,6 +48,8 @@ class RunWeights {
   }
 
  private:
+  static constexpr std::int64_t rows_ahead = 2;
+
   Geometry::Columns columns(std::int64_t column, std::int64_t cells) const {
     const Geometry::Columns* west = &geometry_.before_column[first_column_ + column];
     const Geometry::Columns* east = west + cells;
@@ -54,6 +57,10 @@ class RunWeights {
   }
 
   Sums sum_cells(std::int64_t first, std::int64_t cells, double thickness, double vorticity) const {
+    // Eddies go on in the next rows, which lie too far away for the processor to foresee.
+    const std::int64_t ahead = first + rows_ahead * metrics_->stride;
+    prefetch(reinterpret_cast<const std::byte*>(metrics_->area + ahead), cells * 8 + 8);
+    prefetch(reinterpret_cast<const std::byte*>(metrics_->position + ahead), cells * 24 + 24);
     double area = 0;
     bw::Position p{};
     for (std::int64_t i = first; i < first + cells; ++i) {

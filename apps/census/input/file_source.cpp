@@ -86,8 +86,8 @@ class FileSource : public Source {
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
     if (model_.is_plain) return std::make_unique<PlainReader>(model_.fields, box, snapshot);
-    return geometry_ ? make_geostrophic_reader(model_, *geometry_, snapshot)
-                     : make_velocity_reader(model_, snapshot);
+    return geometry_ ? make_geostrophic_reader(model_, *geometry_, box, snapshot)
+                     : make_velocity_reader(model_, box, snapshot);
   }
 
   void prefetch(const bw::Box& box) override {

@@ -10,6 +10,11 @@ namespace {
 
 using Metrics = bw::CurvilinearGrid::Metrics;
 
+bw::Box slice_of(const bw::Box& box, std::int64_t snapshot, std::int64_t level) {
+  return {{snapshot, level, box.lower[y_axis], box.lower[x_axis]},
+          {snapshot + 1, level + 1, box.upper[y_axis], box.upper[x_axis]}};
+}
+
 // The velocities of a rectangle, in rows of whole vectors.
 class Canvas {
  public:
@@ -39,15 +44,16 @@ class Mask {
   explicit Mask(const ModelGrid& model) : model_(model) {
     if (model.mask) rows_.emplace(model, *model.mask);
   }
-  void select(std::int64_t level, const Rect& rect) {
+  void select(const bw::Box& cells) {
     if (!rows_ || !model_.mask) return;
-    rows_->select(0, model_.mask->shape()[depth_axis] > 1 ? level : 0, rect);
-    values_.resize(rect.columns);
+    const std::int64_t level = model_.mask->shape()[depth_axis] > 1 ? cells.lower[depth_axis] : 0;
+    rows_->select(slice_of(cells, 0, level));
   }
-  void apply(std::int64_t row, float* cells) {
+  void apply(std::int64_t row, const Rect& rect, float* cells) {
     if (!rows_) return;
-    rows_->unpack(row, values_.data());
-    mark(values_.data(), std::ssize(values_), cells);
+    values_.resize(rect.columns);
+    rows_->unpack(row, rect.first_column, rect.columns, values_.data());
+    mark(values_.data(), rect.columns, cells);
   }
 
  private:
@@ -99,47 +105,52 @@ CENSUS_KERNEL void mark_unusable(const std::uint8_t* usable, std::int64_t count,
 
 class VelocityReader : public Reader {
  public:
-  VelocityReader(const ModelGrid& model, std::int64_t snapshot)
-      : model_(model), snapshot_(snapshot) {}
+  VelocityReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot)
+      : model_(model), box_(box), snapshot_(snapshot) {
+    if (model.axes.curvilinear) metrics_ = model.axes.curvilinear->metrics(box);
+    for (std::vector<float>* row : {&u_, &south_, &north_}) {
+      row->resize(round_up(box.shape()[x_axis], lanes) + 1);
+    }
+  }
+
+  // The census takes a few rows at a time, and finds these in the nearest cache.
+  std::int64_t band_rows(std::int64_t /*columns*/) const override { return 8; }
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    const std::int64_t extra = staggered_ ? 1 : 0;
-    u_rows_.select(snapshot_, level,
-                   {rect.first_row, rect.first_column + shift_, rect.rows, rect.columns + extra});
-    v_rows_.select(snapshot_, level,
-                   {rect.first_row + shift_, rect.first_column, rect.rows + extra, rect.columns});
-    mask_.select(level, rect);
-    canvas_.resize(rect);
-    for (std::vector<float>* row : {&u_, &south_, &north_}) row->resize(canvas_.stride() + 1);
-    Metrics metrics{};
-    if (model_.axes.curvilinear) metrics = model_.axes.curvilinear->metrics(rect.box());
-
-    const auto kernel = staggered_
-                            ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
-                            : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
-    StoredRow stored{
-        .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
-        .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
-        .zero_is_land = model_.zero_is_land};
-    if (staggered_) v_rows_.unpack(rect.first_row + shift_, north_.data());
-    for (std::int64_t j = 0; j < rect.rows; ++j) {
-      south_.swap(north_);
-      u_rows_.unpack(rect.first_row + j, u_.data());
-      v_rows_.unpack(rect.first_row + j + shift_ + extra, north_.data());
-      stored.u = u_.data();
-      stored.south = south_.data();
-      stored.north = north_.data();
-      kernel(stored, metrics.at(j, 0), canvas_.stride(), canvas_.row(0, j), canvas_.row(1, j));
-      mask_.apply(rect.first_row + j, canvas_.row(0, j));
-      if (model_.axes.curvilinear && !turned_) {
-        mark_unusable(metrics.at(j, 0).usable, rect.columns, canvas_.row(0, j));
-      }
+    if (std::exchange(level_, level) != level) {
+      const bw::Box slice = slice_of(box_, snapshot_, level);
+      u_rows_.select(model_.cells_read(0, slice));
+      v_rows_.select(model_.cells_read(1, slice));
+      mask_.select(slice);
     }
+    canvas_.resize(rect);
+    if (staggered_) {
+      v_rows_.unpack(rect.first_row + shift_, rect.first_column, rect.columns, north_.data());
+    }
+    for (std::int64_t j = 0; j < rect.rows; ++j) read_row(rect, j);
     if (staggered_) mark_cells_that_lack_a_face(rect);
     return canvas_.planes();
   }
 
  private:
+  void read_row(const Rect& rect, std::int64_t index) {
+    const std::int64_t row = rect.first_row + index;
+    const std::int64_t extra = staggered_ ? 1 : 0;
+    south_.swap(north_);
+    u_rows_.unpack(row, rect.first_column + shift_, rect.columns + extra, u_.data());
+    v_rows_.unpack(row + shift_ + extra, rect.first_column, rect.columns, north_.data());
+    stored_.u = u_.data();
+    stored_.south = south_.data();
+    stored_.north = north_.data();
+    const Metrics metrics =
+        metrics_ ? metrics_->at(row - box_.lower[y_axis], rect.first_column - box_.lower[x_axis])
+                 : Metrics{};
+    float* east = canvas_.row(0, index);
+    kernel_(stored_, metrics, canvas_.stride(), east, canvas_.row(1, index));
+    mask_.apply(row, rect, east);
+    if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, east);
+  }
+
   float sign_along(const Coordinate& axis) const {
     const bool falls = axis.values.back() < axis.values.front();
     return falls && model_.components == Orientation::grid ? -1 : 1;
@@ -169,10 +180,20 @@ class VelocityReader : public Reader {
   }
 
   const ModelGrid& model_;
+  bw::Box box_;
   std::int64_t snapshot_;
+  std::int64_t level_ = -1;
+  std::optional<Metrics> metrics_;
   bool staggered_ = model_.stagger != bw::Stagger::none;
   bool turned_ = model_.axes.curvilinear && model_.components == Orientation::grid;
   std::int64_t shift_ = bw::first_face(model_.stagger);
+  decltype(&velocity_row<true, true>) kernel_ =
+      staggered_ ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
+                 : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
+  StoredRow stored_{
+      .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
+      .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
+      .zero_is_land = model_.zero_is_land};
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
   Mask mask_{model_};
@@ -190,8 +211,9 @@ float geostrophic_factor(double sin_latitude) {
 
 class GeostrophicReader : public Reader {
  public:
-  GeostrophicReader(const ModelGrid& model, const Geometry& geometry, std::int64_t snapshot)
-      : model_(model), geometry_(geometry), snapshot_(snapshot) {}
+  GeostrophicReader(const ModelGrid& model, const Geometry& geometry, const bw::Box& box,
+                    std::int64_t snapshot)
+      : model_(model), geometry_(geometry), box_(box), snapshot_(snapshot) {}
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
     const bw::Array<float> height = read_heights(
@@ -218,11 +240,12 @@ class GeostrophicReader : public Reader {
   // In metres, and undefined on land and outside the grid.
   bw::Array<float> read_heights(std::int64_t level, const Rect& rect) {
     bw::Array<float> height(rect.box());
-    rows_.select(snapshot_, level, rect);
-    mask_.select(level, rect);
+    const bw::Box slice = model_.cells_read(0, slice_of(box_, snapshot_, level));
+    rows_.select(slice);
+    mask_.select(slice);
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
-      rows_.unpack(j, &height(j, rect.first_column));
-      mask_.apply(j, &height(j, rect.first_column));
+      rows_.unpack(j, rect.first_column, rect.columns, &height(j, rect.first_column));
+      mask_.apply(j, rect, &height(j, rect.first_column));
     }
     const float scale = model_.fields[0].scales[snapshot_];
     for (float& value : height.values()) {
@@ -262,6 +285,7 @@ class GeostrophicReader : public Reader {
 
   const ModelGrid& model_;
   const Geometry& geometry_;
+  bw::Box box_;
   std::int64_t snapshot_;
   ModelRows rows_{model_, model_.fields[0].values};
   Mask mask_{model_};
@@ -270,13 +294,14 @@ class GeostrophicReader : public Reader {
 
 }  // namespace
 
-std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, std::int64_t snapshot) {
-  return std::make_unique<VelocityReader>(model, snapshot);
+std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const bw::Box& box,
+                                             std::int64_t snapshot) {
+  return std::make_unique<VelocityReader>(model, box, snapshot);
 }
 
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model, const Geometry& geometry,
-                                                std::int64_t snapshot) {
-  return std::make_unique<GeostrophicReader>(model, geometry, snapshot);
+                                                const bw::Box& box, std::int64_t snapshot) {
+  return std::make_unique<GeostrophicReader>(model, geometry, box, snapshot);
 }
 
 }  // namespace census

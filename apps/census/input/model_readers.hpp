@@ -2,7 +2,7 @@
 
 // The steps of grids.md that come before those of census.md. Each reader yields east and north
 // velocities as plain floats, with at least one of them not finite on land. It may read one row or
-// column beyond the rectangle that it is asked for, and so needs no ghosts of its own.
+// column beyond its box, and so needs no ghosts of its own.
 
 #include "census/input/model_grid.hpp"
 #include "census/input/source.hpp"
@@ -10,10 +10,11 @@
 namespace census {
 
 // From u and v, on faces or on cells. The model outlives the reader.
-std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, std::int64_t snapshot);
+std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const bw::Box& box,
+                                             std::int64_t snapshot);
 
 // From the height of the sea. `geometry` is that of the model's axes.
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model, const Geometry& geometry,
-                                                std::int64_t snapshot);
+                                                const bw::Box& box, std::int64_t snapshot);
 
 }  // namespace census

@@ -1,5 +1,6 @@
 #include "census/input/model_rows.hpp"
 
+#include <algorithm>
 #include <blockwork/grids/seam.hpp>
 
 #include "census/kernel.hpp"
@@ -29,42 +30,48 @@ std::vector<bw::Box> ModelRows::stored_boxes(const bw::Box& cells) const {
   return boxes;
 }
 
-void ModelRows::select(std::int64_t snapshot, std::int64_t level, const Rect& rect) {
-  const bw::Box cells{
-      {snapshot, level, rect.first_row, rect.first_column},
-      {snapshot + 1, level + 1, rect.first_row + rect.rows, rect.first_column + rect.columns}};
+void ModelRows::select(const bw::Box& cells) {
+  if (cells == selected_) return;
   std::vector<Part> parts;
-  stored_columns_ = 0;
   for_each_stored_box(cells, [&](const bw::Box& box, std::int64_t column) {
-    stored_columns_ += box.shape()[x_axis];
     for (bw::Piece& piece : variable_.view(box)) {
-      const std::int64_t west = column + piece.box.lower[x_axis] - box.lower[x_axis];
-      parts.push_back({std::move(piece), west - rect.first_column});
+      Rect rect = Rect::of(piece.box);
+      rect.first_column += column - box.lower[x_axis];
+      parts.push_back({std::move(piece), rect});
     }
   });
+  std::ranges::sort(parts, {}, [](const Part& part) { return part.rect.first_column; });
   parts_ = std::move(parts);
-  columns_ = rect.columns;
+  selected_ = cells;
 }
 
 template <class T>
-void ModelRows::unpack(std::int64_t row, T* out) const {
-  constexpr std::int64_t rows_ahead = 4;  // rows lie too far apart for the processor to foresee
-  if (stored_columns_ < columns_ || row < 0 || row >= variable_.shape()[y_axis]) {
-    std::fill_n(out, columns_, undefined);
-  }
-  for (const auto& [piece, offset] : parts_) {
-    const bw::Box& box = piece.box;
-    if (row < box.lower[y_axis] || row >= box.upper[y_axis]) continue;
-    const std::int64_t count = box.upper[x_axis] - box.lower[x_axis];
-    const std::byte* cells = piece.first + (row - box.lower[y_axis]) * piece.strides[y_axis];
-    if (row + rows_ahead < box.upper[y_axis]) {
-      prefetch(cells + rows_ahead * piece.strides[y_axis], count * piece.strides[x_axis]);
+void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
+                       T* out) const {
+  // Short rows lie too far apart for the processor to foresee.
+  constexpr std::int64_t rows_ahead = 4;
+  constexpr std::int64_t short_row_bytes = 2048;
+  std::int64_t done = 0;
+  for (const auto& [piece, rect] : parts_) {
+    const std::int64_t west = std::max(first_column, rect.first_column);
+    const std::int64_t count =
+        std::min(first_column + columns, rect.first_column + rect.columns) - west;
+    if (count <= 0 || !rect.has_row(row)) continue;
+    const std::byte* cells = piece.first + (row - rect.first_row) * piece.strides[y_axis] +
+                             (west - rect.first_column) * piece.strides[x_axis];
+    const std::int64_t bytes = count * piece.strides[x_axis];
+    if (bytes <= short_row_bytes && rect.has_row(row + rows_ahead)) {
+      prefetch(cells + rows_ahead * piece.strides[y_axis], bytes);
     }
-    piece.encoding->unpack(cells, count, out + offset);
+    // The pieces of a row come from west to east.
+    std::fill(out + done, out + (west - first_column), undefined);
+    piece.encoding->unpack(cells, count, out + (west - first_column));
+    done = west - first_column + count;
   }
+  std::fill(out + done, out + columns, undefined);
 }
 
-template void ModelRows::unpack(std::int64_t, float*) const;
-template void ModelRows::unpack(std::int64_t, double*) const;
+template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
+template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, double*) const;
 
 }  // namespace census

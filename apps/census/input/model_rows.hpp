@@ -5,35 +5,33 @@
 
 namespace census {
 
-// Unpacks, a row at a time, a rectangle of one level of one of a model's variables. Its columns
+// Unpacks, a row at a time, part of one level of one of a model's variables. Its columns
 // wrap at the seam. What lies outside the variable is undefined.
 class ModelRows {
  public:
   ModelRows(const ModelGrid& model, const bw::Variable& variable);
 
-  // Holds the chunks of the rectangle until the next call.
-  void select(std::int64_t snapshot, std::int64_t level, const Rect& rect);
+  // Holds the chunks of a box of one level, until another box is selected.
+  void select(const bw::Box& cells);
 
-  // Of the whole grid. `out` has room for the rectangle's columns.
+  // Some columns of a row of that box.
   template <class T>
-  void unpack(std::int64_t row, T* out) const;
+  void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) const;
 
   // The boxes of the variable that hold a box of cells.
   std::vector<bw::Box> stored_boxes(const bw::Box& cells) const;
 
  private:
-  // Where a piece's first cell goes in a row.
   struct Part {
     bw::Piece piece;
-    std::int64_t offset;
+    Rect rect;  // across the seam, its columns lie outside the grid
   };
 
   void for_each_stored_box(const bw::Box& cells, const auto& visit) const;
 
   const bw::Variable& variable_;
   std::int64_t period_;  // 0 unless the grid is periodic
-  std::int64_t columns_ = 0;
-  std::int64_t stored_columns_ = 0;
+  bw::Box selected_;
   std::vector<Part> parts_;
 };
 

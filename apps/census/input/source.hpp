@@ -58,6 +58,11 @@ class Reader {
 
   // Valid until the next call.
   virtual Components<Plane> read(std::int64_t level, const Rect& rect) = 0;
+
+  // How many rows of this width to read at a time. They fit the cache, in case they must be made.
+  virtual std::int64_t band_rows(std::int64_t columns) const {
+    return std::max<std::int64_t>((1 << 16) / columns, 32);
+  }
 };
 
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.

@@ -98,7 +98,16 @@ class CurvilinearGrid {
     const std::uint8_t* usable;
     std::int64_t stride;
 
-    Metrics at(std::int64_t rows_on, std::int64_t columns_on) const;
+    Metrics at(std::int64_t rows_on, std::int64_t columns_on) const {
+      const std::int64_t offset = rows_on * stride + columns_on;
+      Metrics moved = *this;
+      for (const float*& plane : moved.turn) plane += offset;
+      for (const float*& plane : moved.gradient) plane += offset;
+      moved.area += offset;
+      moved.position += offset;
+      moved.usable += offset;
+      return moved;
+    }
   };
 
   // Of the first cell of a box, and good for all of its cells. Up to `padding` floats past the
