@@ -102,7 +102,9 @@ class Smoother {
       : field_(field),
         grid_rows_(std::ssize(geometry.ay)),
         passes_(passes),
-        zero_is_land_(zero_is_land) {}
+        zero_is_land_(zero_is_land) {
+    if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
+  }
 
   // Calls `visit(row, u, v)` for each of the block's rows, from 0, that may have sea, once all
   // passes have reached `lead` rows beyond it. Those are the north rows of `u` and `v`.
@@ -118,7 +120,7 @@ class Smoother {
       for (std::int64_t pass = 0; pass < passes; ++pass) {
         for (int i = step_rows; i < 2 * step_rows; ++i)
           feed_.expect(own_.first_row + first + i, pass, passes);
-        window_.smooth(pass);
+        window_.smooth(pass, geometry_ahead(pass, first, reach));
       }
       for (int i = 0; i < step_rows; ++i) {
         const std::int64_t row = first + i - reach;
@@ -131,6 +133,18 @@ class Smoother {
 
  private:
   static constexpr int step_rows = Window::step_rows;
+
+  // A curvilinear grid has eight planes of numbers, too many for the processor's cache to keep from
+  // one level to the next. Each pass fetches the rows of one, for turning or for W in the next
+  // step.
+  RowsAhead geometry_ahead(std::int64_t pass, std::int64_t first, std::int64_t reach) const {
+    if (!metrics_ || pass >= 8) return {};
+    const bool turns = pass % 2 == 0;
+    const std::int64_t row = turns ? first + 3 * step_rows : first + step_rows - reach;
+    if (row < 0 || row >= own_.rows) return {};
+    const auto cells = metrics_->at(row, 0);
+    return {(turns ? cells.turn : cells.gradient)[pass / 2], cells.stride};
+  }
 
   void unpack(std::int64_t first, std::int64_t end) {
     window_.advance();
@@ -153,6 +167,7 @@ class Smoother {
   std::int64_t grid_rows_;
   std::int64_t passes_;
   bool zero_is_land_;
+  std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   Feed feed_{field_};
   Rect own_ = Rect::of(field_.bounds);
   Window window_{passes_, own_.columns + 2 * field_.ghost_width};

@@ -59,8 +59,8 @@ class RunWeights {
   Sums sum_cells(std::int64_t first, std::int64_t cells, double thickness, double vorticity) const {
     // Eddies go on in the next rows, which lie too far away for the processor to foresee.
     const std::int64_t ahead = first + rows_ahead * metrics_->stride;
-    prefetch(reinterpret_cast<const std::byte*>(metrics_->area + ahead), cells * 8 + 8);
-    prefetch(reinterpret_cast<const std::byte*>(metrics_->position + ahead), cells * 24 + 24);
+    prefetch(reinterpret_cast<const std::byte*>(metrics_->area + ahead), 128);
+    prefetch(reinterpret_cast<const std::byte*>(metrics_->position + ahead), 256);
     double area = 0;
     bw::Position p{};
     for (std::int64_t i = first; i < first + cells; ++i) {

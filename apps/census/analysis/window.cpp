@@ -88,25 +88,30 @@ template <bool NearLand>
   }
 }
 
-template <bool NearLand>
+template <bool NearLand, bool Prefetches>
 [[gnu::always_inline]] inline void smooth_groups(float* south, const float* center,
                                                  const float* north, std::int64_t v_offset,
-                                                 std::int64_t first, std::uint64_t groups) {
+                                                 std::int64_t first, std::uint64_t groups,
+                                                 const float* ahead) {
   for (; groups != 0; groups &= groups - 1) {
     const std::int64_t u = (first + std::countr_zero(groups)) * lanes;
     const std::int64_t v = u + v_offset;
+    if constexpr (Prefetches) __builtin_prefetch(ahead + u, 0, 2);
     smooth_group<NearLand>(south + u, center + u, north + u);
     smooth_group<NearLand>(south + v, center + v, north + v);
   }
 }
 
+template <bool Prefetches>
 CENSUS_KERNEL void smooth_step(float* const* slots, std::int64_t v_offset,
-                               std::span<const Waters> chart) {
-  for (float* const* row = slots; row < slots + step_rows; ++row) {
+                               std::span<const Waters> chart, RowsAhead ahead) {
+  for (float* const* row = slots; row < slots + step_rows; ++row, ahead.first += ahead.stride) {
     for (std::int64_t word = 0; word < std::ssize(chart); ++word) {
       const Waters waters = chart[word];
-      smooth_groups<false>(row[0], row[1], row[2], v_offset, word * 64, waters.sea & ~waters.land);
-      smooth_groups<true>(row[0], row[1], row[2], v_offset, word * 64, waters.sea & waters.land);
+      smooth_groups<false, Prefetches>(row[0], row[1], row[2], v_offset, word * 64,
+                                       waters.sea & ~waters.land, ahead.first);
+      smooth_groups<true, Prefetches>(row[0], row[1], row[2], v_offset, word * 64,
+                                      waters.sea & waters.land, ahead.first);
     }
   }
 }
@@ -146,7 +151,7 @@ void Window::chart(Land land) {
       step(&slots_.end()[-step_rows], v_offset_, groups_, land == Land::also_zero, charts_.data());
 }
 
-void Window::smooth(std::int64_t pass) {
+void Window::smooth(std::int64_t pass, RowsAhead ahead) {
   const Waters* const oldest = chart_of(-2 - pass);
   const Waters* const latest = chart_of(step_rows - 1 - pass);
   for (std::int64_t word = 0; word < words_; ++word) {
@@ -157,7 +162,8 @@ void Window::smooth(std::int64_t pass) {
     }
     joined_[word] = joined;
   }
-  smooth_step(&slots_.end()[-step_rows - 2 - 2 * pass], v_offset_, joined_);
+  const auto step = ahead.first != nullptr ? smooth_step<true> : smooth_step<false>;
+  step(&slots_.end()[-step_rows - 2 - 2 * pass], v_offset_, joined_, ahead);
 }
 
 bool Window::has_sea(std::int64_t row) const {

@@ -25,6 +25,13 @@ struct Waters {
   std::uint64_t land = 0;  // the group has some land, or the column on either side of it has
 };
 
+// Rows that a pass asks the processor to fetch as it goes, a line for each group that it smooths.
+// Smoothing needs no memory beyond the nearest cache, so it hides the wait for these.
+struct RowsAhead {
+  const float* first = nullptr;  // at the window's first column; null for none
+  std::int64_t stride = 0;
+};
+
 class Window {
  public:
   // Passes advance this many rows at a time, so that each finds them in the nearest cache.
@@ -39,7 +46,7 @@ class Window {
   void advance();
   Components<float*> newest(int row) const;
   void chart(Land land);
-  void smooth(std::int64_t pass);
+  void smooth(std::int64_t pass, RowsAhead ahead = {});
 
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;
