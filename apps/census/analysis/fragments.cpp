@@ -48,10 +48,12 @@ const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate
   return next;
 }
 
-void add_runs(const Core* core, std::uint32_t row_begin, const double* widths, Cores& cores) {
+void add_runs(const Core* core, std::uint32_t row_begin, const double* widths,
+              std::int64_t offset_ahead, Cores& cores) {
   while (core->key != no_key) {
     const std::uint32_t first_key = core->key;
     std::uint32_t key = first_key;
+    __builtin_prefetch(widths + offset_ahead + first_key / 2 + 4);
     float min_w = 0;
     double vorticity = 0;
     for (; core->key == key; ++core, key += 2) {
@@ -84,9 +86,12 @@ class Labeller {
     const auto [set_of, sets] = connect();
     std::vector<Fragment> all(sets);
     std::vector<bool> open(sets);
+    std::vector<double> run_areas(runs_.size());
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const Place place = place_of(i);
-      all[set_of[i]].add(measure(i, place));
+      const RunWeights::Sums sums = sums_of(i, place);
+      run_areas[i] = sums.area;
+      all[set_of[i]].add(measure(i, place, sums));
       for_each_open_side(i, place, [&, set = set_of[i]](auto&&...) { open[set] = true; });
     }
 
@@ -111,8 +116,7 @@ class Labeller {
       if (fragment == dropped) continue;
       runs_[i].label += 2 * fragment;
       const Place place = place_of(i);
-      findings.areas[level_zero[fragment] + place.level] +=
-          weights_.area(place.row, place.column, runs_[i].end - runs_[i].begin);
+      findings.areas[level_zero[fragment] + place.level] += run_areas[i];
       result.outline.lower[time_axis].push_back(runs_[i]);
       for_each_open_side(
           i, place, [&](auto side, Axis axis, std::uint32_t begin, std::uint32_t cells) {
@@ -154,13 +158,17 @@ class Labeller {
     return std::move(sets).number();
   }
 
-  Fragment measure(std::size_t run, Place place) const {
+  RunWeights::Sums sums_of(std::size_t run, const Place& place) const {
+    return weights_.sum(place.row, place.column, runs_[run].end - runs_[run].begin,
+                        geometry_.width_depth[lower_[depth_axis] + place.level],
+                        cores_.vorticity[run]);
+  }
+
+  Fragment measure(std::size_t run, Place place, const RunWeights::Sums& sums) const {
     const std::int64_t k = lower_[depth_axis] + place.level;
     const std::int64_t j = lower_[y_axis] + place.row;
     const std::int64_t i = lower_[x_axis] + place.column;
     const std::int64_t cells = runs_[run].end - runs_[run].begin;
-    const RunWeights::Sums sums = weights_.sum(place.row, place.column, cells,
-                                               geometry_.width_depth[k], cores_.vorticity[run]);
     return {.first_cell = (k * std::ssize(geometry_.ay) + j) * std::ssize(geometry_.ax) + i,
             .cells = cells,
             .weight = sums.weight,
@@ -212,7 +220,7 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
   for (std::int64_t row = 0; row < shape[y_axis]; ++row) {
     next = pick_cores({&slice.mask[row * words], words}, next, threshold, row_cores.data());
     add_runs(row_cores.data(), (level * shape[y_axis] + row) * shape[x_axis], weights.along(row),
-             cores);
+             weights.offset_ahead(), cores);
   }
   cores.level_starts.push_back(cores.runs.size());
 }

@@ -10,6 +10,7 @@ namespace census {
 class RunWeights {
  public:
   struct Sums {
+    double area = 0;
     double weight = 0;
     // Each is a sum of weight times: x, nothing and y on a plane; the sine and cosine of longitude,
     // and latitude, on 1-D axes in degrees; P1, P0 and P2 of grids.md on 2-D ones.
@@ -29,13 +30,8 @@ class RunWeights {
     return metrics_ ? metrics_->area + row * metrics_->stride : &geometry_.width_x[first_column_];
   }
 
-  double area(std::int64_t row, std::int64_t column, std::int64_t cells) const {
-    if (!metrics_) return columns(column, cells).width * geometry_.width_y[first_row_ + row];
-    const double* areas = along(row) + column;
-    double sum = 0;
-    for (std::int64_t i = 0; i < cells; ++i) sum += areas[i];
-    return sum;
-  }
+  // How far on from along() the numbers of a later row lie, to fetch them in time.
+  std::int64_t offset_ahead() const { return metrics_ ? rows_ahead * metrics_->stride : 0; }
 
   // `vorticity` is the run's sum of each cell's vorticity times its number from along().
   Sums sum(std::int64_t row, std::int64_t column, std::int64_t cells, double thickness,
@@ -43,11 +39,16 @@ class RunWeights {
     if (metrics_) return sum_cells(row * metrics_->stride + column, cells, thickness, vorticity);
     const double section = geometry_.width_y[first_row_ + row] * thickness;
     const Geometry::Columns sums = columns(column, cells);
-    return {section * sums.width, section * sums.x, section * sums.cos,
-            section * sums.width * geometry_.axes.y.values[first_row_ + row], section * vorticity};
+    return {sums.width * geometry_.width_y[first_row_ + row],
+            section * sums.width,
+            section * sums.x,
+            section * sums.cos,
+            section * sums.width * geometry_.axes.y.values[first_row_ + row],
+            section * vorticity};
   }
 
  private:
+  // Eddies go on in the next rows, which lie too far away for the processor to foresee.
   static constexpr std::int64_t rows_ahead = 2;
 
   Geometry::Columns columns(std::int64_t column, std::int64_t cells) const {
@@ -57,8 +58,7 @@ class RunWeights {
   }
 
   Sums sum_cells(std::int64_t first, std::int64_t cells, double thickness, double vorticity) const {
-    // Eddies go on in the next rows, which lie too far away for the processor to foresee.
-    const std::int64_t ahead = first + rows_ahead * metrics_->stride;
+    const std::int64_t ahead = first + offset_ahead();
     prefetch(reinterpret_cast<const std::byte*>(metrics_->area + ahead), 128);
     prefetch(reinterpret_cast<const std::byte*>(metrics_->position + ahead), 256);
     double area = 0;
@@ -69,7 +69,8 @@ class RunWeights {
     }
     const auto [x, cos, y] =
         geometry_.axes.spherical ? bw::Position{p[1], p[0], p[2]} : bw::Position{p[0], 0, p[1]};
-    return {thickness * area, thickness * x, thickness * cos, thickness * y, thickness * vorticity};
+    return {area,          thickness * area,     thickness * x, thickness * cos,
+            thickness * y, thickness * vorticity};
   }
 
   const Geometry& geometry_;
