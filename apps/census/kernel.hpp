@@ -33,6 +33,14 @@ inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
 // Floats in the widest vector. Rows are padded to a multiple, so that loops have no remainder.
 inline constexpr std::int64_t lanes = 16;
 
+// Whether any of a vector's worth of values is defined.
+[[gnu::always_inline]] inline bool any_defined(const float* values) {
+  int found = 0;
+#pragma GCC unroll 1
+  for (int lane = 0; lane < lanes; ++lane) found |= std::isnan(values[lane]) ? 0 : 1;
+  return found != 0;
+}
+
 // Asks for memory that will be wanted soon. Always inlined, as GCC drops calls that have no effect.
 [[gnu::always_inline]] inline void prefetch(const std::byte* from, std::int64_t bytes) {
   constexpr std::int64_t line_bytes = 64;

@@ -1,5 +1,6 @@
 #include <bit>
 #include <blockwork/io/encoding.hpp>
+#include <cmath>
 #include <cstring>
 #include <limits>
 
@@ -39,6 +40,7 @@ BW_IO_KERNEL void unpack_as(const std::vector<T>& missing, double scale, double 
   }
   constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
   for (const T absent : missing) {
+    if (std::isnan(absent)) continue;  // it equals no cell, and stays what it is
     for (std::int64_t i = 0; i < count; ++i) {
       values[i] = load<T, Swapped>(stored, i) == absent ? nan : values[i];
     }

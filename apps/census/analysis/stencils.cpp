@@ -52,23 +52,31 @@ CENSUS_KERNEL void okubo_weiss_curvilinear_row(Rows u, Rows v,
   static_assert(lanes <= bw::CurvilinearGrid::padding);
   const std::array<const float*, 4> d = metrics.gradient;
   const std::int64_t padded = round_up(count, lanes);
+  for (std::int64_t first = 0; first < padded; first += lanes) {
+    if (!any_defined(u.center + first)) {  // land's geometry need not come from memory
+      std::fill_n(w + first, lanes, undefined);
+      continue;
+    }
 #pragma GCC ivdep
-  for (std::int64_t i = 0; i < (padded & -lanes); ++i) {
-    const float u_along = u.center[i + 1] - u.center[i - 1];
-    const float v_along = v.center[i + 1] - v.center[i - 1];
-    const float u_across = u.north[i] - u.south[i];
-    const float v_across = v.north[i] - v.south[i];
-    const float ux = d[0][i] * u_along + d[1][i] * u_across;
-    const float vx = d[0][i] * v_along + d[1][i] * v_across;
-    const float uy = d[2][i] * u_along + d[3][i] * u_across;
-    const float vy = d[2][i] * v_along + d[3][i] * v_across;
-    const float sn = ux - vy;
-    const float ss = vx + uy;
-    const float vort = vx - uy;
-    const float value = (sn * sn + ss * ss) - vort * vort;
-    const float finite = std::abs(value) < INFINITY ? value : undefined;
-    w[i] = std::isnan(u.center[i]) ? undefined : finite;
-    vorticity[i] = vort;
+#pragma GCC unroll 1
+    for (int lane = 0; lane < lanes; ++lane) {
+      const std::int64_t i = first + lane;
+      const float u_along = u.center[i + 1] - u.center[i - 1];
+      const float v_along = v.center[i + 1] - v.center[i - 1];
+      const float u_across = u.north[i] - u.south[i];
+      const float v_across = v.north[i] - v.south[i];
+      const float ux = d[0][i] * u_along + d[1][i] * u_across;
+      const float vx = d[0][i] * v_along + d[1][i] * v_across;
+      const float uy = d[2][i] * u_along + d[3][i] * u_across;
+      const float vy = d[2][i] * v_along + d[3][i] * v_across;
+      const float sn = ux - vy;
+      const float ss = vx + uy;
+      const float vort = vx - uy;
+      const float value = (sn * sn + ss * ss) - vort * vort;
+      const float finite = std::abs(value) < INFINITY ? value : undefined;
+      w[i] = std::isnan(u.center[i]) ? undefined : finite;
+      vorticity[i] = vort;
+    }
   }
   std::fill(w + count, w + padded, undefined);
 }
