@@ -76,10 +76,11 @@ struct StoredRow {
   bool zero_is_land;
 };
 
-template <bool Staggered>
-CENSUS_KERNEL void cells_row(const StoredRow& stored, std::int64_t count, float* __restrict east,
-                             float* __restrict north) {
+template <bool Staggered, bool Turned>
+CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics, std::int64_t count,
+                                float* __restrict east, float* __restrict north) {
   const StoredRow in = stored;
+  const std::array<const float*, 4> t = metrics.turn;
   const float land_speed = in.zero_is_land ? 0 : undefined;  // no speed equals `undefined`
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < (count & -lanes); ++i) {
@@ -92,25 +93,8 @@ CENSUS_KERNEL void cells_row(const StoredRow& stored, std::int64_t count, float*
       v = cell[1];
     }
     u = std::abs(u) + std::abs(v) == land_speed ? undefined : u;
-    east[i] = u * in.signs[0];
-    north[i] = v * in.signs[1];
-  }
-}
-
-// Land's geometry need not come from memory.
-CENSUS_KERNEL void turn_row(const Metrics& metrics, std::int64_t count, float* __restrict u,
-                            float* __restrict v) {
-  const std::array<const float*, 4> t = metrics.turn;
-  for (std::int64_t first = 0; first < count; first += lanes) {
-    if (!any_defined(u + first)) continue;
-#pragma GCC ivdep
-#pragma GCC unroll 1
-    for (int lane = 0; lane < lanes; ++lane) {
-      const std::int64_t i = first + lane;
-      const float east = t[0][i] * u[i] + t[1][i] * v[i];
-      v[i] = t[2][i] * u[i] + t[3][i] * v[i];
-      u[i] = east;
-    }
+    east[i] = Turned ? t[0][i] * u + t[1][i] * v : u * in.signs[0];
+    north[i] = Turned ? t[2][i] * u + t[3][i] * v : v * in.signs[1];
   }
 }
 
@@ -158,18 +142,13 @@ class VelocityReader : public Reader {
     stored_.u = u_.data();
     stored_.south = south_.data();
     stored_.north = north_.data();
-    float* east = canvas_.row(0, index);
-    float* north = canvas_.row(1, index);
-    (staggered_ ? cells_row<true> : cells_row<false>)(stored_, canvas_.stride(), east, north);
-    mask_.apply(row, rect, east);
-    if (!metrics_) return;
     const Metrics metrics =
-        metrics_->at(row - box_.lower[y_axis], rect.first_column - box_.lower[x_axis]);
-    if (model_.components == Orientation::grid) {
-      turn_row(metrics, canvas_.stride(), east, north);
-    } else {
-      mark_unusable(metrics.usable, rect.columns, east);
-    }
+        metrics_ ? metrics_->at(row - box_.lower[y_axis], rect.first_column - box_.lower[x_axis])
+                 : Metrics{};
+    float* east = canvas_.row(0, index);
+    kernel_(stored_, metrics, canvas_.stride(), east, canvas_.row(1, index));
+    mask_.apply(row, rect, east);
+    if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, east);
   }
 
   float sign_along(const Coordinate& axis) const {
@@ -206,7 +185,11 @@ class VelocityReader : public Reader {
   std::int64_t level_ = -1;
   std::optional<Metrics> metrics_;
   bool staggered_ = model_.stagger != bw::Stagger::none;
+  bool turned_ = model_.axes.curvilinear && model_.components == Orientation::grid;
   std::int64_t shift_ = bw::first_face(model_.stagger);
+  decltype(&velocity_row<true, true>) kernel_ =
+      staggered_ ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
+                 : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
   StoredRow stored_{
       .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
       .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
