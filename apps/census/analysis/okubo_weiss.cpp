@@ -24,7 +24,8 @@ class Feed {
   // Most patches have short rows, so they are unpacked whole.
   void start_level(std::int64_t level) {
     level_ = level;
-    band_ = {};
+    bands_.clear();
+    rows_in_hand_ = {};
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Patch& patch = field_.ghosts[i];
       const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.rect.cells();
@@ -51,10 +52,12 @@ class Feed {
       }
     }
     if (!own_.has_row(row)) return;
-    if (!band_.has_row(row)) read_band(row);
-    for (const int c : {0, 1}) {
-      const std::byte* cells = planes_[c].row(row - band_.first_row);
-      field_.encodings[c].unpack(cells, own_.columns, out[c] + (own_.first_column - west_));
+    if (!rows_in_hand_.has_row(row)) read_bands(row);
+    for (const auto& [rect, planes] : bands_) {
+      for (const int c : {0, 1}) {
+        field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns,
+                                   out[c] + (rect.first_column - west_));
+      }
     }
   }
 
@@ -62,12 +65,14 @@ class Feed {
   // processor to foresee, and asking for a whole one at once would stall it.
   [[gnu::always_inline]] void expect(std::int64_t row, std::int64_t part,
                                      std::int64_t parts) const {
-    if (!band_.has_row(row)) return;
-    const std::int64_t part_cells =
-        static_cast<std::uint32_t>(own_.columns) / static_cast<std::uint32_t>(parts);
-    for (const int c : {0, 1}) {
-      const std::int64_t bytes = part_cells * cell_bytes_[c];
-      prefetch(planes_[c].row(row - band_.first_row) + part * bytes, bytes);
+    if (!rows_in_hand_.has_row(row)) return;
+    for (const auto& [rect, planes] : bands_) {
+      const std::int64_t part_cells =
+          static_cast<std::uint32_t>(rect.columns) / static_cast<std::uint32_t>(parts);
+      for (const int c : {0, 1}) {
+        const std::int64_t bytes = part_cells * cell_bytes_[c];
+        prefetch(planes[c].row(row - rect.first_row) + part * bytes, bytes);
+      }
     }
   }
 
@@ -78,11 +83,21 @@ class Feed {
     std::vector<float> buffer;
   };
 
-  void read_band(std::int64_t row) {
-    const std::int64_t rows = field_.own.band_rows(own_.columns);
-    band_ = {row, own_.first_column, std::min(rows, own_.first_row + own_.rows - row),
-             own_.columns};
-    planes_ = field_.own.read(level_, band_);
+  struct Band {
+    Rect rect;
+    Components<Plane> planes;
+  };
+
+  // Bands side by side, which together have this row and perhaps some after it.
+  void read_bands(std::int64_t row) {
+    bands_.clear();
+    Rect rest{row, own_.first_column, own_.first_row + own_.rows - row, own_.columns};
+    while (rest.columns > 0) {
+      const Rect rect = field_.own.band(level_, rest);
+      bands_.push_back({rect, field_.own.read(level_, rect)});
+      rest = {row, rest.first_column + rect.columns, rect.rows, rest.columns - rect.columns};
+    }
+    rows_in_hand_ = {row, own_.first_column, rest.rows, own_.columns};
   }
 
   const Field& field_;
@@ -92,8 +107,8 @@ class Feed {
                                        field_.encodings[1].cell_bytes()};
   std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
   std::int64_t level_ = 0;
-  Rect band_;
-  Components<Plane> planes_;
+  std::vector<Band> bands_;
+  Rect rows_in_hand_;
 };
 
 class Smoother {

@@ -19,16 +19,31 @@ class PlainReader : public Reader {
   }
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    if (level != level_) {
-      slice_.lower[depth_axis] = level;
-      slice_.upper[depth_axis] = level + 1;
-      pieces_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
-      level_ = level;
-    }
+    view(level);
     return {read_component(0, rect), read_component(1, rect)};
   }
 
+  // As much as lies in one chunk of each component, and so needs no copy.
+  Rect band(std::int64_t level, const Rect& rest) override {
+    view(level);
+    Rect band = rest;
+    for (const std::vector<bw::Piece>& pieces : pieces_) {
+      const bw::Coords corner{slice_.lower[time_axis], level, rest.first_row, rest.first_column};
+      const auto has_corner = [&](const bw::Piece& piece) { return piece.box.contains(corner); };
+      band = band.intersect(Rect::of(std::ranges::find_if(pieces, has_corner)->box));
+    }
+    return band;
+  }
+
  private:
+  void view(std::int64_t level) {
+    if (level == level_) return;
+    slice_.lower[depth_axis] = level;
+    slice_.upper[depth_axis] = level + 1;
+    pieces_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
+    level_ = level;
+  }
+
   // Copies only if the rectangle lies in several pieces.
   Plane read_component(int component, const Rect& rect) {
     const std::int64_t cell_bytes = pieces_[component][0].encoding->cell_bytes();

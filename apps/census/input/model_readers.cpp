@@ -114,7 +114,7 @@ class VelocityReader : public Reader {
   }
 
   // The census takes a few rows at a time, and finds these in the nearest cache.
-  std::int64_t band_rows(std::int64_t /*columns*/) const override { return 8; }
+  Rect band(std::int64_t /*level*/, const Rect& rest) override { return rest.first_rows(8); }
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
     if (std::exchange(level_, level) != level) {

@@ -30,6 +30,9 @@ struct Rect {
     return {{first_row, first_column}, {first_row + rows, first_column + columns}};
   }
   std::int64_t cells() const { return rows * columns; }
+  Rect first_rows(std::int64_t count) const {
+    return {first_row, first_column, std::min(count, rows), columns};
+  }
   Rect intersect(const Rect& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
@@ -59,9 +62,11 @@ class Reader {
   // Valid until the next call.
   virtual Components<Plane> read(std::int64_t level, const Rect& rect) = 0;
 
-  // How many rows of this width to read at a time. They fit the cache, in case they must be made.
-  virtual std::int64_t band_rows(std::int64_t columns) const {
-    return std::max<std::int64_t>((1 << 16) / columns, 32);
+  // The part of `rest`, from its first row and column on, that is best read at once. By default it
+  // fits the cache, in case its cells must be made. If it is narrower than `rest`, the planes that
+  // are read stay valid until another level is.
+  virtual Rect band(std::int64_t /*level*/, const Rect& rest) {
+    return rest.first_rows(std::max<std::int64_t>((1 << 16) / rest.columns, 32));
   }
 };
 
