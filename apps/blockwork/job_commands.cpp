@@ -30,7 +30,7 @@ int resume(const Words& words) {
   parse(app, words);
 
   const bw::JobDir dir(path);
-  bw::JobFile job = dir.read();
+  bw::JobFile job = dir.read_trusted();
   if (job.command.empty()) throw bw::BadInput("that job was not started from a command line");
   if (chdir(job.cwd.c_str()) != 0) {
     throw bw::BadInput(fmt::format("the job was started in {}, which is gone", job.cwd));
@@ -49,6 +49,7 @@ int restart(const Words& words) {
   parse(app, words);
 
   const bw::JobDir dir(path);
+  const bw::JobFile job = dir.read_trusted();
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {
     throw bw::BadInput(
@@ -62,7 +63,7 @@ int restart(const Words& words) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }
   std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
-  bw::LedgerClient(dir.read().ledger).amend([&](bw::Record& record) {
+  bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
     if (record.ending || !record.commit || record.start_over) return false;
     if (!dropped) dropped = record.commit->generation;
     record.start_over = true;

@@ -3,6 +3,7 @@
 #include "commands.hpp"
 #include "runtime/launcher/job_dir.hpp"
 #include "runtime/words.hpp"
+#include "storage/permissions.hpp"
 #include "transport/sockets.hpp"
 
 namespace command {
@@ -11,6 +12,7 @@ namespace {
 // The options that need more reading than CLI11 gives them.
 struct Texts {
   std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key;
+  bool claims_parent = false;
 };
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
@@ -22,6 +24,9 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
   app.add_option("--store", node.dir, "a directory on this machine's own disk")->required();
   app.add_option("--logs", texts.logs, "a directory for the logs of all machines (in --store)");
+  app.add_option("--share-with", node.share_with, "a group that may read status and logs (none)");
+  app.add_flag("--private-parent", texts.claims_parent,
+               "the directory that holds --store is the job's too");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
   app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
@@ -85,17 +90,17 @@ void check_name(const std::string& name) {
     return std::isalnum(c) != 0 || std::strchr("-_.", c);
   };
   if (name.empty() || name[0] == '.' || name == "logs" || name == "lock" || name == "launcher" ||
-      !std::ranges::all_of(name, allowed)) {
+      name == "running" || !std::ranges::all_of(name, allowed)) {
     throw bw::BadInput(fmt::format("'{}' cannot name a machine; use its host name", name));
   }
 }
 
-// Errors are ignored: a machine that cannot share its logs should still join the job.
-void link_logs(const bw::fs::path& store, const std::string& logs) {
+// Other errors are ignored: a machine that cannot share its logs should still join the job.
+void link_logs(const bw::NodeOptions& node, const std::string& logs) {
+  bw::storage::claim_directory(node.dir, node.share_with);
+  bw::storage::claim_directory(logs, node.share_with);
   std::error_code ignored;
-  bw::fs::create_directories(store, ignored);
-  bw::fs::create_directories(logs, ignored);
-  bw::fs::create_directory_symlink(whole_path(logs), store / "logs", ignored);
+  bw::fs::create_directory_symlink(whole_path(logs), bw::fs::path(node.dir) / "logs", ignored);
 }
 
 }  // namespace
@@ -117,7 +122,10 @@ int node(const Words& words) {
     const std::size_t first = std::hash<std::string>()(node.name) % members.size();
     std::ranges::rotate(members, members.begin() + first);
   }
-  if (!texts.logs.empty()) link_logs(node.dir, texts.logs);
+  if (texts.claims_parent) {
+    bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
+  }
+  if (!texts.logs.empty()) link_logs(node, texts.logs);
   // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
   bw::Handover handover = bw::Handover::from_environment();
   const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();

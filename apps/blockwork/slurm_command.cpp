@@ -15,6 +15,7 @@
 #include "runtime/launcher/stop_signals.hpp"
 #include "runtime/words.hpp"
 #include "slurm_nodes.hpp"
+#include "storage/permissions.hpp"
 
 namespace command {
 namespace {
@@ -25,6 +26,7 @@ namespace fs = bw::fs;
 struct Request {
   std::string dir;
   std::string store;  // empty to keep the stores in `dir`
+  std::string share_with;
   int processes = 0;
   bool json = false;
   Words program;
@@ -52,13 +54,14 @@ class Allocation {
  public:
   Allocation(const Request& request, const Words& words)
       : request_(request), steps_(steps_for(request)), dir_(request.dir) {
-    dir_.lock();
+    dir_.lock(request.share_with);
     if (!dir_.holds_job()) {
       dir_.check_unused();
       bw::Secret::create(dir_.secret());
       dir_.write(describe_job(words));
     }
-    const bw::JobFile job = dir_.read();
+    const bw::JobFile job = dir_.read_trusted();
+    bw::storage::check_trusted(dir_.ledger());
     if (!job.node) throw bw::BadInput(request.dir + " holds a job that Slurm did not start");
     if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
       throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
@@ -123,11 +126,14 @@ class Allocation {
                     "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
                     step.node.name),
         ' ');
-    words.insert(words.end(),
-                 {self_, "node", "--name", step.machine, "--listen", step.node.address,
-                  "--machines", std::to_string(steps_.size()), "--processes",
-                  std::to_string(processes), "--store", stores / step.machine, "--logs",
-                  dir_.logs(), "--secret", dir_.secret(), "--ledger", dir_.ledger(), "--"});
+    words.insert(words.end(), {self_, "node", "--name", step.machine, "--listen", step.node.address,
+                               "--machines", std::to_string(steps_.size()), "--processes",
+                               std::to_string(processes), "--store", stores / step.machine,
+                               "--logs", dir_.logs(), "--secret", dir_.secret(), "--ledger",
+                               dir_.ledger(), "--private-parent"});
+    if (!request_.share_with.empty())
+      words.insert(words.end(), {"--share-with", request_.share_with});
+    words.emplace_back("--");
     words.insert(words.end(), request_.program.begin(), request_.program.end());
     if (request_.json) words.emplace_back("--json");
     return words;
@@ -138,7 +144,8 @@ class Allocation {
       setpgid(0, 0);  // or Ctrl-C would reach srun, which kills its step
       for (const auto& [stream, number] : {std::pair("out", 1), std::pair("err", 2)}) {
         const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
-        dup2(bw::checked(open(output(step, stream).c_str(), flags, 0644), "write a log"), number);
+        dup2(bw::checked(open(output(step, stream).c_str(), flags, 0600), "write a log"), number);
+        bw::storage::share_as_directory(number, output(step, stream));
       }
       become("srun", command_for(step));
     });
@@ -253,6 +260,8 @@ int slurm(const Words& words) {
   app.add_option("--store", request.store, "keep copies on each node's own disk (in --dir)");
   app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
       ->transform(whole_number(1, 4096));
+  app.add_option("--share-with", request.share_with,
+                 "a group that may read status and logs (none)");
   app.add_flag("--json", request.json, "the outcome as one JSON object");
   request.program = parse_up_to_program(app, words);
   request.json |= std::erase(request.program, "--json") > 0;

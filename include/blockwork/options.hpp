@@ -35,6 +35,7 @@ struct RunOptions {
   int machines = 1;
   int processes = 0;                    // on each machine; 0 shares out the cores
   std::string dir;                      // empty for a new one
+  std::string share_with;               // a group that may read status and logs; or empty
   std::vector<std::uint32_t> schedule;  // empty for auto
   std::uint32_t commit_every = 0;       // in rounds; 0 for auto
   std::string ledger = "dir";

@@ -88,6 +88,7 @@ const auto& setters() {
          options.processes = static_cast<int>(whole_number(text, 1, most_processes, "--processes"));
        }},
       {"--dir", [](RunOptions& options, Text text) { options.dir = text; }},
+      {"--share-with", [](RunOptions& options, Text text) { options.share_with = text; }},
       {"--schedule", set_schedule},
       {"--commit", set_commit},
       {"--ledger", set_ledger},
@@ -174,6 +175,7 @@ std::string RunOptions::help() {
   --processes P               workers on each machine (cores / M)
   --memory SIZE               the most that one machine uses, such as 8G (most of what it has)
   --dir DIR                   the job's ledger, stores and logs (a new one, printed)
+  --share-with GROUP          let that group read the job's status and logs (nobody may)
   --schedule auto|K,K,...     merge group sizes (auto)
   --commit auto|every|N       commit every N rounds (auto)
   --recovery replay|rollback  run only the lost blocks again, or all of them (replay)

@@ -148,8 +148,9 @@ std::optional<std::string> read_file(const fs::path& path) {
   return std::move(text).str();
 }
 
-void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode) {
-  if (!storage::try_replace_file(path, text, durable, mode)) throw_errno("write " + path.string());
+void replace_file(const fs::path& path, std::string_view text, Durable durable, Readers readers) {
+  if (!storage::try_replace_file(path, text, durable, readers))
+    throw_errno("write " + path.string());
 }
 
 std::string host_name() {

@@ -24,6 +24,7 @@ using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 using storage::Durable;
 using storage::Fd;
+using storage::Readers;
 
 std::pair<Fd, Fd> socket_pair(int type);
 
@@ -67,7 +68,8 @@ char thread_state(pid_t process, pid_t thread);
 std::optional<std::string> read_file(const fs::path& path);
 
 // The file appears whole or not at all. Throws JobFailed.
-void replace_file(const fs::path& path, std::string_view text, Durable durable, mode_t mode = 0644);
+void replace_file(const fs::path& path, std::string_view text, Durable durable,
+                  Readers readers = Readers::owner);
 
 std::string host_name();
 int usable_cores();

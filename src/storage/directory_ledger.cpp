@@ -13,6 +13,7 @@
 
 #include "storage/blocking_ledger.hpp"
 #include "storage/file.hpp"
+#include "storage/permissions.hpp"
 #include "storage/seal.hpp"
 
 namespace bw::storage {
@@ -43,7 +44,7 @@ class DirectoryLedger final : public BlockingLedger {
 
   Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) override {
     if (expected_version < durable_version_) return Ledger::Swap::lost;
-    if (expected_version == 0 && !(make_directory() && sync_ancestors(dir_))) {
+    if (expected_version == 0 && !(make_private_directory(dir_) && sync_ancestors(dir_))) {
       return Ledger::Swap::unknown;
     }
     const std::uint64_t version = expected_version + 1;
@@ -57,18 +58,13 @@ class DirectoryLedger final : public BlockingLedger {
   }
 
   void write_pulse(const Bytes& pulse) override {
-    if (durable_version_ == 0) make_directory();
-    try_replace_file(dir_ / "pulse", seal(pulse_version, pulse).text(), Durable::no);
+    if (durable_version_ == 0) make_private_directory(dir_);
+    try_replace_file(dir_ / "pulse", seal(pulse_version, pulse).text(), Durable::no,
+                     Readers::as_directory);
   }
 
  private:
   Path path_of(std::uint64_t version) const { return dir_ / numbered_name(record_prefix, version); }
-
-  bool make_directory() const {
-    std::error_code error;
-    std::filesystem::create_directories(dir_, error);
-    return !error;
-  }
 
   static std::optional<Bytes> read_file(const Path& path, std::uint64_t version) {
     const auto sealed = File(path, O_RDONLY).read_whole(most_file_bytes);
@@ -114,7 +110,7 @@ class DirectoryLedger final : public BlockingLedger {
   }
 
   Ledger::Swap publish(const Path& scratch, std::uint64_t version, const Bytes& record) const {
-    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
+    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, Readers::as_directory);
     if (!file.write(0, seal(version, record).text()) || !file.sync()) return Ledger::Swap::unknown;
     // Versions have no gaps, even if the caller expects one that this directory never had.
     if (version > 1 && !File(path_of(version - 1), O_RDONLY)) {
@@ -134,9 +130,7 @@ class DirectoryLedger final : public BlockingLedger {
 
 // Does what a swap does, under names of its own. Returns 0, or the errno of the step that failed.
 int try_to_link_in(const Path& dir) {
-  std::error_code error;
-  std::filesystem::create_directories(dir, error);
-  if (error) return error.value();
+  if (!make_private_directory(dir)) return errno;
   const Path first = scratch_name(dir / "trial");
   const Path second = scratch_name(dir / "trial");
   const bool linked =

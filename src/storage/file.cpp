@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "core/require.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw::storage {
 namespace {
@@ -48,8 +49,11 @@ Fd::~Fd() {
 }
 
 // O_NONBLOCK means nothing to a regular file, but keeps a stray FIFO from hanging the open.
-File::File(const Path& path, int flags, unsigned mode)
-    : fd_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
+File::File(const Path& path, int flags, Readers readers)
+    : fd_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK,
+                 readers == Readers::by_umask ? 0666 : 0600)) {
+  if (readers == Readers::as_directory) share_as_directory(fd(), path);
+}
 
 std::optional<FileStatus> File::status() const {
   struct stat found {};
@@ -108,10 +112,11 @@ Path scratch_name(const Path& path) {
   return fmt::format("{}.{:016x}.tmp", path.native(), random);
 }
 
-bool try_replace_file(const Path& path, std::string_view content, Durable durable, unsigned mode) {
+bool try_replace_file(const Path& path, std::string_view content, Durable durable,
+                      Readers readers) {
   const Path scratch = scratch_name(path);
   const auto write = [&] {
-    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, mode);
+    const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, readers);
     return file && file.write(0, content) && (durable == Durable::no || file.sync());
   };
   if (write() && ::rename(scratch.c_str(), path.c_str()) == 0) {

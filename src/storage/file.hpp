@@ -48,11 +48,18 @@ class Fd {
   int number_;
 };
 
+// Who may read a file that is made. See permissions.hpp.
+enum class Readers : std::uint8_t {
+  owner,
+  as_directory,  // also the group, if the directory is shared with one
+  by_umask,      // for the user's own output
+};
+
 class File {
  public:
   File() = default;
   // `flags` are those of open(2). On failure the File is false, and errno says why.
-  File(const Path& path, int flags, unsigned mode = 0666);
+  File(const Path& path, int flags, Readers readers = Readers::owner);
 
   explicit operator bool() const { return static_cast<bool>(fd_); }
   int fd() const { return fd_.get(); }
@@ -83,7 +90,7 @@ Path scratch_name(const Path& path);
 // Readers see the old content or the new, however many write at once. On failure, errno says why.
 enum class Durable : bool { no, yes };
 bool try_replace_file(const Path& path, std::string_view content, Durable durable,
-                      unsigned mode = 0666);
+                      Readers readers = Readers::owner);
 
 bool sync_directory(const Path& dir);
 

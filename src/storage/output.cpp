@@ -21,7 +21,7 @@ class Draft {
  public:
   explicit Draft(const Path& path)
       : name_(path.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()())),
-        made_(File(name_, O_WRONLY | O_CREAT | O_EXCL)) {}
+        made_(File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {}
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
   ~Draft() {

@@ -8,6 +8,8 @@
 #include <blockwork/errors.hpp>
 #include <unordered_set>
 
+#include "storage/permissions.hpp"
+
 namespace bw::storage {
 
 PackSet::PackSet(Path dir, std::uint64_t full_pack_bytes)
@@ -120,10 +122,7 @@ bool PackSet::claim_directory() {
   const auto found = status_of(path);
   if (held && found && held->same_file(*found)) return true;
   path_synced_ = names_synced_ = false;
-  std::error_code error;
-  std::filesystem::create_directories(dir_, error);
-  errno = error.value();
-  lock_ = error ? File() : lock_file(path);
+  lock_ = make_private_directory(dir_) ? lock_file(path) : File();
   return static_cast<bool>(lock_);
 }
 

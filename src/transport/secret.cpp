@@ -35,7 +35,7 @@ const unsigned char* bytes_of(std::string_view text) {
 
 void Secret::create(const std::filesystem::path& file) {
   const auto text = fmt::format("{:02x}\n", fmt::join(random_value<Key>(), ""));
-  if (!storage::try_replace_file(file, text, storage::Durable::yes, 0600)) {
+  if (!storage::try_replace_file(file, text, storage::Durable::yes)) {
     throw_errno("write " + file.string());
   }
 }

@@ -198,6 +198,18 @@ def test_a_long_callback_and_strangers_harm_nothing(jobs):
     assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)
 
 
+def test_strangers_cannot_fill_the_queue_of_a_worker_that_is_inside_a_callback(jobs):
+    probe = Probe(jobs, 10).set("hold")
+    job = probe.start("--machines 3 --processes 1")
+    probe.wait_until_held()
+    for _, port in listening_sockets(job.processes()):
+        for _ in range(4300):  # more than the kernel queues
+            socket.create_connection(("127.0.0.1", port), timeout=30).close()
+    probe.clear("hold")
+    outcome = job.outcome()
+    assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)
+
+
 def test_status_answers_while_the_ledger_has_no_quorum(probe):
     job = probe.start(LAYOUT, "--ledger etcd")
     job.wait_for_round(2)

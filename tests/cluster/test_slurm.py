@@ -139,6 +139,27 @@ def test_a_directory_that_was_moved_is_read_with_its_own_ledger(slurm):
     assert json.loads(blockwork("status --json", moved).stdout)["state"] == "done"
 
 
+@pytest.mark.parametrize("option, open_bits", [("", 0), ("--share-with 65534", 0o050)])
+def test_the_jobs_files_are_private_whatever_the_umask(slurm, option, open_bits):
+    command = f"umask 0; blockwork slurm {option} --store {slurm.dir}/local -- blockwork drill"
+    batch = slurm.submit("--wrap", Path(command))
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    for top in batch.dir, slurm.dir / "local":
+        assert [path for path in [top, *top.rglob("*")] if path.stat().st_mode & 0o077 & ~open_bits] == []
+    assert (batch.dir / "logs/n0.err").stat().st_mode & 0o040 == open_bits & 0o040
+
+
+@pytest.mark.parametrize("option", ["--dir", "--store"])
+def test_a_directory_that_another_account_made_first_is_refused(slurm, option):
+    planted = slurm.dir / "planted"
+    planted.mkdir()
+    os.chown(planted, 65534, 65534)
+    batch = slurm.submit("--wrap", Path(f"blockwork slurm {option} {planted} -- blockwork drill"))
+    assert batch.wait() == "FAILED" and "another account" in batch.output("err")
+    assert "ExitCode=2:0" in slurm.run("scontrol show job", batch.id)
+    assert list(planted.iterdir()) == []
+
+
 def test_bad_usage_is_passed_on(slurm):
     batch = slurm.submit(SCRIPT, "blockwork drill --no-such-option")
     assert batch.wait() == "FAILED"

@@ -27,8 +27,9 @@ std::string page_of(const report::Json& history) {
 
 void write(const std::string& path, std::string_view text) {
   bw::check_writable(path);
-  bw::write_by_rename(
-      path, [&](const std::string& draft) { bw::replace_file(draft, text, bw::Durable::no); });
+  bw::write_by_rename(path, [&](const std::string& draft) {
+    bw::replace_file(draft, text, bw::Durable::no, bw::Readers::by_umask);
+  });
 }
 
 }  // namespace

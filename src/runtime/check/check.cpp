@@ -8,6 +8,7 @@
 #include "runtime/check/algebra.hpp"
 #include "runtime/launcher/job_dir.hpp"
 #include "runtime/launcher/stop_signals.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 namespace check {
@@ -57,11 +58,13 @@ class Checker {
       : plan_(plan),
         options_(options),
         dir_(options.dir.empty() ? JobDir::make_new().path() : fs::path(options.dir) / "check") {
-    std::error_code error;
-    const bool is_new = fs::create_directories(dir_, error);
-    if (error) throw BadInput(fmt::format("cannot use {}: {}", dir_.string(), error.message()));
-    if (!is_new && !options.dir.empty()) {
+    std::error_code ignored;
+    if (!options.dir.empty() && storage::claim_directory(options.dir, options.share_with) &&
+        fs::exists(dir_, ignored)) {
       throw BadInput(fmt::format("{} is in the way; use an empty --dir", dir_.string()));
+    }
+    if (!storage::make_private_directory(dir_)) {
+      throw BadInput(fmt::format("cannot use {}: {}", dir_.string(), std::strerror(errno)));
     }
   }
   Checker(const Checker&) = delete;

@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
+
+#include "storage/permissions.hpp"
 
 template <class T>
 struct nlohmann::adl_serializer<std::optional<T>> {
@@ -24,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
-                                   processes)
+                                   processes, share_with)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
                                    machines, processes, ledger, own_etcd, node, resources)
@@ -106,32 +109,39 @@ JobDir JobDir::make_new() {
   const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
                                 random_number() >> 40);
   std::error_code error;
-  if (fs::create_directory(name, error)) return JobDir(name);
+  if (mkdir(name.c_str(), 0700) == 0) return JobDir(name);
   const fs::path elsewhere = fs::temp_directory_path(error) / name;
-  if (!error && fs::create_directory(elsewhere, error)) return JobDir(elsewhere);
+  if (!error && mkdir(elsewhere.c_str(), 0700) == 0) return JobDir(elsewhere);
   throw BadInput("cannot make a directory for the job here or in TMPDIR; name one with --dir");
 }
 
-void JobDir::lock() {
-  std::error_code error;
-  fs::create_directories(path_, error);
-  if (!error) {
-    lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-    if (!lock_) error.assign(errno, std::system_category());
+void JobDir::lock(const std::string& group) {
+  // Whoever can open the lock can hold it, and so keep the job from starting.
+  if (storage::claim_directory(path_, group)) {
+    storage::check_trusted(path_ / "lock");
+    lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   }
-  if (error) throw BadInput(fmt::format("cannot use {}: {}", path_.string(), error.message()));
+  if (!lock_) {
+    throw BadInput(fmt::format("cannot use {}: {}", path_.string(), std::strerror(errno)));
+  }
   struct flock lock = whole_file();
   if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
     throw BadInput(
         fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
   }
-  fs::create_directory(path_ / "logs", error);
+  storage::claim_directory(logs(), group);
+  if (!storage::is_shared(path_)) return;
+  // A read lock, which no reader can stand in the way of.
+  running_ = storage::File(path_ / "running", O_RDONLY | O_CREAT, Readers::as_directory);
+  lock.l_type = F_RDLCK;
+  fcntl(running_.fd(), F_OFD_SETLK, &lock);
 }
 
 bool JobDir::in_use() const {
-  const Fd file(open((path_ / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  storage::File file(path_ / "lock", O_RDONLY);
+  if (!file) file = storage::File(path_ / "running", O_RDONLY);
   struct flock lock = whole_file();
-  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return fcntl(file.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 bool JobDir::holds_job() const {
@@ -151,9 +161,23 @@ void JobDir::check_unused() const {
   }
 }
 
-JobFile JobDir::read() const {
+JobFile JobDir::read() const { return job_from(read_file(path_ / "job.json")); }
+
+JobFile JobDir::read_trusted() const {
+  constexpr std::uint64_t max_bytes = 64 << 20;
+  storage::check_trusted(path_);
+  const storage::File file(path_ / "job.json", O_RDONLY);
+  storage::check_trusted(file, path_ / "job.json");
+  const std::optional<Bytes> text = file.read_whole(max_bytes);
+  return job_from(text ? std::optional(std::string(text->text())) : std::nullopt);
+}
+
+JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   const fs::path file = path_ / "job.json";
-  const auto text = read_file(file);
+  if (!text && access(file.c_str(), R_OK) != 0 && errno == EACCES) {
+    throw BadInput(fmt::format("the job in {} is private: its owner did not give --share-with",
+                               path_.string()));
+  }
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
   auto job = parse<JobFile>(*text, file);
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
@@ -162,7 +186,7 @@ JobFile JobDir::read() const {
 }
 
 void JobDir::write(const JobFile& job) const {
-  replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes);
+  replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
 }
 
 }  // namespace bw

@@ -5,11 +5,14 @@
 //   job.json      how it was started
 //   secret        for stand-in machines
 //   lock          held by its launcher
+//   running       likewise, if the directory is shared: the group may not open the lock
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores
+//
+// All of it is private. With --share-with, a group can read what status and the report need.
 
 #include "runtime/machine/setup.hpp"
 
@@ -24,6 +27,7 @@ struct NodeOptions {
   LedgerPlace ledger;
   int machines = 1;
   int processes = 0;
+  std::string share_with;
 };
 
 struct JobFile {
@@ -69,18 +73,23 @@ class JobDir {
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has
-  // it.
-  void lock();
+  // it, or if another account owns it or can write to it. A new one is shared with `group`, if any.
+  void lock(const std::string& group);
   bool in_use() const;
 
   bool holds_job() const;
   void check_unused() const;  // throws BadInput unless a new job can start here
   JobFile read() const;       // throws BadInput
+  // For whoever will act on what it says: also throws if another account may have written it.
+  JobFile read_trusted() const;
   void write(const JobFile& job) const;
 
  private:
+  JobFile job_from(const std::optional<std::string>& text) const;
+
   fs::path path_;
   Fd lock_;
+  storage::File running_;
 };
 
 }  // namespace bw

@@ -10,6 +10,7 @@
 #include "runtime/launcher/failed_start.hpp"
 #include "runtime/launcher/resources.hpp"
 #include "runtime/words.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 namespace {
@@ -67,6 +68,7 @@ void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
   warn(options.processes > 0 && options.processes != file.processes, "--processes");
   warn(!options.dir.empty(), "--dir");
   warn(options.ledger != "dir", "--ledger");
+  warn(!options.share_with.empty() && options.share_with != file.node->share_with, "--share-with");
 }
 
 Settings settings_for(const RunOptions& options, const JobFile& file) {
@@ -175,6 +177,14 @@ LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFi
           .private_key = whole(options.ledger_key)};
 }
 
+void warn_if_unencrypted(const LedgerPlace& ledger) {
+  for (const std::string& url : ledger.endpoints) {
+    const bool is_here = url.starts_with("http://127.") || url.starts_with("http://localhost:");
+    if (!url.starts_with("http://") || is_here) continue;
+    return say(fmt::format("anyone who can reach {} can read and change this job; use https", url));
+  }
+}
+
 Secret secret_for(const JobDir& dir, const JobFile& file) {
   const Bytes purpose = to_bytes(file.fingerprint, file.node ? file.node->ledger.key : "");
   return Secret::load(file.node ? fs::path(file.node->secret) : dir.secret(), purpose.text());
@@ -196,7 +206,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
 
   const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
   JobDir dir = choose_dir(resumed, options, file);
-  dir.lock();
+  const std::string& group = file.node ? file.node->share_with : options.share_with;
+  dir.lock(group);
   const bool was_here_before = dir.holds_job();
   if (file.node) {
     check_store(dir, file);
@@ -209,7 +220,9 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   // The ledger comes first, so that a mistake about it leaves nothing in the way of the next try.
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
+  if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
   if (!was_here_before) check_ledger(file.ledger);
+  warn_if_unencrypted(file.ledger);
   if (!was_here_before && !file.node) Secret::create(dir.secret());
   const Secret secret = secret_for(dir, file);
   if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());

@@ -16,7 +16,7 @@ std::optional<Profile> Profile::read(const fs::path& file) {
 void Profile::write(const fs::path& logs) const {
   const auto name = fmt::format("{}-{:.0f}{}", machines.at(0).name, launched_at * 1e3, extension);
   try {
-    replace_file(logs / name, to_bytes(*this).text(), Durable::no);
+    replace_file(logs / name, to_bytes(*this).text(), Durable::no, Readers::as_directory);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch)
   }
 }

@@ -1,6 +1,7 @@
 #include "runtime/launcher/status.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -64,7 +65,7 @@ LedgerReading last_known(const JobDir& dir) {
 
 void remember_shown(const JobDir& dir, const Record& record) {
   try {
-    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no);
+    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
   }
 }
@@ -129,18 +130,23 @@ Status look_up_status(const JobDir& dir) {
   const Clock::time_point deadline = Clock::now() + 1400ms;
   const JobFile job = dir.read();
   bool running = dir.in_use();
-  LedgerClient ledger(job.ledger);
-  const bool answers = (running || !job.own_etcd) && ledger.refresh(deadline - Clock::now());
-  if (job.node && !running && answers && !ledger.latest().ended()) {
-    running = pulse_moves(ledger, deadline);
+  // A group that the job is shared with cannot have the key to etcd, which would let it write.
+  const bool is_locked_out = access(job.ledger.private_key.c_str(), R_OK) != 0 && errno == EACCES;
+  if (is_locked_out) say("only the job's owner can ask its etcd; this is the launcher's last copy");
+  std::optional<LedgerClient> ledger;
+  if (!is_locked_out) ledger.emplace(job.ledger);
+  const bool answers =
+      ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
+  if (job.node && !running && answers && !ledger->latest().ended()) {
+    running = pulse_moves(*ledger, deadline);
   }
 
-  if (answers && running && ledger.latest().record) remember_shown(dir, *ledger.latest().record);
-  Status status = status_of(answers ? ledger.latest() : last_known(dir));
+  if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
+  Status status = status_of(answers ? ledger->latest() : last_known(dir));
   status.running = running;
   status.ledger_answers = answers;
   if (status.state >= JobState::done) return status;
-  if (!running || !answers) status.state = JobState::paused;
+  if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
   if (!running) status.long_callbacks.clear();
   const bool pids_are_here = !job.node && running && job.host == host_name();
   for (Status::Machine& machine : status.machines) {

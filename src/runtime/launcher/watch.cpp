@@ -65,7 +65,8 @@ class Watch {
     }
     if (record && std::exchange(seen_version_, record->version) != record->version) {
       try {
-        replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no);
+        replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
+                     Readers::as_directory);
       } catch (const JobFailed& error) {
         log_.write("record-not-copied", error.what());
       }

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "storage/permissions.hpp"
+
 namespace bw {
 
 EventLog::EventLog(fs::path path, std::string author)
@@ -13,7 +15,10 @@ EventLog::EventLog(fs::path path, std::string author)
 void EventLog::write(std::string_view event, std::string_view detail, Time at) {
   using Json = nlohmann::ordered_json;
   if (bytes_left_ == 0) return;
-  if (!file_) file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!file_) {
+    file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    storage::share_as_directory(file_.get(), path_);
+  }
   const std::chrono::duration<double> time = at.time_since_epoch();
   const Json note = {{"time", time.count()}, {"by", author_}, {"event", event}, {"detail", detail}};
   const std::string line = note.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';

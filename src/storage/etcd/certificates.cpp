@@ -53,7 +53,7 @@ bool save_pem(const Path& path, auto write) {
   BW_REQUIRE(memory && write(memory.get()) == 1);
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
-  return try_replace_file(path, std::string_view(text, size), Durable::yes, 0600);
+  return try_replace_file(path, std::string_view(text, size), Durable::yes);
 }
 
 bool save_certificate(const Path& path, const Identity& of) {

@@ -11,6 +11,7 @@
 #include "storage/etcd/gateway.hpp"
 #include "storage/etcd/roster.hpp"
 #include "storage/etcd/wire.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 namespace storage {
@@ -24,9 +25,7 @@ constexpr auto quick_failure_time = 10s;
 constexpr int most_quick_failures = 2;
 
 File claim(const Path& dir) {
-  std::error_code error;
-  std::filesystem::create_directories(dir, error);
-  std::filesystem::permissions(dir, std::filesystem::perms::owner_all, error);
+  claim_directory(dir);
   File lock = lock_file(dir / "lock");
   if (lock) return lock;
   throw BadInput(

@@ -54,7 +54,7 @@ bool Roster::save() {
                                {"birthmark", seat.disk.birthmark}});
   }
   std::string text = root.dump(2, ' ', false, json::error_handler_t::replace) + "\n";
-  if (text != saved_ && !try_replace_file(dir_ / "members.json", text, Durable::yes, 0600)) {
+  if (text != saved_ && !try_replace_file(dir_ / "members.json", text, Durable::yes)) {
     return false;
   }
   saved_ = std::move(text);
