@@ -11,14 +11,9 @@
 namespace bw {
 namespace {
 
-// TRIAL: switches for journal/encryption.md.
-const bool trial_chacha = std::getenv("TRIAL_CHACHA") != nullptr;
-const bool trial_psk_ke = std::getenv("TRIAL_PSK_KE") != nullptr;
-const bool trial_keep_buffers = std::getenv("TRIAL_KEEP_BUFFERS") != nullptr;
-
-const char* cipher_suite = trial_chacha ? "TLS_CHACHA20_POLY1305_SHA256" : "TLS_AES_128_GCM_SHA256";
-const std::array<unsigned char, 2> cipher_suite_id = {
-    0x13, static_cast<unsigned char>(trial_chacha ? 3 : 1)};
+// The fastest of TLS 1.3's suites on a processor with AES instructions: see journal/encryption.md.
+constexpr const char* cipher_suite = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> cipher_suite_id = {0x13, 0x01};
 
 constexpr std::size_t record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t record_overhead_bytes = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
@@ -89,6 +84,7 @@ struct Wire {
 };
 
 // There are no certificates and no tickets, so a handshake without the pre-shared key must fail.
+// Diffie-Hellman is required, so that a secret that leaks later opens no recorded traffic.
 SSL_CTX* context() {
   static SSL_CTX* const shared = [] {
     SSL_CTX* made = SSL_CTX_new(TLS_method());
@@ -102,9 +98,8 @@ SSL_CTX* context() {
     SSL_CTX_set_num_tickets(made, 0);
     SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
     SSL_CTX_clear_options(made, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
-    if (trial_psk_ke) SSL_CTX_set_options(made, SSL_OP_ALLOW_NO_DHE_KEX);
     SSL_CTX_set_block_padding(made, 0);
-    if (!trial_keep_buffers) SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);  // a worker may have hundreds of idle ones
     return made;
   }();
   return shared;
@@ -147,7 +142,6 @@ struct TlsSession::State {
       SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);  // against no authority at all
       SSL_set_connect_state(ssl.get());
     } else {
-      if (trial_psk_ke) SSL_set1_groups_list(ssl.get(), "P-521");  // no group in common
       SSL_set_psk_find_session_callback(ssl.get(), find_key);
       SSL_set_accept_state(ssl.get());
     }
