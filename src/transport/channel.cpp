@@ -75,7 +75,9 @@ void Channel::read() {
 
 // Returns what recvmsg does. Without TLS, the rest of a large body lands straight in its place.
 ssize_t Channel::read_once() {
-  const std::span<std::byte> body = tls_ ? std::span<std::byte>() : parser_.rest_of_body();
+  // One call goes on for as long as the sender keeps up, so it is given room for only one turn.
+  const std::span<std::byte> rest = tls_ ? std::span<std::byte>() : parser_.rest_of_body();
+  const std::span<std::byte> body = rest.first(std::min(rest.size(), turn_bytes));
   const std::span<std::byte> buffer = read_buffer();
   std::array<iovec, 2> places = {{{body.data(), body.size()}, {buffer.data(), buffer.size()}}};
   msghdr message{.msg_iov = places.data(), .msg_iovlen = places.size()};
