@@ -80,7 +80,7 @@ void expect(bool right) {
 bool has(const std::string& way, const char* word) { return way.find(word) != std::string::npos; }
 
 bw::MergeHints hints_of(const std::string& way) {
-  bw::MergeHints hints;
+  bw::MergeHints hints{.fill_sets_all = true};
   if (has(way, "/whole")) hints.split = bw::Split::never;
   if (has(way, "/split")) hints.split = bw::Split::always;
   std::istringstream sizes(way);

@@ -133,7 +133,7 @@ class Job {
   auto merge_arrays(std::size_t count, auto fill, auto combine, Finish finish = {},
                     MergeHints hints = {}) {
     using T = std::decay_t<std::invoke_result_t<Finish, std::span<const Element>>>;
-    detail::Merge step = array_merge<Element>(count, fill, combine);
+    detail::Merge step = array_merge<Element>(count, fill, combine, !hints.fill_sets_all);
     step.array->finish = [finish](const Bytes& whole) {
       return to_bytes(finish(detail::elements_in<const Element>(whole)));
     };
@@ -145,7 +145,7 @@ class Job {
   // order: `void keep(State&, std::size_t first, std::span<const Element> share)`.
   template <class Element>
   void spread_arrays(std::size_t count, auto fill, auto combine, auto keep, MergeHints hints = {}) {
-    detail::Merge step = array_merge<Element>(count, fill, combine);
+    detail::Merge step = array_merge<Element>(count, fill, combine, !hints.fill_sets_all);
     step.array->keep = [keep](void* held, std::size_t first, const Bytes& bytes,
                               const Block& block) {
       const auto share = detail::elements_in<const Element>(bytes);
@@ -339,14 +339,14 @@ class Job {
   }
 
   template <class Element>
-  static detail::Merge array_merge(std::size_t count, auto fill, auto combine) {
-    const auto make = [count, fill](void* held, const Block& block) {
+  static detail::Merge array_merge(std::size_t count, auto fill, auto combine, bool zeroes) {
+    const auto make = [count, fill, zeroes](void* held, const Block& block) {
       Bytes bytes(count * sizeof(Element));
       const auto elements = detail::elements_in<Element>(bytes);
       using Returned = std::decay_t<decltype(detail::call(fill, block, state(held), elements))>;
       static_assert(!std::ranges::range<Returned> || std::ranges::view<Returned>,
                     "fill writes into its span: an array that it returns would be lost");
-      std::fill_n(bytes.data(), bytes.size(), std::byte{0});
+      if (zeroes) std::fill_n(bytes.data(), bytes.size(), std::byte{0});
       detail::call(fill, block, state(held), elements);
       return bytes;
     };

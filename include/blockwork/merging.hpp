@@ -14,6 +14,8 @@ enum class Split : std::uint8_t { when_it_pays, never, always };
 struct MergeHints {
   std::vector<std::uint32_t> schedule{};  // group sizes; by default, what --schedule says
   Split split = Split::when_it_pays;
+  // A promise that `fill` sets every element of its array, which then need not be zeroed first.
+  bool fill_sets_all = false;
 };
 
 // Which blocks of a group are given the result of Job::merge_along.

@@ -49,8 +49,9 @@ class ReferenceCounts {
   bool is_complete() const { return budget_ > 0; }
 
   std::size_t count_shared() const {
-    return std::ranges::count_if(objects_, [this](PyObject* object) {
-      return Py_REFCNT(object) > counts_.at(object) && can_change(object);
+    return std::ranges::count_if(counts_, [](const auto& entry) {
+      const auto [object, count] = entry;
+      return Py_REFCNT(object) > count && can_change(object);
     });
   }
 
@@ -59,7 +60,10 @@ class ReferenceCounts {
   bool add(PyObject* object) {
     if (budget_ == 0) return true;
     --budget_;
-    if (is_data(object) && ++counts_[object] == 1) objects_.push_back(object);
+    // Most objects have no other reference, and need no count.
+    if (is_data(object) && (Py_REFCNT(object) == 1 || ++counts_[object] == 1)) {
+      objects_.push_back(object);
+    }
     return false;
   }
 

@@ -7,7 +7,6 @@
 #include <array>
 #include <cstdlib>
 #include <cstring>
-#include <set>
 #include <span>
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming): the ELF ABI's name
@@ -93,35 +92,39 @@ bool is_set(const char* variable) { return std::getenv(variable) != nullptr; }
 
 }  // namespace
 
-// The limits are set here and not in the workers, where OpenBLAS would answer by starting a pool.
-ThreadPoolsForFork::ThreadPoolsForFork(int threads) {
-  hide_pools_that_cannot_stop();
-  std::set<int (*)(int)> pauses;
+ThreadLimits::ThreadLimits(int threads) {
+  if (is_set("OMP_NUM_THREADS")) return;  // which all of them read
   for (const dl_phdr_info& info : threaded_libraries()) {
     const Loaded loaded(info.dlpi_name);
-    if (auto* pause = loaded.find<int(int)>(pause_function)) pauses.insert(pause);
     for (const Library& library : libraries) {
       auto* get = loaded.find<int()>(library.get);
       auto* set = loaded.find<void(int)>(library.set);
-      if (get == nullptr || set == nullptr || is_set(library.variable) ||
-          is_set("OMP_NUM_THREADS") || get() <= threads) {
+      if (get == nullptr || set == nullptr || is_set(library.variable) || get() <= threads)
         continue;
-      }
       limits_.push_back({set, get()});
       set(threads);
     }
   }
-  for (auto* pause : pauses) pause(omp_pause_soft);
 }
 
-ThreadPoolsForFork::~ThreadPoolsForFork() {
+ThreadLimits::~ThreadLimits() {
   for (const Limit& limit : limits_) limit.set(limit.before);
+}
+
+NoOpenMpPool::NoOpenMpPool() {
+  hide_pools_that_cannot_stop();
+  for (const dl_phdr_info& info : threaded_libraries()) {
+    if (auto* pause = Loaded(info.dlpi_name).find<int(int)>(pause_function)) pause(omp_pause_soft);
+  }
+}
+
+NoOpenMpPool::~NoOpenMpPool() {
   for (const HiddenPool& pool : hidden_) std::ranges::copy(pool.before, pool.storage);
 }
 
 // Pausing came with GCC 9, but RHEL 8 and many wheels have an older GNU OpenMP. It keeps its pool
 // in thread-local storage, so it starts a new pool if that is as a new thread would find it.
-void ThreadPoolsForFork::hide_pools_that_cannot_stop() {
+void NoOpenMpPool::hide_pools_that_cannot_stop() {
   for (const dl_phdr_info& info : threaded_libraries()) {
     if (std::strstr(file_name(info), "libgomp") == nullptr) continue;
     const Loaded gomp(info.dlpi_name);

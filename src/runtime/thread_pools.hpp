@@ -1,27 +1,43 @@
 #pragma once
 
 // The thread pools of OpenMP and BLAS, in whichever of those libraries the program has loaded.
-// Workers are forked, and a child has none of its parent's threads. GNU OpenMP does not notice, and
-// waits for them for ever. And each library would give every worker a thread for every core.
+// journal/threads.md has the other ways that were tried.
 
 #include <cstddef>
 #include <vector>
 
 namespace bw {
 
-// For as long as it lives, the calling thread may fork children that use these libraries. Each then
-// runs at most `threads` threads, unless the user has set its variable, such as OMP_NUM_THREADS.
-class ThreadPoolsForFork {
+// Each library would give every worker a thread for every core. While this lives, the calling
+// thread and the children that it forks use at most `threads`, except in a library whose variable,
+// such as OMP_NUM_THREADS, the user has set.
+//
+// OpenBLAS starts a pool that spins for a while whenever its limit is set after a fork. So the
+// limits are set in the launcher and not in each worker, and are lifted only once the workers are
+// done.
+class ThreadLimits {
  public:
-  explicit ThreadPoolsForFork(int threads);
-  ThreadPoolsForFork(const ThreadPoolsForFork&) = delete;
-  ~ThreadPoolsForFork();  // gives the caller its own limits and pools back
+  explicit ThreadLimits(int threads);
+  ThreadLimits(const ThreadLimits&) = delete;
+  ~ThreadLimits();
 
  private:
   struct Limit {
     void (*set)(int);
     int before;
   };
+  std::vector<Limit> limits_;
+};
+
+// A forked child has none of its parent's threads. GNU OpenMP does not notice, and waits for them
+// for ever. While this lives, the calling thread has no pool, so that each child starts its own.
+class NoOpenMpPool {
+ public:
+  NoOpenMpPool();
+  NoOpenMpPool(const NoOpenMpPool&) = delete;
+  ~NoOpenMpPool();
+
+ private:
   struct HiddenPool {
     std::byte* storage;
     std::vector<std::byte> before;
@@ -29,7 +45,6 @@ class ThreadPoolsForFork {
 
   void hide_pools_that_cannot_stop();
 
-  std::vector<Limit> limits_;
   std::vector<HiddenPool> hidden_;
 };
 

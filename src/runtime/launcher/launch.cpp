@@ -9,6 +9,7 @@
 #include "runtime/launcher/resumption.hpp"
 #include "runtime/launcher/watch.hpp"
 #include "runtime/machine/input_host.hpp"
+#include "runtime/thread_pools.hpp"
 
 namespace bw {
 namespace {
@@ -36,6 +37,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   log.write(job.resumed ? "resumed" : "launched", "");
   const LedgerReading before = take_up_ledger(job);
   Machines machines(job.dir, job.file, job.setup.plan);
+  std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
   if (!before.ended()) {
     machines.start(job.setup, job.resumed ? std::vector<Fault>() : options.faults);
   }
@@ -47,6 +49,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   const Ending ending = *ledger.latest().record->ending;
   log.write("ended", ending.reason);
   if (ending.verdict != Verdict::done) throw_failure(ending.verdict, ending.reason);
+  thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
 
   std::optional<Result> result = deliver(job, ledger, before.ended(), [&](Result& ours) {

@@ -96,7 +96,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
   const auto fork_nodes = [&] {
-    const ThreadPoolsForFork pools(job.threads());
+    const NoOpenMpPool no_pool;
     for (Machine& machine : machines_) {
       machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
     }
