@@ -1,6 +1,7 @@
 """Variables are matched by the names of their dimensions, also where the grid is square."""
 
 import operator
+import os
 
 import netCDF4
 import numpy as np
@@ -38,13 +39,14 @@ def test_a_transposed_variable_is_read_in_the_order_of_the_first(run, transposed
 
 
 def test_the_order_is_known_to_a_worker_that_has_only_restored_blocks(run):
-    job = bw.Job(U.shape, (2, 1))
-    job.load(lambda block: block.read(U))
+    job = bw.Job(U.shape, (1, 1))
+    job.load(lambda block: (block.read(U), os.getpid()))
     with job.repeat(4):
         job.each(lambda state: None)
-    error = total_of(job, lambda state, block: state - block.read(V))
-    result = run(job, machines=4, processes=1, commit=1, kill=["m0@3", "m2@4"])
-    assert result.get(error) == 0 and result.recoveries > 0
+    error = total_of(job, lambda state, block: state[0] - block.read(V))
+    has_moved = job.merge(lambda state: state[1] != os.getpid(), operator.and_)
+    result = run(job, machines=3, processes=1, commit=1, kill="m1@3")
+    assert result.get(has_moved) and result.get(error) == 0
 
 
 @pytest.mark.parametrize("grid", [dict(cells={"y": 6, "x": 8}), dict(cells=(6, 8), dims=("y", "x"))])
