@@ -97,13 +97,8 @@ class Moment {
 // What a callback may know besides its state and its messages. Valid during the callback.
 class Block : public Moment {
  public:
-  Block(const Decomposition& decomposition, BlockId id, Round round, Moment moment,
-        std::uint32_t loads_ahead = 0)
-      : Moment(moment),
-        decomposition_(&decomposition),
-        id_(id),
-        round_(round),
-        loads_ahead_(loads_ahead) {}
+  Block(const Decomposition& decomposition, BlockId id, Round round, Moment moment)
+      : Moment(moment), decomposition_(&decomposition), id_(id), round_(round) {}
 
   BlockId id() const { return id_; }
   Round round() const { return round_; }
@@ -117,15 +112,10 @@ class Block : public Moment {
   // block, step to step and iteration to iteration, and is the same in every run and every replay.
   std::uint64_t seed() const { return detail::mix(place(), id_.value); }
 
-  // While loading: how many of the blocks right after this one the same worker will load, so that
-  // input which they share can be read once. It varies from run to run, and no state may show it.
-  std::uint32_t loads_ahead() const { return loads_ahead_; }
-
  private:
   const Decomposition* decomposition_;
   BlockId id_;
   Round round_;
-  std::uint32_t loads_ahead_;
 };
 
 }  // namespace bw

@@ -1,6 +1,10 @@
 """Windows and merges along axes, against the same work done on the whole array."""
 
 import operator
+import re
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -78,3 +82,10 @@ def test_check_finds_a_merge_along_an_axis_that_is_not_associative(run):
     job.merge_along(0, lambda number: number, operator.sub, lambda _, result: result)
     with pytest.raises(bw.JobFailed):
         run(job, check=True)
+
+
+def test_the_example_in_the_guide(tmp_path):
+    guide = (Path(__file__).resolve().parents[2] / "docs/windows.md").read_text()
+    (tmp_path / "mean.py").write_text(re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1])
+    xr.concat([SST] * 3, "time").astype("f4").to_dataset(name="sst").to_netcdf(tmp_path / "sst.nc")
+    subprocess.run([sys.executable, "mean.py", "--processes", "2", "--dir", "job"], cwd=tmp_path, check=True)

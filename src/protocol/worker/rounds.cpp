@@ -114,9 +114,7 @@ void Worker::load(Resident& block) {
   } else {
     const Time start = host_.now();
     const MergedValues none;
-    const BlockId run_end = view_->placement.find(block.id).blocks.end;
-    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0),
-                                        run_end.value - block.id.value - 1));
+    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0)));
     count_reading_since(start);
     if (unloaded_blocks_ == 1) {
       host_.check_input();
