@@ -47,6 +47,7 @@ struct RunOptions {
   std::optional<std::uint32_t> replay_log_mb;
   // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
   std::optional<std::uint32_t> read_cache_mb;
+  double failure_timeout_seconds = 1.5;  // how long a machine may go unheard
   bool json = false;
   bool check = false;  // look for flaws in the job, under layouts that the library chooses
   std::vector<Fault> faults;

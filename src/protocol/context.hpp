@@ -27,11 +27,15 @@ struct NodeContext {
   Crowding crowding_here{};      // as this machine has measured it
   Crowding crowding_anywhere{};  // as the coordinator has gathered it
   Crowding crowding() const { return worse(crowding_here, crowding_anywhere); }
-  Duration longest_silence() const { return crowding().stretched(pace::silence); }
+  const Timeouts& timeouts() const { return settings.timeouts; }
+  Duration longest_silence() const {
+    constexpr Duration usual = pace::default_failure_timeout;
+    return timeouts().failure + (crowding().stretched(usual) - usual);
+  }
 
   void wind_clock() {
     const Time latest = host.now();
-    now += std::clamp<Duration>(latest - host_time, Duration::zero(), pace::heartbeat);
+    now += std::clamp<Duration>(latest - host_time, Duration::zero(), timeouts().heartbeat());
     host_time = latest;
   }
 

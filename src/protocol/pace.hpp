@@ -15,11 +15,8 @@ namespace pace {
 using namespace std::chrono_literals;
 
 inline constexpr Duration tick = 25ms;  // between calls of Node::tick
-inline constexpr Duration heartbeat = 200ms;
 inline constexpr Duration pulse = 100ms;
-inline constexpr Duration silence = 1500ms;             // a machine not heard for this long is dead
-inline constexpr Duration silence_after_break = 300ms;  // or this long, once its connection broke
-inline constexpr Duration wait_for_members = 10s;  // at the start, and after everything stopped
+inline constexpr Duration default_failure_timeout = 1500ms;  // see Timeouts
 inline constexpr Duration disk_silence =
     30s;  // a disk that answers nothing for this long has failed
 
@@ -53,14 +50,12 @@ inline constexpr Duration failures_remembered = 10min;  // after the last one, o
 inline constexpr Duration first_probation = 1s;         // see probation() in quarantine.hpp
 inline constexpr Duration max_probation = 1min;
 
+// A machine that was evicted for a broken link or a full disk is avoided for this long at first.
+inline constexpr Duration first_avoidance = 5s;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 
-// A connection breaks if the peer's kernel answers none of its packets for this long. For control
-// messages between nodes, the timeout of an open connection is `silence`.
-inline constexpr Duration node_connect_timeout = 1250ms;
-inline constexpr Duration worker_connect_timeout = 3500ms;
-inline constexpr Duration unacknowledged_timeout = 3s;
 // A handshake that is not answered is begun again, and the next is given twice as long.
 inline constexpr Duration min_handshake_timeout = 2s;
 inline constexpr Duration max_handshake_timeout = 16s;
@@ -80,6 +75,54 @@ inline constexpr Duration shared_work_max_poll = 250ms;
 
 }  // namespace pace
 
+// The durations that follow from `--failure-timeout`.
+struct Timeouts {
+  // Below this, a tick and a pulse would be too large a part of it.
+  static constexpr Duration min_failure = std::chrono::milliseconds(250);
+  static constexpr Duration max_failure = std::chrono::minutes(10);
+
+  Duration failure = pace::default_failure_timeout;  // a machine not heard for this long is dead
+
+  // Or for this long, once its connection has broken.
+  constexpr Duration after_break() const { return failure / 5; }
+  // Reports also carry progress, so they do not become rarer with a longer timeout.
+  constexpr Duration heartbeat() const {
+    return std::min(failure, pace::default_failure_timeout) * 2 / 15;
+  }
+
+  // The rest do not shrink below their defaults, since TCP's retransmissions do not.
+  // At the start, and after everything has stopped.
+  constexpr Duration wait_for_members() const {
+    return std::max<Duration>(std::chrono::seconds(10), failure);
+  }
+  // A connection breaks if the peer's kernel answers none of its packets for this long.
+  constexpr Duration node_connect() const { return scaled_ms(1250); }
+  constexpr Duration worker_connect() const { return scaled_ms(3500); }
+  constexpr Duration control_unacknowledged() const { return scaled_ms(1500); }
+  constexpr Duration bulk_unacknowledged() const { return scaled_ms(3000); }
+  // Connections for replicas that keep breaking for this long are a partition, unless there is such
+  // a gap between two breaks.
+  constexpr Duration outage_is_partition() const { return scaled_ms(3000); }
+  constexpr Duration outage_gap() const { return scaled_ms(15000); }
+  // When most machines fall silent at once, the fault is probably the coordinator's. This gives
+  // them time to replace it before it evicts them.
+  constexpr Duration grace_for_majority() const { return scaled_ms(2000); }
+
+  constexpr bool are_ordered() const {
+    return pace::tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
+           failure <= control_unacknowledged() && failure < grace_for_majority() &&
+           bulk_unacknowledged() < outage_gap();
+  }
+
+ private:
+  constexpr Duration scaled_ms(std::int64_t by_default) const {
+    return std::max(failure, pace::default_failure_timeout) * by_default /
+           (pace::default_failure_timeout / std::chrono::milliseconds(1));
+  }
+};
+static_assert(Timeouts{Timeouts::min_failure}.are_ordered() && Timeouts().are_ordered() &&
+              Timeouts{Timeouts::max_failure}.are_ordered());
+
 // What is known of full links: on one machine, or the worst of the whole job. Heartbeats queue
 // there behind bulk traffic, so every wait for another machine grows with the lag.
 struct Crowding {
@@ -88,11 +131,12 @@ struct Crowding {
 
   Duration lag() const { return std::chrono::milliseconds(lag_ms); }
 
-  // `pace::silence` grows by twice the lag that is not tolerable, and other waits in proportion.
+  // The default failure timeout grows by twice the lag that is not tolerable, and other waits in
+  // proportion.
   Duration stretched(Duration wait) const {
     using namespace pace;
     const Duration excess = std::clamp(lag(), tolerable_lag, longest_lag) - tolerable_lag;
-    return wait + wait * (2 * excess / 1ms) / (silence / 1ms);
+    return wait + wait * (2 * excess / 1ms) / (default_failure_timeout / 1ms);
   }
 
   friend bool operator==(const Crowding&, const Crowding&) = default;

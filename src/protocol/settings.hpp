@@ -27,6 +27,7 @@ struct Settings {
   double save_bytes_per_second = 40e6;
   // How many nodes each passes a new record on to.
   std::uint32_t relay_width = 16;
+  Timeouts timeouts{};
 };
 
 }  // namespace bw

@@ -54,6 +54,14 @@ void set_recovery(RunOptions& options, Text text) {
   options.recovery = text == "replay" ? Recovery::replay : Recovery::rollback;
 }
 
+void set_failure_timeout(RunOptions& options, Text text) {
+  const auto [end, error] =
+      std::from_chars(text.data(), text.data() + text.size(), options.failure_timeout_seconds);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw BadInput(fmt::format("--failure-timeout must be a number of seconds, not '{}'", text));
+  }
+}
+
 Fault parse_fault(Fault::Kind kind, Text text) {
   const auto parts = split(text, '@');
   if (parts.size() != 2 || !parts[0].starts_with('m')) {
@@ -98,6 +106,7 @@ const auto& setters() {
       {"--memory",
        [](RunOptions& options, Text text) { options.memory_bytes = parse_size(text, "--memory"); }},
       {"--recovery", set_recovery},
+      {"--failure-timeout", set_failure_timeout},
       {"--replay-log",
        [](RunOptions& options, Text text) {
          options.replay_log_mb = whole_number(text, 0, UINT32_MAX, "--replay-log");
@@ -179,6 +188,7 @@ std::string RunOptions::help() {
   --schedule auto|K,K,...     merge group sizes (auto)
   --commit auto|every|N       commit every N rounds (auto)
   --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
+  --failure-timeout SECONDS   how long a machine may go unheard (1.5)
   --replay-log MB             the most that a worker keeps for replay (256, unless the job says)
   --read-cache MB             the most that a machine keeps of input chunks (1/3 of its memory)
   --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)

@@ -9,7 +9,7 @@ namespace bw::sim {
 class Operator : public Observer {
  public:
   // Longer than the protocol waits for anything.
-  static constexpr Duration patience = pace::wait_for_members + 8s;
+  static constexpr Duration patience = Timeouts().wait_for_members() + 8s;
 
   Operator(World& world, Faults& faults) : world_(world), faults_(faults) {
     world.add_observer(*this);

@@ -133,7 +133,7 @@ void Coordinator::direct(Contact& contact) {
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
   const bool is_new_version = contact.told.version != directive.version;
   if (!is_new_version && contact.told.cut == cut() && contact.told.errands == directive.errands &&
-      now - contact.told_at < pace::heartbeat) {
+      now - contact.told_at < context_.timeouts().heartbeat()) {
     return;
   }
   bring_up_to_date(contact, is_member);

@@ -13,7 +13,7 @@ constexpr std::size_t machines_for_repairs = 3;
 }  // namespace
 
 Copies::Copies(const Roll& roll, const View& view, Generation generation)
-    : up_to_date_(view.members.size()) {
+    : links_(roll.links()), up_to_date_(view.members.size()) {
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const Contact& contact = roll.of(view.members[i]);
     if (!roll.present(contact)) continue;
@@ -65,8 +65,9 @@ void Copies::gather(std::span<const Share> shares, MachineId root, std::size_t o
     for (const MachineId holder : holders(share.manifest)) {
       if (holder != share.maker) begun.insert(holder);
     }
-    if (const auto maker = present_.find(share.maker); maker != present_.end()) {
-      cut_off.insert(maker->second->cut_from.begin(), maker->second->cut_from.end());
+    if (present_.contains(share.maker)) {
+      const std::set<MachineId>& others = links_.partitioned_from(share.maker);
+      cut_off.insert(others.begin(), others.end());
     }
   }
   std::set<MachineId> chosen{root};
@@ -131,8 +132,8 @@ void Copies::mend(const Part& part) {
 
 void Copies::send_for(Hash manifest, MachineId source, Nth nth) {
   const Contact& from = *present_.at(source);
-  std::optional<MachineId> keeper =
-      find_keeper(source, nth, [&](MachineId one) { return !from.cut_from.contains(one); });
+  std::optional<MachineId> keeper = find_keeper(
+      source, nth, [&](MachineId one) { return !links_.partitioned_from(source).contains(one); });
   if (!keeper) keeper = find_keeper(source, nth, [](MachineId) { return true; });
   if (keeper) errands_[*keeper].push_back({manifest, {from.node.address}});
 }

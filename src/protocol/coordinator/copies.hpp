@@ -59,6 +59,7 @@ class Copies {
   std::optional<MachineId> find_keeper(MachineId source, Nth nth,
                                        const std::function<bool(MachineId)>& suits) const;
 
+  const LinkMonitor& links_;
   std::map<Hash, std::vector<MachineId>> holders_;
   std::map<MachineId, const Contact*> present_;
   std::vector<bool> up_to_date_;      // by machine: it knows this generation

@@ -73,7 +73,7 @@ bool Coordinator::may_start() const {
       record().health.machines,
       [&](const auto& entry) { return !roll_.contacts().contains(entry.first); });
   return roll_.contacts().size() + will_not_come >= context_.settings.machines ||
-         context_.now - roll_.last_arrival() > pace::wait_for_members;
+         context_.now - roll_.last_arrival() > context_.timeouts().wait_for_members();
 }
 
 // Finds every reason for a new epoch.
@@ -122,7 +122,7 @@ bool Coordinator::Change::has_healthy_member_besides(std::string_view machine) c
 // that their copies stay within reach.
 void Coordinator::evict_troublemakers(Change& change) {
   const auto expel = [&](MachineId machine, std::string_view why) {
-    roll_.shun(view().member(machine).node.name);
+    roll_.shun(machine);
     change.evict(machine, why);
   };
   for (const MachineId machine : roll_.outcasts(view())) expel(machine, "is cut off from another");

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // A cut may have healed, or a disk been freed. If not, this is over before the failed transfers can
 // get anyone evicted again.
 constexpr Duration last_try_for_a_copy = 2s;
+static_assert(last_try_for_a_copy < Timeouts{Timeouts::min_failure}.outage_is_partition());
 
 // In a job of this many, a third machine fetches the pieces too, and the first two to have them all
 // are the holders. So neither a death nor a slow machine makes anyone begin again.

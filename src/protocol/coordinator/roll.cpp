@@ -1,31 +1,18 @@
 #include "protocol/coordinator/roll.hpp"
 
 namespace bw {
-namespace {
-
-using namespace std::chrono_literals;
-
-// When most machines fall silent at once, the fault is probably here. This gives them time to
-// replace the coordinator before it evicts them.
-constexpr Duration grace_for_a_majority = 2s;
-
-// A complaint counts once both sides have been heard this long after it: otherwise one just died.
-constexpr Duration complaint_ripens_after = 2 * pace::heartbeat;
-
-constexpr Duration first_shunning = 5s;
-constexpr int most_doublings = 7;
-constexpr int hopeless_after_offences = 3;
-
-}  // namespace
-
 Roll::Roll(NodeContext& context, const View& view, Deposed deposed)
-    : context_(context), began_at_(context.now), last_arrival_(context.now) {
+    : context_(context),
+      began_at_(context.now),
+      last_arrival_(context.now),
+      links_(2 * context.timeouts().heartbeat()) {
   on_view(view);
   for (auto& [name, contact] : contacts_) {
     contact.heard_at = context.now;
     if (contact.node.boot != deposed.boot) continue;
     contact.heard_at -=
-        std::clamp(deposed.silent_for, pace::silence, context.longest_silence()) - pace::pulse;
+        std::clamp(deposed.silent_for, context_.timeouts().failure, context.longest_silence()) -
+        pace::pulse;
   }
 }
 
@@ -62,13 +49,13 @@ void Roll::on_broken(const Address& node) {
     if (contact.node.address != node || contact.broken) continue;
     contact.broken = true;
     // A node that is alive is heard again within a heartbeat.
-    contact.heard_at =
-        std::min(contact.heard_at, context_.now - pace::silence + pace::silence_after_break);
+    contact.heard_at = std::min(contact.heard_at, context_.now - context_.timeouts().failure +
+                                                      context_.timeouts().after_break());
   }
 }
 
 Duration Roll::time_left(const Contact& contact) const {
-  if (contact.node.boot == context_.self.boot) return pace::silence;
+  if (contact.node.boot == context_.self.boot) return context_.timeouts().failure;
   return contact.heard_at + context_.longest_silence() - context_.now;
 }
 
@@ -82,17 +69,6 @@ Crowding Roll::worst_crowding() const {
     if (present(contact)) worst = worse(worst, contact.report->crowding);
   }
   return worst;
-}
-
-bool Roll::hopeless(const Contact& contact) const {
-  return shunned(contact) && contact.offences >= hopeless_after_offences;
-}
-
-void Roll::shun(const std::string& name) {
-  Contact& contact = contacts_.at(name);
-  if (shunned(contact)) return;
-  contact.shunned_until =
-      context_.now + first_shunning * (1 << std::min(contact.offences++, most_doublings));
 }
 
 Roll::Absences Roll::absences(const View& view) const {
@@ -109,68 +85,35 @@ Roll::Absences Roll::absences(const View& view) const {
     any_survivor = any_survivor || (contact.report && contact.node.boot == member.node.boot);
     if (left <= Duration::zero()) {
       absences.silent.emplace_back(i);
-      quietly_silent += !contact.broken && left > -grace_for_a_majority ? 1 : 0;
-    } else if (!contact.report || left < pace::heartbeat) {
+      quietly_silent += !contact.broken && left > -context_.timeouts().grace_for_majority() ? 1 : 0;
+    } else if (!contact.report || left < context_.timeouts().heartbeat()) {
       absences.settled = false;  // a rack goes in one epoch, not in sixteen
     }
   }
   if (2 * quietly_silent > view.count_alive()) absences.settled = false;
   // Everything had stopped, and machines come back one by one.
-  if (unheard && !any_survivor && context_.now - began_at_ < pace::wait_for_members) {
+  if (unheard && !any_survivor &&
+      context_.now - began_at_ < context_.timeouts().wait_for_members()) {
     absences.settled = false;
   }
   return absences;
 }
 
-// Pairs of which the first cannot reach the second, though the coordinator hears both.
-std::vector<Roll::Quarrel> Roll::find_quarrels(const View& view) {
-  std::map<std::pair<Life, Life>, Time> standing;
-  std::vector<Quarrel> quarrels;
-  for (const auto& [name, contact] : contacts_) {
-    if (!present(contact)) continue;
-    for (const Life other : contact.report->unreachable) {
-      const auto from = view.find_alive(contact.report->life);
-      const auto to = view.find_alive(other);
-      if (!from || !to || from == to) continue;
-      const std::pair key(contact.report->life, other);
-      const Time since = standing[key] =
-          complaints_.contains(key) ? complaints_[key] : context_.now;
-      const Contact& accused = of(view.member(*to));
-      if (present(accused) && accused.report->life == other &&
-          std::min(contact.heard_at, accused.heard_at) > since + complaint_ripens_after) {
-        quarrels.emplace_back(*from, *to);
-      }
-    }
-  }
-  complaints_ = std::move(standing);
-  return quarrels;
-}
-
 std::vector<MachineId> Roll::outcasts(const View& view) {
-  std::vector<Quarrel> quarrels = find_quarrels(view);
-  for (const auto& [from, to] : quarrels) {
-    contacts_.at(view.member(from).node.name).cut_from.insert(to);
-    contacts_.at(view.member(to).node.name).cut_from.insert(from);
+  std::vector<LinkMonitor::Sample> samples;
+  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
+    const Member& member = view.member(machine);
+    if (!member.alive) continue;
+    const Contact& contact = of(member);
+    const bool is_heard = present(contact) && contact.report->life == member.crew.life;
+    samples.push_back({.machine = machine,
+                       .life = member.crew.life,
+                       .unreachable = is_heard ? &contact.report->unreachable : nullptr,
+                       .heard_at = contact.heard_at,
+                       .has_blocks = is_heard && contact.report->progress.slowest,
+                       .is_coordinator = contact.node.boot == context_.self.boot});
   }
-
-  // Whoever has been cut off from the most machines goes first: one with a bad link meets new peers
-  // in each epoch, and must not have each of them evicted in turn. Of two, one with blocks goes
-  // before one that only has copies to give, and the coordinator's machine last.
-  std::vector<MachineId> outcasts;
-  while (!quarrels.empty()) {
-    std::map<MachineId, int> count;
-    for (const auto& [from, to] : quarrels) ++count[from], ++count[to];
-    const MachineId worst = std::ranges::max_element(count, {}, [&](const auto& entry) {
-                              const Contact& contact = of(view.member(entry.first));
-                              return std::tuple(contact.cut_from.size(), entry.second,
-                                                contact.report->progress.slowest.has_value(),
-                                                contact.node.boot != context_.self.boot);
-                            })->first;
-    outcasts.push_back(worst);
-    std::erase_if(quarrels,
-                  [&](auto& pair) { return pair.first == worst || pair.second == worst; });
-  }
-  return outcasts;
+  return links_.machines_to_evict(samples, context_.now);
 }
 
 }  // namespace bw

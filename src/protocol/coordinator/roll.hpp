@@ -3,6 +3,7 @@
 // The coordinator's roll call: what each node last said, and which are to be taken for dead.
 
 #include "protocol/context.hpp"
+#include "protocol/coordinator/link_monitor.hpp"
 
 namespace bw {
 
@@ -14,11 +15,6 @@ struct Contact {
   Time spoke_at{};       // its last report; one that says it is deaf does not count as heard
   Time life_began_at{};  // when its present workers were first heard of
   bool broken = false;   // the connection to it, since it was last heard
-
-  // A machine that has caused trouble gets no blocks or copies for a while, if others can.
-  Time shunned_until{};
-  int offences = 0;
-  std::set<MachineId> cut_from;  // now or ever: its copies go to others, if there are any
 
   // The last directive sent to it.
   Directive told;
@@ -56,10 +52,15 @@ class Roll {
 
   // It has reported, and lately.
   bool present(const Contact& contact) const;
-  bool shunned(const Contact& contact) const { return context_.now < contact.shunned_until; }
+  bool shunned(const Contact& contact) const {
+    return contact.machine && links_.is_avoided(*contact.machine, context_.now);
+  }
   // It keeps being cut off. Waiting for it to take a copy would hold up the job for ever.
-  bool hopeless(const Contact& contact) const;
-  void shun(const std::string& name);
+  bool hopeless(const Contact& contact) const {
+    return contact.machine && links_.keeps_failing(*contact.machine, context_.now);
+  }
+  void shun(MachineId machine) { links_.avoid(machine, context_.now); }
+  const LinkMonitor& links() const { return links_; }
 
   struct Absences {
     std::vector<MachineId> silent;
@@ -71,16 +72,13 @@ class Roll {
   std::vector<MachineId> outcasts(const View& view);
 
  private:
-  using Quarrel = std::pair<MachineId, MachineId>;
-
   Duration time_left(const Contact& contact) const;
-  std::vector<Quarrel> find_quarrels(const View& view);
 
   NodeContext& context_;
   Contacts contacts_;
   Time began_at_;
   Time last_arrival_;
-  std::map<std::pair<Life, Life>, Time> complaints_;  // who, about whom, and since when
+  LinkMonitor links_;
 };
 
 }  // namespace bw

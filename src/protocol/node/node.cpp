@@ -12,10 +12,6 @@ constexpr std::size_t crashes_remembered = 8;
 constexpr Duration lag_remembered_at_least = 20s;
 constexpr Duration backlog_remembered = 1500ms;
 
-// Connections for copies that keep breaking for this long, with no long gap, are a cut.
-constexpr Duration outage_is_cut_after = 3s;
-constexpr Duration outage_ends_after = 15s;
-
 bool is_news(const Report& now, const Report& before) {
   const auto key = [](const Report& r) {
     return std::tuple(r.life, r.version, r.deaf, r.parts.has_value(), r.result.has_value(),
@@ -47,7 +43,7 @@ void Node::tick() {
   if (record().ending) return;
   gauge_crowding();
   // Most often one of them has died, and it is worth waiting to hear where.
-  if (workers_split_at_ && context_.now - *workers_split_at_ >= pace::silence_after_break)
+  if (workers_split_at_ && context_.now - *workers_split_at_ >= context_.timeouts().after_break())
     on_worker_lost(std::nullopt);
   for (std::size_t slot = 0; slot < progress_.size(); ++slot) {
     callback_timer_.observe(slot, context_.host.callback_mark(slot), context_.now);
@@ -56,7 +52,8 @@ void Node::tick() {
   keeper_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
   std::erase_if(outages_, [&](auto& one) {
-    return context_.now - one.second.last > context_.crowding().stretched(outage_ends_after);
+    return context_.now - one.second.last >
+           context_.crowding().stretched(context_.timeouts().outage_gap());
   });
   if (coordinator_) coordinator_->tick();
   report();
@@ -262,7 +259,9 @@ Report Node::make_report() const {
   report.needs = restorer_.needs();
   report.unreachable = std::exchange(report.progress.unreachable, {});
   for (const auto& [address, outage] : outages_) {
-    if (outage.last - outage.first < context_.crowding().stretched(outage_is_cut_after)) continue;
+    if (outage.last - outage.first <
+        context_.crowding().stretched(context_.timeouts().outage_is_partition()))
+      continue;
     for (const Member& member : record().view->members) {
       if (member.node.address == address) report.unreachable.insert(member.crew.life);
     }
@@ -283,7 +282,7 @@ void Node::report() {
   const Duration age = context_.now - reported_at_;
   const bool has_moved = report.progress.slowest != reported_.progress.slowest;
   if (!is_news(report, reported_) &&
-      age < (has_moved ? between_progress_reports : pace::heartbeat)) {
+      age < (has_moved ? between_progress_reports : context_.timeouts().heartbeat())) {
     return;
   }
   reported_ = report;

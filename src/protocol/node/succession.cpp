@@ -10,11 +10,11 @@ using namespace std::chrono_literals;
 constexpr Duration founder_head_start = 2s;
 // In a job no larger than this, the founder writes the first record without reading the ledger.
 constexpr std::uint32_t most_machines_to_found_unread = 16;
-constexpr Duration uneasy_after = 3 * pace::heartbeat;
+constexpr int uneasy_after_heartbeats = 3;
 constexpr Duration stalled_after = 4 * pace::pulse;
 // The first in line may take over at once, the next a turn later, then two more, then four.
 constexpr Duration turn = 200ms;
-constexpr Duration support_lasts = 4 * pace::heartbeat;
+constexpr int support_lasts_heartbeats = 4;
 constexpr std::size_t challengers = 5;
 
 }  // namespace
@@ -30,7 +30,8 @@ void Succession::on_support(const Support& support) {
   const auto& view = ledger_.record().view;
   if (!view || support.against != view->coordinator.boot) return;
   supporters_[support.from] = context_.now;
-  if (support.is_missed && support.against != context_.self.boot && silence() < uneasy_after) {
+  if (support.is_missed && support.against != context_.self.boot &&
+      silence() < uneasy_after_heartbeats * context_.timeouts().heartbeat()) {
     step_in();
   }
 }
@@ -74,17 +75,22 @@ void Succession::tick() {
   }
   // One that is cut off from the ledger can decide nothing, however well it is heard.
   const Duration absence = context_.now - effective_at_;
-  if (!broken_ && absence < uneasy_after) return;
+  if (!broken_ && absence < uneasy_after_heartbeats * context_.timeouts().heartbeat()) return;
 
   // Thousands may be watching, so those far down the line look less often.
   const Duration wait = turn * std::bit_width(rank());
   ledger_.refresh(pace::pulse / 2 + wait / 4);
-  if (silence() > context_.longest_silence() - uneasy_after) give_support();
-  if (absence <
-      context_.crowding().stretched(broken_ ? pace::silence_after_break : pace::silence) + wait)
+  if (silence() >
+      context_.longest_silence() - uneasy_after_heartbeats * context_.timeouts().heartbeat())
+    give_support();
+  if (absence < context_.crowding().stretched(broken_ ? context_.timeouts().after_break()
+                                                      : context_.timeouts().failure) +
+                    wait)
     return;
 
-  std::erase_if(supporters_, [&](auto& one) { return context_.now - one.second > support_lasts; });
+  std::erase_if(supporters_, [&](auto& one) {
+    return context_.now - one.second > support_lasts_heartbeats * context_.timeouts().heartbeat();
+  });
   if (ledger_.pulse_stalled_for() >= stalled_after + wait) {
     take_over("its pulse has stopped");
   } else if (ledger_.pulse().reached > 0 && supporters_.size() + 1 > ledger_.pulse().reached) {
@@ -107,7 +113,7 @@ std::size_t Succession::rank() const {
 
 // Makes the job's first record, if there is none.
 void Succession::found() {
-  ledger_.refresh(std::min<Duration>(context_.now / 8, pace::heartbeat));
+  ledger_.refresh(std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!founder_ && context_.now < founder_head_start) return;
   // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
@@ -137,7 +143,7 @@ void Succession::take_over(std::string_view why) {
 
 // To a few machines spread over the roster, so that a cut is unlikely to leave out all of them.
 void Succession::give_support() {
-  if (context_.now - supported_at_ < pace::heartbeat) return;
+  if (context_.now - supported_at_ < context_.timeouts().heartbeat()) return;
   supported_at_ = context_.now;
   const View& view = *ledger_.record().view;
   std::vector<const NodeInfo*> others;

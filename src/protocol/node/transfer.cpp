@@ -106,7 +106,8 @@ void Transfer::try_next_source() {
   asked_.clear();
   bytes_asked_ = 0;
   ++attempt_;
-  if (++failures_in_a_row_ >= sources_.size()) resume_at_ = context_.now + pace::heartbeat;
+  if (++failures_in_a_row_ >= sources_.size())
+    resume_at_ = context_.now + context_.timeouts().heartbeat();
 }
 
 }  // namespace bw

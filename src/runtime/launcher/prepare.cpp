@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <cmath>
 #include <set>
 
 #include "protocol/plan_checks.hpp"
@@ -71,11 +72,23 @@ void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
   warn(!options.share_with.empty() && options.share_with != file.node->share_with, "--share-with");
 }
 
+Timeouts timeouts_for(const RunOptions& options) {
+  const double seconds = options.failure_timeout_seconds;
+  const double min = Seconds(Timeouts::min_failure).count();
+  const double max = Seconds(Timeouts::max_failure).count();
+  if (std::isnan(seconds) || seconds < min || seconds > max) {
+    throw BadInput(
+        fmt::format("--failure-timeout must be from {} to {} seconds, not {}", min, max, seconds));
+  }
+  return {std::chrono::round<Duration>(Seconds(seconds))};
+}
+
 Settings settings_for(const RunOptions& options, const JobFile& file) {
   Settings settings{.machines = static_cast<std::uint32_t>(file.machines),
                     .schedule = options.schedule,
                     .commit_every = options.commit_every,
                     .recovery = options.recovery};
+  settings.timeouts = timeouts_for(options);
   if (options.replay_log_mb)
     settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
   if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins

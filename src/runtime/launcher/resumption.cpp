@@ -63,8 +63,10 @@ void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
 // Returns false if the job has not.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  const bool is_running = ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
-                          pulse_moves(ledger, Clock::now() + pace::silence);
+  const bool is_running =
+      ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
+      pulse_moves(ledger, Clock::now() + std::max(job.setup.settings.timeouts.failure,
+                                                  pace::default_failure_timeout));
   bool has_moved = false;
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;

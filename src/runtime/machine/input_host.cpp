@@ -130,6 +130,6 @@ bool InputHost::poll(Duration timeout) {
   return service_calls_ != before;
 }
 
-Duration InputHost::failure_timeout() const { return pace::silence; }
+Duration InputHost::failure_timeout() const { return job_.settings.timeouts.failure; }
 
 }  // namespace bw

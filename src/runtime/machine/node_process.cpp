@@ -45,8 +45,10 @@ class NodeProcess final : public NodeHost {
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
         ledger_(open_ledger(job.ledger, post())),
-        transport_(io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
-                   [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); }),
+        transport_(
+            io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
+            [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
+            job.settings.timeouts),
         workers_(io_, job, machine, gauge_[0],
                  {[this](std::uint16_t slot, FromWorker message) {
                     node_.on_worker_message(slot, std::move(message));

@@ -44,7 +44,7 @@ class WorkerProcess final : public WorkerHost {
         meter_(*machine.meters, machine.marks[slot]),
         node_(std::make_shared<Channel>(io_)),
         remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
-                from_peer()),
+                from_peer(), job.settings.timeouts),
         local_(io_, job.secret, std::move(sockets.local), from_peer()),
         input_(io_, job, machine, std::move(memory), life, slot, vitals.block,
                [this](const Member& to, std::uint16_t its_slot, InputMessage message) {

@@ -104,7 +104,7 @@ bool Workers::check_stop(std::uint16_t slot) {
   Process& process = processes_[slot];
   const std::uint64_t beats = vitals_[slot].beats;
   process.still = std::exchange(process.beats, beats) == beats ? process.still + pace::tick : 0s;
-  if (process.still < pace::silence) return false;
+  if (process.still < job_.settings.timeouts.failure) return false;
 
   const pid_t thread = vitals_[slot].beating_thread;
   const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);

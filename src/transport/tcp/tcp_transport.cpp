@@ -7,14 +7,14 @@ namespace {
 
 // Nodes give up early: a fresh connection finds a healed network sooner than TCP's backoff would.
 // Control messages are repeated anyway, but whoever asked for a blob that is lost waits long.
-Dialer::Target target_for(const Destination& to) {
+Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
   const bool joins_workers = to.traffic == Traffic::rounds;
-  return {
-      .endpoint = tcp_endpoint(to.host, to.port),
-      .name = to.name,
-      .connect_patience = joins_workers ? pace::worker_connect_timeout : pace::node_connect_timeout,
-      .patience = to.traffic == Traffic::control ? pace::silence : pace::unacknowledged_timeout,
-      .probed_while_idle = to.traffic == Traffic::bulk};
+  return {.endpoint = tcp_endpoint(to.host, to.port),
+          .name = to.name,
+          .connect_patience = joins_workers ? timeouts.worker_connect() : timeouts.node_connect(),
+          .patience = to.traffic == Traffic::control ? timeouts.control_unacknowledged()
+                                                     : timeouts.bulk_unacknowledged(),
+          .probed_while_idle = to.traffic == Traffic::bulk};
 }
 
 // A dialer lives on until its handlers have run, so it cannot be the connection itself.
@@ -34,10 +34,12 @@ class TcpConnection final : public Connection {
 }  // namespace
 
 TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge,
-                           std::string name, Fd listening, FrameParser::OnBody on_body)
+                           std::string name, Fd listening, FrameParser::OnBody on_body,
+                           Timeouts timeouts)
     : io_(io),
       secret_(secret),
       gauge_(gauge),
+      timeouts_(timeouts),
       name_(std::move(name)),
       on_body_(std::move(on_body)),
       acceptor_(io, secret, name_, std::move(listening), [this](Socket socket, TlsSession tls) {
@@ -47,8 +49,8 @@ TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, CrowdingG
 std::unique_ptr<Connection> TcpTransport::connect(const Destination& to, OnBroken on_broken) {
   const std::uint64_t stream = first_stream_ + static_cast<std::uint64_t>(to.traffic);
   const auto next_caller = [this, stream] { return Caller{name_, stream, ++attempts_}; };
-  return std::make_unique<TcpConnection>(
-      Dialer::dial(io_, secret_, gauge_, target_for(to), next_caller, std::move(on_broken)));
+  return std::make_unique<TcpConnection>(Dialer::dial(
+      io_, secret_, gauge_, target_for(to, timeouts_), next_caller, std::move(on_broken)));
 }
 
 void TcpTransport::on_open(Socket socket, TlsSession tls) {

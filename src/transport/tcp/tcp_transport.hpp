@@ -15,7 +15,7 @@ class TcpTransport final : public Transport {
  public:
   // `name` is what the other processes know this one by.
   TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, std::string name,
-               Fd listening, FrameParser::OnBody on_body);
+               Fd listening, FrameParser::OnBody on_body, Timeouts timeouts = {});
 
   std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
 
@@ -30,6 +30,7 @@ class TcpTransport final : public Transport {
   asio::io_context& io_;
   const Secret& secret_;
   CrowdingGauge& gauge_;
+  Timeouts timeouts_;
   std::string name_;
   FrameParser::OnBody on_body_;
   std::uint64_t first_stream_ = random_number();  // we have one stream for each kind of Traffic

@@ -48,6 +48,33 @@ TEST(BadMachine, SeveralThatCrashOrCannotReadAtOnceBlameNoBlock) {
   }
 }
 
+TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
+  struct Eviction : Observer {
+    explicit Eviction(World& world) : world(world) { world.add_observer(*this); }
+    void on_record(const Record* /*before*/, const Record& after) override {
+      if (!at && after.tally.recoveries > 0) at = world.now();
+    }
+    World& world;
+    std::optional<Time> at;
+  };
+  for (const Duration timeout : {250ms, 1500ms, 20000ms}) {
+    for (const std::size_t machine : {0, 2}) {
+      Scenario scenario = plain_job(4, 10s);
+      scenario.settings.timeouts = {timeout};
+      scenario.faults = {{.kind = "machine-pause", .wait = 1s, .machine = machine}};
+      for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
+        sim::Run run(scenario, false);
+        const Eviction eviction(run.world());
+        ASSERT_FALSE(run.finish().violation);
+        const Duration unheard = eviction.at.value() - 1s;
+        EXPECT_GT(unheard, timeout - scenario.settings.timeouts.heartbeat() - 2 * pace::tick);
+        // A takeover also waits for the pulse to stall, and for the other machines to be heard.
+        EXPECT_LT(unheard, timeout + (machine == 0 ? 700ms : 100ms));
+      }
+    }
+  }
+}
+
 // Each callback takes up to several minutes, and some take four times as long as others.
 TEST(BadMachine, NoneIsSuspectedWhenEveryCallbackIsSlow) {
   run_seeds(plain_job(3, 30min),

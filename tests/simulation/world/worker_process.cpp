@@ -172,7 +172,7 @@ Action WorkerProcess::hang() {
 Action WorkerProcess::pause() {
   hold();
   const auto woken = std::make_shared<bool>(false);
-  world_.timeline.after(pace::silence, [=, this] {
+  world_.timeline.after(world_.settings.timeouts.failure, [=, this] {
     if (!*woken && alive()) node_.lose(*this, next_on(to_node_), std::nullopt);
   });
   return [=, this] {

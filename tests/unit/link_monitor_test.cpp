@@ -1,0 +1,79 @@
+#include "protocol/coordinator/link_monitor.hpp"
+
+#include <gtest/gtest.h>
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Four machines, of which 0 coordinates. Each report is a machine and one that it cannot reach.
+struct Situation {
+  std::vector<std::pair<int, int>> reports;
+  int silent = -1;
+  int without_blocks = -1;
+};
+
+std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time now) {
+  std::array<std::set<Life>, 4> unreachable;
+  for (const auto& [from, to] : situation.reports) unreachable.at(from).emplace(to);
+  std::vector<LinkMonitor::Sample> members;
+  for (int i = 0; i < 4; ++i) {
+    members.push_back({MachineId(i), Life(i), &unreachable.at(i), i == situation.silent ? 0s : now,
+                       i != situation.without_blocks, i == 0});
+  }
+  std::vector<int> machines;
+  for (const MachineId machine : monitor.machines_to_evict(members, now))
+    machines.push_back(machine.value);
+  return machines;
+}
+
+TEST(LinkMonitor, EvictsAsFewAsWillDoOnceBothEndsAreKnownToLive) {
+  const struct {
+    const char* name;
+    std::vector<std::pair<int, int>> reports;
+    std::vector<int> evicted;
+    int silent = -1;
+    int without_blocks = -1;
+  } cases[] = {
+      {"one end has died", {{1, 2}}, {}, 2},
+      {"a life that is no member", {{1, 7}}, {}},
+      {"its own workers", {{1, 1}}, {}},
+      {"the coordinator stays", {{0, 3}}, {3}},
+      {"unless the other only has replicas", {{0, 3}}, {0}, -1, 3},
+      {"one that several cannot reach", {{1, 3}, {2, 3}}, {3}},
+      {"two pairs", {{0, 1}, {2, 3}}, {1, 2}},
+  };
+  for (const auto& one : cases) {
+    LinkMonitor monitor(400ms);
+    const Situation situation{one.reports, one.silent, one.without_blocks};
+    EXPECT_TRUE(evicted(monitor, situation, 1s).empty()) << one.name;
+    EXPECT_TRUE(evicted(monitor, situation, 1400ms).empty()) << one.name;
+    EXPECT_EQ(evicted(monitor, situation, 1401ms), one.evicted) << one.name;
+  }
+}
+
+TEST(LinkMonitor, AMachineThatMeetsNewPeersDoesNotHaveEachEvicted) {
+  LinkMonitor monitor(400ms);
+  evicted(monitor, {{{1, 3}}}, 1s);
+  EXPECT_EQ(evicted(monitor, {{{1, 3}}}, 2s), std::vector{1});
+  evicted(monitor, {{{2, 3}}}, 3s);
+  EXPECT_EQ(evicted(monitor, {{{2, 3}}}, 4s), std::vector{3});
+}
+
+TEST(LinkMonitor, AvoidsAMachineForLongerEachTime) {
+  LinkMonitor monitor(400ms);
+  const MachineId machine(1);
+  Time now{};
+  for (const Duration length : {5s, 10s, 20s}) {
+    monitor.avoid(machine, now);
+    monitor.avoid(machine, now + 1s);  // the same trouble
+    EXPECT_EQ(monitor.keeps_failing(machine, now), length == 20s);
+    now += length;
+    EXPECT_TRUE(monitor.is_avoided(machine, now - 1ms));
+    EXPECT_FALSE(monitor.is_avoided(machine, now));
+  }
+}
+
+}  // namespace
+}  // namespace bw
