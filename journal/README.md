@@ -24,6 +24,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
 | [quarantine](quarantine.md) | A failure is first taken for its machine's, and the ledger remembers it; a hang is judged against its peers. |
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
+| [conditions](conditions.md) | The root block evaluates each condition once for all, and broadcasts the answer in a round. |
 | [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |
 | [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
@@ -40,6 +41,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
 | [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |
+| [threads](threads.md) | Workers are still forked; the launcher stops OpenMP's pool first, and shares out the cores. |
 | [operators](operators.md) | `--from-start` acts only on a job that has stood still, and a resume refuses a ledger older than it has seen. |
 | [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |
 
