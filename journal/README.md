@@ -36,6 +36,8 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | --- | --- |
 | [serialization](serialization.md) | A serializer of our own, so that equal values give equal bytes and large ones are not copied. |
 | [transport](transport.md) | One thread for callbacks and sockets; the peer's kernel tells a cut from a busy peer. |
+| [encryption](encryption.md) | TLS 1.3 under a pre-shared key that names both ends; connections are accepted on a thread of their own. |
+| [private-files](private-files.md) | Files are private by default, a directory that others can write is refused, and a folder's mode says whether it is shared. |
 | [crowded-links](crowded-links.md) | Every wait grows with the measured lag, so that a full link is not taken for a dead machine. |
 | [store](store.md) | Copies go in pack files with no index, not in a file each. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |

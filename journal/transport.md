@@ -20,6 +20,8 @@ link](crowded-links.md) it waits longer.
   found only after two of them. If it also parts the nodes, heartbeats find it at once.
 
 ## The greeting
+*The greeting and the checksums below have since been replaced by [TLS](encryption.md).*
+
 A connection opens with a greeting, in which each side proves that it knows the job's secret. A listener must drop silent
 strangers, but a dialer held up by a callback is silent too. Had the dialer sent frames right behind its proof, a dropped
 greeting would lose them and evict a healthy machine. So the listener speaks first and last (challenge, hello, proof) and
