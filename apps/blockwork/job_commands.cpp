@@ -3,6 +3,7 @@
 
 #include "commands.hpp"
 #include "runtime/launcher/status.hpp"
+#include "storage/permissions.hpp"
 
 namespace command {
 
@@ -31,6 +32,7 @@ int resume(const Words& words) {
 
   const bw::JobDir dir(path);
   bw::JobFile job = dir.read_trusted();
+  bw::storage::check_trusted(job.ledger.dir);
   if (job.command.empty()) throw bw::BadInput("that job was not started from a command line");
   if (chdir(job.cwd.c_str()) != 0) {
     throw bw::BadInput(fmt::format("the job was started in {}, which is gone", job.cwd));

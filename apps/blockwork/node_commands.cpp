@@ -97,7 +97,6 @@ void check_name(const std::string& name) {
 
 // Other errors are ignored: a machine that cannot share its logs should still join the job.
 void link_logs(const bw::NodeOptions& node, const std::string& logs) {
-  bw::storage::claim_directory(node.dir, node.share_with);
   bw::storage::claim_directory(logs, node.share_with);
   std::error_code ignored;
   bw::fs::create_directory_symlink(whole_path(logs), bw::fs::path(node.dir) / "logs", ignored);
@@ -125,6 +124,9 @@ int node(const Words& words) {
   if (texts.claims_parent) {
     bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
   }
+  // Now, since the program may read both before it launches its job.
+  bw::storage::claim_directory(node.dir, node.share_with);
+  if (!node.ledger.dir.empty()) bw::storage::claim_directory(node.ledger.dir, node.share_with);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
   bw::Handover handover = bw::Handover::from_environment();

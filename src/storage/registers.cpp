@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "storage/permissions.hpp"
 #include "storage/seal.hpp"
 
 namespace bw::storage {
@@ -27,8 +28,7 @@ class DirectoryRegisters final : public Registers {
     const bool must_sync = durable == Durable::yes;
     std::optional<Bytes> found = read(name);
     if (found && found->empty()) {
-      std::error_code ignored;  // then the next step fails
-      std::filesystem::create_directories(dir_, ignored);
+      make_private_directory(dir_);  // if this fails, so does the next step
       const Path scratch = scratch_name(dir_ / name);
       const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
       // Reading it back tells who won, also where NFS repeats a link whose reply was lost.

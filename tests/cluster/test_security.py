@@ -133,6 +133,13 @@ def test_a_node_refuses_a_planted_directory(jobs, how, option):
     assert list(dir.iterdir()) == []
 
 
+def test_a_node_refuses_a_planted_ledger_before_its_program_can_read_it(jobs):
+    dir, trace = jobs.folder / "planted", jobs.folder / "trace"
+    plant(dir, "everyone")
+    check_refused(blockwork(*node_options(jobs, ledger=dir), "-- touch", trace), dir)
+    assert not trace.exists()
+
+
 @needs_root
 def test_a_node_refuses_a_secret_that_another_account_made(jobs):
     options = node_options(jobs)

@@ -141,8 +141,8 @@ def test_a_directory_that_was_moved_is_read_with_its_own_ledger(slurm):
 
 @pytest.mark.parametrize("option, open_bits", [("", 0), ("--share-with 65534", 0o050)])
 def test_the_jobs_files_are_private_whatever_the_umask(slurm, option, open_bits):
-    command = f"umask 0; blockwork slurm {option} --store {slurm.dir}/local -- blockwork drill"
-    batch = slurm.submit("--wrap", Path(command))
+    command = f"umask 0; blockwork slurm {option} --store {slurm.dir}/local -- "
+    batch = slurm.submit("--wrap", Path(f"{command} blockwork census --synthetic 4,1,64,64 -o {slurm.dir}/catalog.csv"))
     assert batch.wait() == "COMPLETED", batch.output("err")
     for top in batch.dir, slurm.dir / "local":
         assert [path for path in [top, *top.rglob("*")] if path.stat().st_mode & 0o077 & ~open_bits] == []

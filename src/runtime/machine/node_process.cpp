@@ -37,8 +37,7 @@ Fd listen_as_node(const Network& network) {
 class NodeProcess final : public NodeHost {
  public:
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
-      : job_(job),
-        notice_socket_(notice_socket),
+      : notice_socket_(notice_socket),
         has_own_launcher_(machine.has_own_launcher),
         self_{machine.name, Boot(random_number()),
               Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
@@ -167,7 +166,6 @@ class NodeProcess final : public NodeHost {
     if (Clock::now() > *leave_at_) _exit(1);
   }
 
-  const JobSetup& job_;
   int notice_socket_;
   bool has_own_launcher_;
   std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
