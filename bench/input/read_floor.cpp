@@ -31,9 +31,9 @@ std::vector<Extent> find_chunks(const std::string& path) {
   for (const char* name : {"u", "v"}) {
     const bw::Variable variable = bw::open({path}, name);
     for (const bw::io::ChunkPart& part : variable.layout().chunks_in(variable.box())) {
-      const auto& [array, index] = part.chunk;
-      const bw::io::ChunkLocation location = array->locate(index);
-      chunks.push_back({location.offset, location.bytes, array->decoded_bytes()});
+      const bw::io::Chunk& chunk = part.chunk;
+      const bw::io::ChunkLocation location = chunk.array->locate(chunk.index);
+      chunks.push_back({location.offset, location.bytes, chunk.decoded_bytes()});
     }
   }
   std::ranges::sort(chunks, {}, &Extent::offset);

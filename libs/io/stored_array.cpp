@@ -192,17 +192,16 @@ void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
   decode(chunk, stored, location.skipped_codecs, out);
 }
 
-Bytes StoredArray::load_range(std::int64_t chunk, std::int64_t offset, std::int64_t bytes) const {
+void StoredArray::load_range(std::int64_t chunk, std::int64_t offset,
+                             std::span<std::byte> out) const {
   if (!is_compressed() && !is_in_memory() && storage_.extent == shape_) {
     if (const ChunkLocation location = locate(chunk); location.file) {
-      Bytes range(bytes);
-      location.file->read(location.offset + offset, {range.data(), range.size()});
-      return range;
+      return location.file->read(location.offset + offset, out);
     }
   }
   const Bytes whole(decoded_bytes());
   load(chunk, {whole.data(), whole.size()});
-  return whole.slice(offset, bytes);
+  std::memcpy(out.data(), whole.data() + offset, out.size());
 }
 
 // If fill values were turned off, these cells of a chunk hold anything.

@@ -55,7 +55,7 @@ class StoredArray {
   // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
   void load(std::int64_t chunk, std::span<std::byte> out) const;
   // Some bytes of a decoded chunk. If it can, it reads only those.
-  Bytes load_range(std::int64_t chunk, std::int64_t offset, std::int64_t bytes) const;
+  void load_range(std::int64_t chunk, std::int64_t offset, std::span<std::byte> out) const;
 
   // The three steps of load(), for callers that run them on different threads or machines. The
   // first may read a piece of the file's chunk index, which it then remembers. None of them is for
@@ -83,10 +83,19 @@ class StoredArray {
   Coords strides_;
 };
 
-// One chunk of one stored array.
+// One chunk of one stored array, or only a range of its bytes if it is not compressed.
 struct Chunk {
   std::shared_ptr<const StoredArray> array;
   std::int64_t index = 0;
+  std::int64_t range_offset = 0;
+  std::int64_t range_bytes = 0;  // 0 for the whole chunk
+
+  std::int64_t decoded_bytes() const {
+    return range_bytes > 0 ? range_bytes : array->decoded_bytes();
+  }
+  void load(std::span<std::byte> out) const {
+    range_bytes > 0 ? array->load_range(index, range_offset, out) : array->load(index, out);
+  }
 };
 
 }  // namespace bw::io

@@ -105,10 +105,11 @@ const Encoding& Variable::encoding_at(const Coords& cell) const {
 }
 
 double Variable::stored_bytes_per_cell(const Coords& cell) const {
-  const auto [array, chunk] = layout_->chunks_in(box_of(cell))[0].chunk;
-  if (!array->is_compressed()) return static_cast<double>(array->encoding().cell_bytes());
-  return static_cast<double>(array->locate(chunk).bytes) /
-         static_cast<double>(array->chunk_box(chunk).cells());
+  const io::Chunk chunk = layout_->chunks_in(box_of(cell))[0].chunk;
+  if (!chunk.array->is_compressed())
+    return static_cast<double>(chunk.array->encoding().cell_bytes());
+  return static_cast<double>(chunk.array->locate(chunk.index).bytes) /
+         static_cast<double>(chunk.array->chunk_box(chunk.index).cells());
 }
 
 Variable Variable::with_axes(const std::vector<int>& axes) const {

@@ -29,6 +29,14 @@ Box Segment::from_array(const Box& part) const {
   return cells.intersect(box);
 }
 
+std::int64_t ChunkPart::span_bytes() const {
+  std::int64_t bytes = chunk.array->encoding().cell_bytes();
+  for (int axis = 0; axis < strides.size(); ++axis) {
+    bytes += (box.upper[axis] - box.lower[axis] - 1) * strides[axis];
+  }
+  return bytes;
+}
+
 Piece ChunkPart::piece(std::shared_ptr<const std::byte> decoded) const {
   const std::byte* first = decoded.get() + offset;
   return {box, first, strides, &chunk.array->encoding(),

@@ -25,6 +25,8 @@ struct ChunkPart {
   std::int64_t offset = 0;  // of the cell at `box.lower` in the decoded chunk, in bytes
   Coords strides;           // along the variable's axes, in bytes
 
+  std::int64_t span_bytes() const;  // from its first cell to the end of its last
+
   // `decoded` points to the decoded chunk, and keeps it alive.
   Piece piece(std::shared_ptr<const std::byte> decoded) const;
 };

@@ -67,15 +67,11 @@ template <std::floating_point T>
 Array<T> Variable::sample(const Box& box) const {
   Array<T> values(box);
   for (const io::ChunkPart& part : layout_->chunks_in(box)) {
-    const auto& [array, chunk] = part.chunk;
-    Piece piece{part.box, nullptr, part.strides, &array->encoding()};
-    std::int64_t bytes = array->encoding().cell_bytes();
-    for (int axis = 0; axis < box.lower.size(); ++axis) {
-      bytes += (part.box.shape()[axis] - 1) * part.strides[axis];
-    }
-    const Bytes stored = array->load_range(chunk, part.offset, bytes);
-    piece.first = stored.data();
-    convert_rows(piece, values.cells(), unpack<T>);
+    const io::StoredArray& array = *part.chunk.array;
+    const Bytes stored(part.span_bytes());
+    array.load_range(part.chunk.index, part.offset, {stored.data(), stored.size()});
+    convert_rows({part.box, stored.data(), part.strides, &array.encoding()}, values.cells(),
+                 unpack<T>);
   }
   return values;
 }

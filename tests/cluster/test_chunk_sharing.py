@@ -68,6 +68,14 @@ def test_also_when_blocks_read_their_ghosts(jobs, chunks):
     assert start(jobs, file, "3,2,3,3 ghosts --machines 3 --processes 2").outcome()["sum"] == expected
 
 
+@pytest.mark.parametrize("how", ["own", "batches"])
+def test_a_machine_reads_only_its_rows_of_an_uncompressed_chunk(jobs, how):
+    file = write(jobs, (1, 1, 400, 300), shape=(2, 3, 400, 300), zlib=False)
+    outcome = start(jobs, file, "1,1,8,2", how, "--machines 4 --processes 2").outcome()
+    assert outcome["sum"] == file.weighted.sum()
+    assert outcome["input"]["bytes_read"] < 1.1 * file.path.stat().st_size
+
+
 def test_small_chunks_are_read_together(jobs):
     file = write(jobs, (1, 1, 10, 10))
     outcome = start(jobs, file, "3,1,1,1 own --processes 3").outcome()

@@ -13,6 +13,15 @@ Box whole(const Coords& shape) {
   return box;
 }
 
+void take_in(std::optional<Box>& hull, const Box& box) {
+  if (box.cells() == 0) return;
+  if (!hull) hull = box;
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    hull->lower[axis] = std::min(hull->lower[axis], box.lower[axis]);
+    hull->upper[axis] = std::max(hull->upper[axis], box.upper[axis]);
+  }
+}
+
 // What the blocks of one machine read of a chunk.
 struct Share {
   std::int64_t own_cells = 0;
@@ -97,19 +106,24 @@ std::int64_t BlockMap::cells_read(const Box& bounds, const Box& chunk) const {
 ChunkPlan BlockMap::plan(const Box& chunk, std::optional<std::uint64_t> turn, std::uint16_t self,
                          const MachineOf& machine_of) const {
   std::map<std::uint16_t, Share> shares;
+  std::optional<Box> box_here;
   std::set<std::pair<BlockId, std::int64_t>> counted;  // with its window
   for (const Box& part : wrapped(grown(chunk))) {
     for (const auto& [id, bounds] : blocks_meeting(part)) {
       if (!counted.emplace(id, last_window(bounds)).second) continue;
       const std::int64_t own = bounds.intersect(chunk).cells();
       const std::int64_t read = cells_read(bounds, chunk);
+      if (machine_of(id) == self) {
+        for (const Box& cells : with_margin(bounds, bounds))
+          take_in(box_here, cells.intersect(chunk));
+      }
       Share& share = shares[machine_of(id)];
       share.own_cells += own;
       share.cells_read += read;
       share.cells_read_by_owners += own > 0 ? read : 0;
     }
   }
-  ChunkPlan plan{.reader = turn ? pick_reader(shares, *turn) : std::nullopt};
+  ChunkPlan plan{.reader = turn ? pick_reader(shares, *turn) : std::nullopt, .box_here = box_here};
   for (const auto& [machine, share] : shares) {
     if (machine == self) plan.cells_here = share.cells_read;
     plan.cells_at_reader += machine == plan.reader ? share.cells_read : share.cells_read_by_owners;

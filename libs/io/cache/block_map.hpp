@@ -12,6 +12,7 @@ struct ChunkPlan {
   std::optional<std::uint16_t> reader;  // none if each machine reads it for itself
   std::int64_t cells_at_reader = 0;     // its own blocks', and those that it sends to others
   std::int64_t cells_here = 0;          // of this machine's blocks
+  std::optional<Box> box_here{};        // the smallest that holds those
 };
 
 // How the blocks of a job lie on a variable that has the shape of the job's grid. A block is

@@ -20,14 +20,15 @@ constexpr std::int64_t min_bytes_per_gap_byte = 12;
 // with its neighbors, and then copied.
 constexpr std::int64_t min_direct_bytes = 256 << 10;
 
-bool is_read_directly(const StoredArray& array) {
-  return array.is_in_memory() ||
+bool is_read_directly(const Chunk& chunk) {
+  const StoredArray& array = *chunk.array;
+  return array.is_in_memory() || chunk.range_bytes > 0 ||
          (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
 }
 
 Cells load_privately(const Chunk& chunk) {
-  const auto bytes = std::make_shared<Bytes>(chunk.array->decoded_bytes());
-  chunk.array->load(chunk.index, {bytes->data(), bytes->size()});
+  const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
+  chunk.load({bytes->data(), bytes->size()});
   return {bytes, bytes->data()};
 }
 
@@ -129,12 +130,12 @@ Cells ChunkCache::try_decode(const Chunk& chunk, Priority priority) {
 Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
-  entry.cells = shared_.table.allocate(chunk.array->decoded_bytes(), priority);
+  entry.cells = shared_.table.allocate(chunk.decoded_bytes(), priority);
   if (entry.cells.empty()) return nullptr;
   lock.unlock();
   try {
     is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
-              : chunk.array->load(chunk.index, entry.cells);
+              : chunk.load(entry.cells);
   } catch (...) {
     fail(entry, std::current_exception());
     throw;
@@ -214,14 +215,14 @@ void ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
 
 // Returns whether the chunk now has a buffer for its stored bytes. If not, it has been settled.
 bool ChunkCache::begin_read(Read& read) {
-  const auto& [array, index] = *read.chunk;
+  const Chunk& chunk = *read.chunk;
   Entry& entry = *read.entry;
-  if (!is_read_directly(*array)) read.location = array->locate(index);
+  if (!is_read_directly(chunk)) read.location = chunk.array->locate(chunk.index);
   const bool is_direct = read.location.bytes == 0;  // also if it was never written
 
   Lock lock(shared_.monitor);
   Buffer& buffer = is_direct ? entry.cells : entry.stored;
-  buffer = shared_.table.allocate(is_direct ? array->decoded_bytes() : read.location.bytes,
+  buffer = shared_.table.allocate(is_direct ? chunk.decoded_bytes() : read.location.bytes,
                                   Priority::read_ahead);
   entry.skipped_codecs = read.location.skipped_codecs;
   if (buffer.empty()) {
@@ -230,7 +231,7 @@ bool ChunkCache::begin_read(Read& read) {
   }
   if (!is_direct) return true;
   lock.unlock();
-  array->load(index, buffer);
+  chunk.load(buffer);
   lock.lock();
   settle(entry, State::ready);
   return false;

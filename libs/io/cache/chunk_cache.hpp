@@ -12,7 +12,9 @@ namespace bw::io {
 // A decoded chunk, which is not evicted while any copy of this exists.
 using Cells = std::shared_ptr<const std::byte>;
 
-inline ChunkKey key_of(const Chunk& chunk) { return {chunk.array->id(), chunk.index}; }
+inline ChunkKey key_of(const Chunk& chunk) {
+  return {chunk.array->id(), chunk.index, chunk.range_offset, chunk.range_bytes};
+}
 
 // One process's access to the chunks of its machine. Whichever thread claims a step (reading a
 // chunk, or decoding it) does it for all, without the lock. Any thread may use it, and it must

@@ -7,11 +7,15 @@ namespace {
 constexpr std::size_t max_variables = 256;
 constexpr std::size_t max_plans = 1 << 13;
 
+// A range of a chunk is read by itself, and never along with its neighbors.
+constexpr std::int64_t min_spared_bytes = 128 << 10;
+
 }  // namespace
 
 ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
                            const VariableLayout& variable, const Box& box)
     : worker_(worker), variable_(variable), box_(box) {
+  if (variable.segments_in(box).empty()) return;  // and it throws for a box that is outside
   if (worker == nullptr || !BlockMap::fits(variable.shape, worker->decomposition())) return;
   block_ = worker->running_block();
   if (!block_) return;
@@ -37,6 +41,29 @@ std::int64_t ChunkPlanner::last_window(const ChunkPart& part) const {
   return known_ ? known_->map.last_window(whole_chunk(part)) : INT64_MAX;
 }
 
+std::vector<ChunkPart> ChunkPlanner::parts_in(const Box& box) {
+  std::vector<ChunkPart> parts = variable_.chunks_in(box);
+  for (ChunkPart& part : parts) {
+    if (known_ && !part.chunk.array->is_compressed()) narrow(part);
+  }
+  return parts;
+}
+
+void ChunkPlanner::narrow(ChunkPart& part) {
+  const ChunkPlan& planned = plan(part);
+  const bool is_shared = planned.cells_here < planned.cells_at_reader;
+  if (!is_shared || !planned.box_here) return;
+  // The plan may have been made for another view of the same array.
+  const Box box = planned.box_here->intersect(whole_chunk(part));
+  if (box.intersect(part.box) != part.box) return;
+  const ChunkPart needed = variable_.chunks_in(box).front();
+  const std::int64_t spared_bytes = part.chunk.decoded_bytes() - needed.span_bytes();
+  if (spared_bytes < min_spared_bytes) return;
+  part.chunk.range_offset = needed.offset;
+  part.chunk.range_bytes = needed.span_bytes();
+  part.offset -= needed.offset;
+}
+
 std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part) {
   if (!known_ || !part.chunk.array->is_compressed()) return std::nullopt;
   const ChunkPlan planned = plan(part);
@@ -55,12 +82,12 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   return order;
 }
 
-std::vector<ChunkPart> ChunkPlanner::released_parts() const {
+std::vector<ChunkPart> ChunkPlanner::released_parts() {
   if (!known_) return variable_.chunks_in(box_);
   std::vector<ChunkPart> parts;
   if (!bounds_) return parts;  // another block's cells, which that block will release
   for (const Box& box : known_->map.with_margin(*bounds_, box_)) {
-    std::ranges::move(variable_.chunks_in(box), std::back_inserter(parts));
+    std::ranges::move(parts_in(box), std::back_inserter(parts));
   }
   return parts;
 }
@@ -82,7 +109,7 @@ const ChunkPlan& ChunkPlanner::plan(const ChunkPart& part) {
   std::map<ChunkKey, ChunkPlan>& plans = known_->plans;
   const bool is_new_epoch = std::exchange(known_->epoch, worker_->epoch()) != worker_->epoch();
   if (is_new_epoch || plans.size() > max_plans) plans.clear();
-  const ChunkKey key = key_of(part.chunk);
+  const ChunkKey key{part.chunk.array->id(), part.chunk.index};
   if (const auto found = plans.find(key); found != plans.end()) return found->second;
 
   // Uncompressed cells cost less to read again than to send.

@@ -34,14 +34,18 @@ class ChunkPlanner {
   std::int64_t window() const;  // of the box
   std::int64_t last_window(const ChunkPart& part) const;
 
+  // As VariableLayout::chunks_in, but of an uncompressed chunk a machine takes only what it needs.
+  std::vector<ChunkPart> parts_in(const Box& box);
+
   // Nothing if this machine reads the chunk. The order has all that the block will want of it.
   std::optional<ChunkFetcher::Order> order_for(const ChunkPart& part);
 
   // What counts as released once the caller has finished with the box.
-  std::vector<ChunkPart> released_parts() const;
+  std::vector<ChunkPart> released_parts();
   Demand demand(const ChunkPart& part);
 
  private:
+  void narrow(ChunkPart& part);
   Box whole_chunk(const ChunkPart& part) const;
   const ChunkPlan& plan(const ChunkPart& part);
 

@@ -24,8 +24,8 @@ constexpr Duration poll_interval = 1ms;
 constexpr Duration trim_delay = 2s;
 
 std::size_t lookahead(const ChunkPart& part) {
-  return std::clamp<std::size_t>(lookahead_bytes / part.chunk.array->decoded_bytes(),
-                                 min_lookahead_chunks, max_lookahead_chunks);
+  return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
+                                 max_lookahead_chunks);
 }
 
 }  // namespace
@@ -48,8 +48,8 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
                                  Afterwards afterwards, const Visit& visit) {
-  const std::vector<ChunkPart> parts = variable.chunks_in(box);
   ChunkPlanner planner(worker_, memo_, variable, box);
+  const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
   if (afterwards == Afterwards::release) {
     for (const ChunkPart& part : planner.released_parts())
@@ -79,8 +79,8 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
 }
 
 void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
-  const std::vector<ChunkPart> parts = variable.chunks_in(box);
   ChunkPlanner planner(worker_, memo_, variable, box);
+  const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::vector<Pending> pending;
   for (const ChunkPart& part : parts) pending.push_back({.part = &part});
   request(planner, pending, Need::later, /*queue=*/true);

@@ -23,9 +23,9 @@ ChunkTable::Entry* ChunkTable::find_or_add(ChunkKey key) {
   if (entries_.size() == max_entries) {
     const Entry::Queue& queue = !empty_.empty() ? empty_ : !finished_.empty() ? finished_ : wanted_;
     if (queue.empty()) return nullptr;
-    Entry& victim = *queue.begin()->second;
+    Entry& victim = *queue.front();
     set_state(victim, State::absent);
-    empty_.erase(victim.used_at_);
+    empty_.erase(victim.place_);
     entries_.erase(ChunkKey(victim.key_));
   }
   Entry& entry = entries_[key];
@@ -61,7 +61,7 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
     }
     if (victim == nullptr) {
       if (priority != Priority::now || wanted_.empty()) return {};
-      victim = wanted_.begin()->second;
+      victim = wanted_.front();
     }
     set_state(*victim, State::absent);
   }
@@ -106,22 +106,21 @@ void ChunkTable::trim() {
 }
 
 ChunkTable::Entry* ChunkTable::oldest_finished() const {
-  if (!finished_.empty()) return finished_.begin()->second;
+  if (!finished_.empty()) return finished_.front();
   if (wanted_.empty()) return nullptr;
   // Blocks run without a barrier, so those of other machines may still be a window behind.
-  Entry* oldest = wanted_.begin()->second;
+  Entry* oldest = wanted_.front();
   return oldest->last_window_ < window_ - 1 ? oldest : nullptr;
 }
 
 void ChunkTable::requeue(Entry& entry) {
-  if (entry.queue_ != nullptr) entry.queue_->erase(entry.used_at_);
+  if (entry.queue_ != nullptr) entry.queue_->erase(entry.place_);
   entry.queue_ = nullptr;
   const State state = entry.state_;
   if (entry.pins_ > 0 || state == State::reading || state == State::decoding) return;
   const bool is_empty = state == State::absent || state == State::queued;
   entry.queue_ = is_empty ? &empty_ : entry.is_finished_ ? &finished_ : &wanted_;
-  entry.used_at_ = ++clock_;
-  entry.queue_->emplace_hint(entry.queue_->end(), entry.used_at_, &entry);
+  entry.place_ = entry.queue_->insert(entry.queue_->end(), &entry);
 }
 
 }  // namespace bw::io

@@ -2,8 +2,7 @@
 
 #include <compare>
 #include <cstdint>
-#include <optional>
-#include <string_view>
+#include <list>
 
 #include "io/cache/buffer_arena.hpp"
 
@@ -13,6 +12,8 @@ namespace bw::io {
 struct ChunkKey {
   std::uint64_t array = 0;
   std::int64_t index = 0;
+  std::int64_t range_offset = 0;  // as in Chunk
+  std::int64_t range_bytes = 0;
   friend auto operator<=>(const ChunkKey&, const ChunkKey&) = default;
 };
 
@@ -49,7 +50,7 @@ class ChunkTable {
 
    private:
     friend class ChunkTable;
-    using Queue = PoolMap<std::uint64_t, Entry*>;  // the least recently used first
+    using Queue = std::list<Entry*, PoolAllocator<Entry*>>;  // the least recently used first
 
     ChunkKey key_;
     State state_ = State::absent;
@@ -59,7 +60,7 @@ class ChunkTable {
     bool is_finished_ = false;
     bool is_reused_ = false;
     Queue* queue_ = nullptr;  // null while it may not be evicted
-    std::uint64_t used_at_ = 0;
+    Queue::iterator place_;
   };
 
   static constexpr std::size_t max_entries = 1 << 17;
@@ -102,7 +103,6 @@ class ChunkTable {
   Entry::Queue empty_;  // these only remember how many cells have been released
   Entry::Queue finished_;
   Entry::Queue wanted_;
-  std::uint64_t clock_ = 0;
   std::uint32_t epoch_ = 0;
   PoolMap<int, std::int64_t> windows_;  // by worker
   std::int64_t window_ = 0;             // the earliest of those

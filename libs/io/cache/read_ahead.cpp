@@ -108,7 +108,7 @@ std::vector<Chunk> ReadAhead::claim_run() {
   std::int64_t bytes = 0;
   for (; !to_read_.empty() && run.size() < max_run_chunks; to_read_.pop_front()) {
     Chunk& next = to_read_.front();
-    const std::int64_t more = next.array->decoded_bytes();
+    const std::int64_t more = next.decoded_bytes();
     if (!run.empty() && (next.array != run.back().array || bytes + more > run_bytes)) break;
     if (!cache_.claim_if_queued(next)) continue;
     bytes += more;
