@@ -11,6 +11,8 @@
 namespace bw::io {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // Chunks that are close in a file are read together, along with what lies between them, such as a
 // node of the index. A gap may also be another machine's chunks, so it must be a small share.
 constexpr std::int64_t max_gap_bytes = 64 << 10;
@@ -77,6 +79,12 @@ ChunkCache::State ChunkCache::state(const Chunk& chunk) {
   return entry == nullptr ? State::absent : entry->state();
 }
 
+std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  const Entry* entry = shared_.table.find(key_of(chunk));
+  return entry == nullptr ? std::chrono::nanoseconds() : entry->cost;
+}
+
 ChunkCache::State ChunkCache::want(const Chunk& chunk, std::int64_t last_window, bool queue) {
   const Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
@@ -133,6 +141,7 @@ Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority pr
   entry.cells = shared_.table.allocate(chunk.decoded_bytes(), priority);
   if (entry.cells.empty()) return nullptr;
   lock.unlock();
+  const Clock::time_point start = Clock::now();
   try {
     is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
               : chunk.load(entry.cells);
@@ -141,6 +150,7 @@ Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority pr
     throw;
   }
   lock.lock();
+  entry.cost = Clock::now() - (is_stored ? start - entry.cost : start);
   settle(entry, State::ready);
   return pin(entry);
 }
@@ -247,6 +257,7 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
     buffers.push_back(read.entry->stored);
     end = read.location.offset + read.location.bytes;
   }
+  const Clock::time_point start = Clock::now();
   try {
     first.file->read(first.offset, buffers);
   } catch (...) {
@@ -255,7 +266,11 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
     return;
   }
   const Lock lock(shared_.monitor);
-  for (const Read& read : reads) shared_.table.set_state(*read.entry, State::stored);
+  const Clock::duration cost = (Clock::now() - start) / reads.size();
+  for (const Read& read : reads) {
+    read.entry->cost = cost;
+    shared_.table.set_state(*read.entry, State::stored);
+  }
   shared_.monitor.announce_change();
 }
 

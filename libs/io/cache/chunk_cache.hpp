@@ -32,6 +32,7 @@ class ChunkCache {
 
   std::size_t budget_bytes() const;
   State state(const Chunk& chunk);
+  std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
   State want(const Chunk& chunk, std::int64_t last_window, bool queue);

@@ -1,5 +1,7 @@
 #include "io/cache/chunk_fetcher.hpp"
 
+#include <cmath>
+
 namespace bw::io {
 namespace {
 
@@ -19,12 +21,6 @@ bool contains(const ChunkPart& outer, const ChunkPart& inner) {
   return offset == inner.offset;
 }
 
-// Short of the failure timeout, so that a dead machine's chunks are read here by the time that it
-// is evicted.
-ChunkFetcher::Duration max_silence(const detail::WorkerContext& worker) {
-  return worker.failure_timeout() * 2 / 3;
-}
-
 }  // namespace
 
 Piece ChunkFetcher::Fetch::piece(const Box& box) const {
@@ -39,8 +35,9 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
 }
 
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
-  if (std::exchange(epoch_, worker_.epoch()) != worker_.epoch()) silence_.clear();
-  return silence_[machine] < max_silence(worker_);
+  const auto now = std::chrono::steady_clock::now();
+  policy_.on_epoch(worker_.epoch(), now);
+  return policy_.pays(now) && !policy_.is_silent(machine);
 }
 
 bool ChunkFetcher::has_room_for(const ChunkPart& part) const {
@@ -104,6 +101,8 @@ void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const By
   Fetch& fetch = *found->second;
   if (std::ssize(cells) == bytes_of(fetch.order.part)) {
     detail::input_counters().bytes_fetched += std::ssize(cells);
+    policy_.on_saved(
+        Duration(std::llround(fetch.order.share * static_cast<double>(given.cost_ns))));
     fetch.cells = cells;
     fetch.state = State::arrived;
   } else {
@@ -112,10 +111,8 @@ void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const By
   unanswered_.erase(found);
 }
 
-void ChunkFetcher::on_heard(std::uint16_t machine) { silence_[machine] = {}; }
-
 void ChunkFetcher::on_lost(std::uint16_t machine) {
-  silence_[machine] = max_silence(worker_);
+  policy_.on_lost(machine);
   std::erase_if(unanswered_, [&](const auto& entry) {
     if (entry.second->order.machine == machine) abandon(*entry.second);
     return entry.second->state == State::abandoned;
@@ -125,9 +122,9 @@ void ChunkFetcher::on_lost(std::uint16_t machine) {
 void ChunkFetcher::on_waited(Duration time) {
   std::set<std::uint16_t> machines;
   for (const auto& [serial, fetch] : unanswered_) machines.insert(fetch->order.machine);
+  policy_.on_waited(time, machines);
   for (const std::uint16_t machine : machines) {
-    silence_[machine] += time;
-    if (silence_[machine] >= max_silence(worker_)) on_lost(machine);
+    if (policy_.is_silent(machine)) on_lost(machine);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "io/cache/chunk_cache.hpp"
+#include "io/cache/fetch_policy.hpp"
 #include "io/cache/messages.hpp"
 #include "io/variable_layout.hpp"
 
@@ -21,6 +22,7 @@ class ChunkFetcher {
     std::uint16_t machine = 0;
     BlockId block;
     ChunkPart part;
+    double share = 1;    // of the cells that this machine needs of the chunk
     CellsWanted wanted;  // the fields that `part` does not give
   };
 
@@ -49,11 +51,9 @@ class ChunkFetcher {
   void forget_windows_before(std::int64_t window);
 
   void on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells);
-  void on_heard(std::uint16_t machine);
+  void on_heard(std::uint16_t machine) { policy_.on_heard(machine); }
   void on_lost(std::uint16_t machine);
-  // The worker has listened in vain for this long. It counts against every machine that owes an
-  // answer, so that several dead ones cost no more than one.
-  void on_waited(Duration time);
+  void on_waited(Duration time);  // with nothing else to do
 
  private:
   using Fetches = std::map<std::uint64_t, std::shared_ptr<Fetch>>;  // by serial number
@@ -68,8 +68,7 @@ class ChunkFetcher {
   Fetches kept_;
   std::multimap<ChunkKey, std::uint64_t> serials_;  // of those that are kept
   Fetches unanswered_;
-  std::uint32_t epoch_ = 0;
-  std::map<std::uint16_t, Duration> silence_;  // by machine, in this epoch
+  FetchPolicy policy_{worker_.failure_timeout()};
 };
 
 }  // namespace bw::io

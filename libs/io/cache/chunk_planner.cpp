@@ -79,6 +79,9 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
     const bool has_own_cells = bounds_->intersect(chunk).cells() > 0;
     order.wanted.released_cells = has_own_cells ? known_->map.cells_read(*bounds_, chunk) : 0;
   }
+  const std::int64_t cells = order.part.box.cells();
+  order.share =
+      static_cast<double>(cells) / static_cast<double>(std::max(cells, planned.cells_here));
   return order;
 }
 

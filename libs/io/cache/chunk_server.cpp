@@ -89,14 +89,16 @@ bool ChunkServer::step() {
 // Refuses if `decoded` is null.
 void ChunkServer::answer(const Request& request, const Cells& decoded) {
   const CellsWanted& wanted = request.wanted;
+  CellsGiven given{wanted.serial};
   Bytes cells;
   if (decoded) {
     const std::int64_t cell_bytes = request.chunk.array->encoding().cell_bytes();
     cells = Bytes(wanted.shape.product() * cell_bytes);
     gather(wanted, 0, cell_bytes, decoded.get() + wanted.offset, cells.data());
+    given.cost_ns = cache_.cost_of(request.chunk).count();
     cache_.release(request.chunk, wanted.released_cells, {wanted.demand_cells, false});
   }
-  worker_.send(request.from, to_bytes(ChunkMessage(CellsGiven{wanted.serial})), std::move(cells));
+  worker_.send(request.from, to_bytes(ChunkMessage(given)), std::move(cells));
 }
 
 // Slow storage must not look like a dead machine. But if the storage hangs, this falls silent.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <list>
@@ -44,6 +45,7 @@ class ChunkTable {
 
     Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
     Buffer cells;   // from `reading` or `decoding` on
+    std::chrono::nanoseconds cost{};  // of reading and decoding it
     std::uint32_t skipped_codecs = 0;
     std::uint64_t failed_at = 0;  // the cache's version then
     bool is_bad_input = false;

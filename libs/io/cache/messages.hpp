@@ -26,6 +26,7 @@ struct CellsWanted {
 // Its payload has them in C order, or is empty if the asker had better read the chunk itself.
 struct CellsGiven {
   std::uint64_t serial = 0;
+  std::int64_t cost_ns = 0;  // of reading and decoding the whole chunk
 };
 
 // The reader is getting on with its chunks, though those that were asked for are not ready.

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+
+namespace bw::io {
+
+// Whether a worker should ask another machine for cells, or read the chunk on its own machine. It
+// stops asking a machine that falls silent, and stops asking at all while the network costs more
+// than it saves. A new epoch starts afresh.
+class FetchPolicy {
+ public:
+  using Duration = std::chrono::nanoseconds;
+  using Time = std::chrono::steady_clock::time_point;
+
+  // The silence ends short of the failure timeout, so that a dead machine's chunks are being read
+  // here by the time that it is evicted.
+  explicit FetchPolicy(Duration failure_timeout)
+      : max_silence_(failure_timeout * 2 / 3), grace_(failure_timeout / 3) {}
+
+  void on_epoch(std::uint32_t epoch, Time now) {
+    if (epoch == epoch_) return;
+    epoch_ = epoch;
+    began_at_ = now;
+    silence_.clear();
+    waited_ = {};
+    saved_ = {};
+  }
+
+  bool is_silent(std::uint16_t machine) const {
+    const auto found = silence_.find(machine);
+    return found != silence_.end() && found->second >= max_silence_;
+  }
+  // Some of the waiting would be done anyway, since rounds wait for the slowest machine. A
+  // twentieth of the time may go on trying again, so that one bad moment does not decide for good.
+  bool pays(Time now) const { return waited_ <= grace_ + 2 * saved_ + (now - began_at_) / 20; }
+
+  // The worker has had nothing to do for this long but wait for cells. That counts against every
+  // machine that owes it some, so that several dead ones cost no more than one.
+  void on_waited(Duration time, const auto& owing_machines) {
+    waited_ += time;
+    for (const std::uint16_t machine : owing_machines) silence_[machine] += time;
+  }
+  void on_heard(std::uint16_t machine) { silence_.erase(machine); }
+  void on_lost(std::uint16_t machine) { silence_[machine] = max_silence_; }
+  // Cells have come that would have taken this worker so long to read and decode.
+  void on_saved(Duration time) { saved_ += time; }
+
+ private:
+  Duration max_silence_;
+  Duration grace_;
+  std::uint32_t epoch_ = 0;
+  std::map<std::uint16_t, Duration> silence_;
+  Time began_at_;
+  Duration waited_{};
+  Duration saved_{};
+};
+
+}  // namespace bw::io

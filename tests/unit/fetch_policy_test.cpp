@@ -1,0 +1,48 @@
+#include "io/cache/fetch_policy.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace bw::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr FetchPolicy::Time start;
+constexpr std::array<std::uint16_t, 2> two_machines{1, 2};
+
+TEST(FetchPolicy, SilentMachinesAreGivenUpOnTogetherAndWithinTheFailureTimeout) {
+  FetchPolicy policy(1500ms);
+  policy.on_waited(900ms, two_machines);
+  EXPECT_FALSE(policy.is_silent(1));
+  policy.on_waited(100ms, two_machines);
+  EXPECT_TRUE(policy.is_silent(1) && policy.is_silent(2) && !policy.is_silent(3));
+  policy.on_heard(1);
+  EXPECT_TRUE(!policy.is_silent(1) && policy.is_silent(2));
+}
+
+TEST(FetchPolicy, WaitingForSlowStoragePaysButWaitingForASlowNetworkDoesNot) {
+  for (const bool storage_is_slow : {true, false}) {
+    FetchPolicy policy(1500ms);
+    for (int chunk = 0; chunk < 20; ++chunk) {
+      policy.on_waited(100ms, two_machines);
+      policy.on_saved(storage_is_slow ? 400ms : 10ms);
+    }
+    EXPECT_EQ(policy.pays(start + 2s), storage_is_slow);
+    EXPECT_TRUE(policy.pays(start + 1min));
+  }
+}
+
+TEST(FetchPolicy, TheWaitForADeadMachineIsForgottenOnceItIsEvicted) {
+  FetchPolicy policy(1500ms);
+  policy.on_epoch(1, start);
+  policy.on_waited(1s, two_machines);
+  policy.on_epoch(1, start);
+  EXPECT_FALSE(policy.pays(start));
+  policy.on_epoch(2, start);
+  EXPECT_TRUE(policy.pays(start) && !policy.is_silent(1));
+}
+
+}  // namespace
+}  // namespace bw::io
