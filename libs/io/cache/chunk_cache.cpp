@@ -1,5 +1,6 @@
 #include "io/cache/chunk_cache.hpp"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -69,7 +70,32 @@ struct ChunkCache::Read {
   }
 };
 
-ChunkCache::ChunkCache(Buffer memory) : shared_(Shared::in(memory)) {}
+ChunkCache::ChunkCache(Buffer memory)
+    : shared_(Shared::in(memory)), memory_(memory), is_mapped_((memory.size() >> 21) + 1) {}
+
+void ChunkCache::map_pages(Buffer buffer) {
+  constexpr std::size_t huge = 2 << 20;
+  const std::size_t offset = buffer.data() - memory_.data();
+  for (std::size_t page = offset / huge; page * huge < offset + buffer.size(); ++page) {
+    if ((page + 1) * huge > memory_.size() || is_mapped_[page].exchange(true)) continue;
+    std::byte* first = &memory_[page * huge];
+    if (is_on_trial("collapse")) {
+      madvise(first, 4096, 22);
+      madvise(first, huge, 25);
+    }
+    if (is_on_trial("populate")) madvise(first, huge, 22);
+  }
+}
+
+void ChunkCache::put_stored(const Chunk& chunk, const Bytes& stored) {
+  Entry& entry = claimed(chunk);
+  Lock lock(shared_.monitor);
+  entry.stored = stored.empty() ? Buffer() : shared_.table.allocate(stored.size(), Priority::now);
+  lock.unlock();
+  if (!entry.stored.empty()) std::memcpy(entry.stored.data(), stored.data(), stored.size());
+  lock.lock();
+  settle(entry, entry.stored.empty() ? State::absent : State::stored);
+}
 
 std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
 
@@ -142,6 +168,7 @@ Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority pr
   if (entry.cells.empty()) return nullptr;
   lock.unlock();
   const Clock::time_point start = Clock::now();
+  map_pages(entry.cells);
   try {
     is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
               : chunk.load(entry.cells);
@@ -241,6 +268,7 @@ bool ChunkCache::begin_read(Read& read) {
   }
   if (!is_direct) return true;
   lock.unlock();
+  map_pages(buffer);
   chunk.load(buffer);
   lock.lock();
   settle(entry, State::ready);
@@ -254,6 +282,7 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   std::int64_t end = first.offset;
   for (const Read& read : reads) {
     if (read.location.offset > end) buffers.emplace_back(gaps.data(), read.location.offset - end);
+    map_pages(read.entry->stored);
     buffers.push_back(read.entry->stored);
     end = read.location.offset + read.location.bytes;
   }

@@ -32,6 +32,13 @@ struct CellsGiven {
 // The reader is getting on with its chunks, though those that were asked for are not ready.
 struct StillReading {};
 
-using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading>;
+struct StoredWanted {
+  ChunkKey chunk;
+};
+struct StoredGiven {
+  ChunkKey chunk;
+};
+
+using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading, StoredWanted, StoredGiven>;
 
 }  // namespace bw::io
