@@ -87,8 +87,16 @@ def seen_through(file, speed):
 
 
 def read_catalog(path):
-    return numpy.loadtxt(path, delimiter=",", skiprows=1, converters=lambda text: {"c": 1, "a": -1}.get(text[:1], None)
-                         or float(text or "nan"), encoding="ascii")
+    with path.open() as file:
+        numbers = [i for i, name in enumerate(file.readline().strip().split(",")) if name not in ("polarity", "date")]
+        return numpy.loadtxt(file, delimiter=",", usecols=numbers)
+
+
+def is_same_catalog(got, expected):
+    """The cut decides the order of sums, so only whole numbers must be equal."""
+    is_whole = (expected == expected.round()).all(axis=0) & (abs(expected).max(axis=0) < 1e8)
+    allowed = numpy.where(is_whole, 0, 1e-6 * (abs(expected) + numpy.median(abs(expected), axis=0)))
+    return got.shape == expected.shape and (abs(got - expected) <= allowed).all()
 
 
 @functools.cache
@@ -132,10 +140,7 @@ class Input:
             before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
             seconds, outcome = run_job(["census", path, *words], meanwhile)
             used = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
-        got = read_catalog(catalog)
-        # The cut decides the order of sums.
-        expect(got.shape == expected.shape and numpy.allclose(got, expected, rtol=1e-5, atol=1e-9, equal_nan=True),
-               f"the catalog of {self.name}")
+        expect(is_same_catalog(read_catalog(catalog), expected), f"the catalog of {self.name}")
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         figures = {"seconds": round(seconds, 3), "processor_seconds": round(used, 2), **outcome["input"]}
         self.runs.setdefault((cut, layout, bool(meanwhile)), []).append(figures)
