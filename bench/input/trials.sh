@@ -14,11 +14,15 @@ run() {
   time BLOCKWORK_TRIAL=$trial $bin/blockwork census $file.nc --smooth 8 -o c.csv --dir job "$@" >/dev/null 2>&1
 }
 for file in slice default t57; do $bin/read_floor libdeflate 16 $file.nc | cut -c12-17; done
-for file in wide long slice default t57; do
+for file in wide long; do
   echo $file
-  for trial in - populate collapse collapse,scratch unthreaded unthreaded,collapse,scratch; do
-    run $trial $file --processes 16
-  done
+  for trial in - populate collapse probe probe,populate probe,collapse; do run $trial $file --processes 16; done
+done
+echo wide, small window
+for trial in probe probe,populate probe,collapse; do run $trial wide --processes 16 --window 1 --batch 1; done
+for file in slice default t57; do
+  echo $file
+  for trial in - populate scratch collapse,scratch unthreaded; do run $trial $file --processes 16; done
 done
 for file in slice t57; do
   echo $file across

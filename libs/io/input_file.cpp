@@ -203,6 +203,12 @@ std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
   return text;
 }
 
+bool InputFile::is_cached(std::int64_t offset) const {
+  char byte = 0;
+  const iovec buffer{&byte, 1};
+  return preadv2(descriptor_, &buffer, 1, offset, RWF_NOWAIT) == 1;
+}
+
 void InputFile::check_unchanged() const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);

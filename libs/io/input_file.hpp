@@ -43,6 +43,9 @@ class InputFile {
   void read(std::int64_t offset, std::span<const std::span<std::byte>> outs) const;
   std::string read(std::int64_t offset, std::int64_t bytes) const;
 
+  // Whether the system has that byte in memory. False if it cannot tell.
+  bool is_cached(std::int64_t offset) const;
+
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
   void check_if_read() const;  // since the last check, if its stamp was taken on trust

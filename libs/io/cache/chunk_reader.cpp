@@ -127,7 +127,8 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     }
     if (pending.fetch && pending.fetch->state != ChunkFetcher::Fetch::State::abandoned) continue;
     pending.fetch = nullptr;
-    const State state = cache_.want(part.chunk, planner.last_window(part), queue);
+    const bool is_queued = queue && read_ahead_.is_worth_queuing(part.chunk);
+    const State state = cache_.want(part.chunk, planner.last_window(part), is_queued);
     if (state == State::queued || state == State::reading || state == State::stored) {
       coming.push_back(part.chunk);
     }

@@ -14,6 +14,18 @@ constexpr std::size_t max_searched_chunks = 64;
 
 using State = ChunkCache::State;
 
+bool is_cached(const Chunk& chunk) {
+  if (chunk.array->is_in_memory()) return true;
+  try {
+    const ChunkLocation location = chunk.array->locate(chunk.index);
+    const std::int64_t end =
+        chunk.range_bytes > 0 ? chunk.range_offset + chunk.range_bytes : location.bytes;
+    return !location.file || location.file->is_cached(location.offset + end - 1);
+  } catch (const std::exception&) {  // which its reader will meet
+    return false;
+  }
+}
+
 }  // namespace
 
 ReadAhead::~ReadAhead() {
@@ -27,6 +39,13 @@ ReadAhead::~ReadAhead() {
 bool ReadAhead::is_available() {
   const std::lock_guard lock(mutex_);
   return !threads_.empty() || start_thread();
+}
+
+bool ReadAhead::is_worth_queuing(const Chunk& chunk) {
+  if (chunk.array->is_compressed() || !was_last_cached_ || !is_on_trial("probe")) return true;
+  if (cache_.state(chunk) != State::absent) return false;
+  was_last_cached_ = is_cached(chunk);
+  return !was_last_cached_;
 }
 
 bool ReadAhead::start_thread() {
@@ -98,6 +117,7 @@ void ReadAhead::run_thread() {
       idle_threads_ > 0 ? has_work_.notify_one() : void(start_thread());
     }
     lock.unlock();
+    if (!run.empty() && !run[0].array->is_compressed()) was_last_cached_ = is_cached(run[0]);
     cache_.read_claimed(run);
     lock.lock();
   }

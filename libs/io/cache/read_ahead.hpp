@@ -22,6 +22,9 @@ class ReadAhead {
 
   // False if there is no thread to read with. Then no chunk may be queued.
   bool is_available();
+  // Not for an uncompressed chunk that the system has in memory: an early copy of it would only
+  // take up a buffer for longer.
+  bool is_worth_queuing(const Chunk& chunk);
 
   // Takes chunks that have been queued, here or by another process, and are not yet ready.
   void add(std::vector<Chunk> chunks, Need need);
@@ -45,6 +48,8 @@ class ReadAhead {
   std::vector<std::thread> threads_;
   std::size_t idle_threads_ = 0;
   bool is_stopping_ = false;
+  // Finding a chunk may wait for storage too, so callers do it only while that has been quick.
+  std::atomic<bool> was_last_cached_ = true;
 };
 
 }  // namespace bw::io
