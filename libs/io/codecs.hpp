@@ -1,13 +1,11 @@
 #pragma once
 
-#include <sys/mman.h>
-
 #include <blockwork/grid.hpp>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "io/cache/trial.hpp"
+#include "io/huge_pages.hpp"
 
 namespace bw::io {
 
@@ -47,10 +45,7 @@ class Scratch {
       data_.reset();
       data_ = std::make_unique_for_overwrite<std::byte[]>(bytes + bytes / 8);
       capacity_ = bytes + bytes / 8;
-      if (is_on_trial("scratch") && bytes > (4 << 20)) {
-        const auto address = reinterpret_cast<std::uintptr_t>(data_.get());
-        madvise(reinterpret_cast<void*>(address / 4096 * 4096), bytes, MADV_HUGEPAGE);
-      }
+      advise_huge_pages({data_.get(), bytes});
     }
     return {data_.get(), bytes};
   }

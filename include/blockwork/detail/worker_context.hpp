@@ -46,9 +46,9 @@ class WorkerContext {
   // Beyond the budget that the job gives to input, for keeping track of it.
   static constexpr std::size_t index_bytes = 65 << 20;
 
-  // Starts as zeros, and lies at the same address in all workers of this machine. They live and
-  // die together, and their successors get new memory, so a lock in it is never left held. Its
-  // pages cost nothing until they are touched. Empty if the system has refused to map it.
+  // Starts as zeros, on a huge page, and lies at the same address in all workers of this machine.
+  // They live and die together, and their successors get new memory, so a lock in it is never left
+  // held. Its pages cost nothing until they are touched. Empty if the system has refused to map it.
   virtual std::span<std::byte> shared_memory() const = 0;
   virtual int workers() const = 0;  // on this machine
 

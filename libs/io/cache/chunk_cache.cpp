@@ -1,6 +1,5 @@
 #include "io/cache/chunk_cache.hpp"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +21,9 @@ constexpr std::int64_t min_bytes_per_gap_byte = 12;
 // An uncompressed chunk of this size is read straight into its place. A smaller one is read along
 // with its neighbors, and then copied.
 constexpr std::int64_t min_direct_bytes = 256 << 10;
+
+// A job that needs no more than this is spared the cost of huge pages.
+constexpr std::size_t small_page_bytes = 7 << 20;
 
 bool is_read_directly(const Chunk& chunk) {
   const StoredArray& array = *chunk.array;
@@ -55,6 +57,7 @@ struct ChunkCache::Shared {
 
   SharedMonitor monitor{};
   ChunkTable table;
+  std::atomic<std::uint32_t> trims = 0;
 };
 
 // A claimed chunk on its way from storage.
@@ -71,31 +74,7 @@ struct ChunkCache::Read {
 };
 
 ChunkCache::ChunkCache(Buffer memory)
-    : shared_(Shared::in(memory)), memory_(memory), is_mapped_((memory.size() >> 21) + 1) {}
-
-void ChunkCache::map_pages(Buffer buffer) {
-  constexpr std::size_t huge = 2 << 20;
-  const std::size_t offset = buffer.data() - memory_.data();
-  for (std::size_t page = offset / huge; page * huge < offset + buffer.size(); ++page) {
-    if ((page + 1) * huge > memory_.size() || is_mapped_[page].exchange(true)) continue;
-    std::byte* first = &memory_[page * huge];
-    if (is_on_trial("collapse")) {
-      madvise(first, 4096, 22);
-      madvise(first, huge, 25);
-    }
-    if (is_on_trial("populate")) madvise(first, huge, 22);
-  }
-}
-
-void ChunkCache::put_stored(const Chunk& chunk, const Bytes& stored) {
-  Entry& entry = claimed(chunk);
-  Lock lock(shared_.monitor);
-  entry.stored = stored.empty() ? Buffer() : shared_.table.allocate(stored.size(), Priority::now);
-  lock.unlock();
-  if (!entry.stored.empty()) std::memcpy(entry.stored.data(), stored.data(), stored.size());
-  lock.lock();
-  settle(entry, entry.stored.empty() ? State::absent : State::stored);
-}
+    : shared_(Shared::in(memory)), huge_pages_(memory, overhead_bytes + small_page_bytes) {}
 
 std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
 
@@ -168,7 +147,7 @@ Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority pr
   if (entry.cells.empty()) return nullptr;
   lock.unlock();
   const Clock::time_point start = Clock::now();
-  map_pages(entry.cells);
+  huge_pages_.prepare(entry.cells, shared_.trims);
   try {
     is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
               : chunk.load(entry.cells);
@@ -268,7 +247,7 @@ bool ChunkCache::begin_read(Read& read) {
   }
   if (!is_direct) return true;
   lock.unlock();
-  map_pages(buffer);
+  huge_pages_.prepare(buffer, shared_.trims);
   chunk.load(buffer);
   lock.lock();
   settle(entry, State::ready);
@@ -282,7 +261,7 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   std::int64_t end = first.offset;
   for (const Read& read : reads) {
     if (read.location.offset > end) buffers.emplace_back(gaps.data(), read.location.offset - end);
-    map_pages(read.entry->stored);
+    huge_pages_.prepare(read.entry->stored, shared_.trims);
     buffers.push_back(read.entry->stored);
     end = read.location.offset + read.location.bytes;
   }
@@ -312,6 +291,7 @@ void ChunkCache::wait_for_change(std::uint64_t known_version, std::chrono::nanos
 void ChunkCache::trim() {
   const Lock lock(shared_.monitor);
   shared_.table.trim();
+  ++shared_.trims;
 }
 
 std::size_t ChunkCache::extent_bytes() {

@@ -5,7 +5,7 @@
 
 #include "io/cache/chunk_table.hpp"
 #include "io/cache/shared_monitor.hpp"
-#include "io/cache/trial.hpp"
+#include "io/huge_pages.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
@@ -57,9 +57,6 @@ class ChunkCache {
   std::uint64_t version() const;
   void wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout);
 
-  // Gives up a claim, with the stored bytes that another machine has sent.
-  void put_stored(const Chunk& chunk, const Bytes& stored);
-
   void trim();
   std::size_t extent_bytes();  // no more than this of the budget is in use
 
@@ -72,7 +69,6 @@ class ChunkCache {
   struct Shared;
   struct Read;
 
-  void map_pages(Buffer buffer);
   Cells pin(Entry& entry);
   Cells fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority);
   Entry& claimed(const Chunk& chunk);
@@ -82,8 +78,7 @@ class ChunkCache {
   void finish_reads(std::span<const Read> reads);
 
   Shared& shared_;
-  Buffer memory_;
-  std::vector<std::atomic<bool>> is_mapped_;
+  HugePageMapper huge_pages_;
   bool is_abandoned_ = false;
 };
 

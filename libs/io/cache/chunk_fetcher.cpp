@@ -37,7 +37,7 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
   const auto now = std::chrono::steady_clock::now();
   policy_.on_epoch(worker_.epoch(), now);
-  return (policy_.pays(now) || is_on_trial("always")) && !policy_.is_silent(machine);
+  return policy_.pays(now) && !policy_.is_silent(machine);
 }
 
 bool ChunkFetcher::has_room_for(const ChunkPart& part) const {

@@ -98,7 +98,7 @@ std::vector<ChunkPart> ChunkPlanner::released_parts() {
 Demand ChunkPlanner::demand(const ChunkPart& part) {
   if (!known_) return {part.chunk.array->chunk_box(part.chunk.index).cells(), /*is_guess=*/true};
   const ChunkPlan& planned = plan(part);
-  const bool is_reader = planned.reader == worker_->machine() && !is_on_trial("stored");
+  const bool is_reader = planned.reader == worker_->machine();
   return {is_reader ? planned.cells_at_reader : planned.cells_here, /*is_guess=*/false};
 }
 
@@ -117,7 +117,7 @@ const ChunkPlan& ChunkPlanner::plan(const ChunkPart& part) {
 
   // Uncompressed cells cost less to read again than to send.
   std::optional<std::uint64_t> turn;
-  if (part.chunk.array->is_compressed() && !is_on_trial("alone")) turn = key.array + key.index;
+  if (part.chunk.array->is_compressed()) turn = key.array + key.index;
   return plans[key] = known_->map.plan(whole_chunk(part), turn, worker_->machine(),
                                        [this](BlockId id) { return worker_->machine_of(id); });
 }

@@ -38,9 +38,7 @@ struct ChunkReader::Pending {
 };
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
-    : worker_(worker),
-      cache_(memory),
-      read_ahead_(cache_, worker != nullptr && !is_on_trial("unthreaded") ? read_threads : 0) {
+    : worker_(worker), cache_(memory), read_ahead_(cache_, worker != nullptr ? read_threads : 0) {
   if (worker == nullptr) return;
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
@@ -112,14 +110,6 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     if (planner.block()) pending.fetch = network_->fetcher.find(part);
     std::optional<ChunkFetcher::Order> order;
     if (!pending.fetch) order = planner.order_for(part);
-    if (order && is_on_trial("stored")) {  // for timing only: it survives no failure
-      cache_.want(part.chunk, planner.last_window(part), true);
-      if (!cache_.claim_if_queued(part.chunk)) continue;
-      const auto slot = static_cast<std::uint16_t>(part.chunk.index / 4 % worker_->workers());
-      worker_->send({order->machine, slot},
-                    to_bytes(ChunkMessage(StoredWanted{key_of(part.chunk)})), {});
-      continue;
-    }
     if (order && network_->fetcher.is_worth_asking(order->machine) &&
         cache_.state(part.chunk) == State::absent) {
       if (need == Need::later && !network_->fetcher.has_room_for(order->part)) continue;
@@ -159,7 +149,7 @@ bool ChunkReader::may_use_network() const { return worker_ != nullptr && worker_
 bool ChunkReader::serve() {
   if (!may_use_network()) return false;
   const bool has_heard = worker_->poll({});
-  return send_stored() || network_->server.step() || has_heard;
+  return network_->server.step() || has_heard;
 }
 
 void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_version) {
@@ -182,35 +172,10 @@ void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes
   if (const auto* wanted = std::get_if<CellsWanted>(&message)) {
     return network_->server.on_request(from, *wanted);
   }
-  if (const auto* given = std::get_if<StoredGiven>(&message)) {
-    return cache_.put_stored({find_offered(given->chunk.array), given->chunk.index}, payload);
-  }
-  if (const auto* wanted = std::get_if<StoredWanted>(&message)) {
-    const ChunkKey key = wanted->chunk;
-    stored_wanted_.emplace_back(from, key);
-    if (stored_.contains(key)) return;
-    stored_[key] = std::async(std::launch::async, [key] {
-      const ChunkLocation location = find_offered(key.array)->locate(key.index);
-      const Bytes bytes(location.bytes);
-      StoredArray::read(location, {bytes.data(), bytes.size()});
-      return Bytes(bytes);
-    });
-    return;
-  }
   network_->fetcher.on_heard(from.machine);
   if (const auto* given = std::get_if<CellsGiven>(&message)) {
     network_->fetcher.on_cells(from, *given, payload);
   }
-}
-
-bool ChunkReader::send_stored() {
-  return 0 < std::erase_if(stored_wanted_, [&](const auto& wanted) {
-           const auto& bytes = stored_.at(wanted.second);
-           if (bytes.wait_for(0s) != std::future_status::ready) return false;
-           worker_->send(wanted.first, to_bytes(ChunkMessage(StoredGiven{wanted.second})),
-                         bytes.get());
-           return true;
-         });
 }
 
 void ChunkReader::on_lost(std::uint16_t machine) {
@@ -219,10 +184,8 @@ void ChunkReader::on_lost(std::uint16_t machine) {
 }
 
 std::optional<Duration> ChunkReader::step(bool is_idle) {
-  if (send_stored() || network_->server.step() || (is_idle && read_ahead_.decode_one()))
-    return Duration();
-  if (!stored_wanted_.empty() || network_->server.has_pending() || read_ahead_.has_pending())
-    return poll_interval;
+  if (network_->server.step() || (is_idle && read_ahead_.decode_one())) return Duration();
+  if (network_->server.has_pending() || read_ahead_.has_pending()) return poll_interval;
   return trim_if_unused();
 }
 

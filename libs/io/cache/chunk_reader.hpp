@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <future>
 
 #include "io/cache/chunk_planner.hpp"
 #include "io/cache/chunk_server.hpp"
@@ -57,10 +56,6 @@ class ChunkReader final : public detail::InputService {
   void wait(std::span<const Pending> parts, std::uint64_t known_version);
   void release(ChunkPlanner& planner, const ChunkPart& part);
   std::optional<detail::WorkerContext::Duration> trim_if_unused();
-
-  bool send_stored();
-  std::map<ChunkKey, std::shared_future<Bytes>> stored_;
-  std::vector<std::pair<detail::Peer, ChunkKey>> stored_wanted_;
 
   detail::WorkerContext* worker_;
   ChunkCache cache_;

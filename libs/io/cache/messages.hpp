@@ -32,13 +32,6 @@ struct CellsGiven {
 // The reader is getting on with its chunks, though those that were asked for are not ready.
 struct StillReading {};
 
-struct StoredWanted {
-  ChunkKey chunk;
-};
-struct StoredGiven {
-  ChunkKey chunk;
-};
-
-using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading, StoredWanted, StoredGiven>;
+using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading>;
 
 }  // namespace bw::io

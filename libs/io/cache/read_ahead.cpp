@@ -42,7 +42,7 @@ bool ReadAhead::is_available() {
 }
 
 bool ReadAhead::is_worth_queuing(const Chunk& chunk) {
-  if (chunk.array->is_compressed() || !was_last_cached_ || !is_on_trial("probe")) return true;
+  if (chunk.array->is_compressed() || !was_last_cached_) return true;
   if (cache_.state(chunk) != State::absent) return false;
   was_last_cached_ = is_cached(chunk);
   return !was_last_cached_;

@@ -34,15 +34,18 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
 
 InputMemory InputMemory::map(std::uint64_t budget_bytes) {
   const std::size_t bytes = budget_bytes + detail::WorkerContext::index_bytes;
-  constexpr std::size_t huge = 2 << 20;
-  void* space = mmap(nullptr, bytes + huge, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (space == MAP_FAILED) return {};
-  std::size_t room = bytes + huge;
-  void* memory = mmap(std::align(huge, bytes, space, room), bytes, PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
+  constexpr std::size_t huge_page_bytes = 2 << 20;
+  const std::size_t reserved_bytes = bytes + huge_page_bytes;
+  void* reserved = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reserved == MAP_FAILED) return {};
+  const std::shared_ptr<void> owner(reserved, [=](void* all) { munmap(all, reserved_bytes); });
+  std::size_t room = reserved_bytes;
+  void* memory =
+      mmap(std::align(huge_page_bytes, bytes, reserved, room), bytes, PROT_READ | PROT_WRITE,
+           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
   if (memory == MAP_FAILED) return {};
   madvise(memory, bytes, MADV_DONTDUMP);  // a core dump would touch every page
-  return {{memory, [bytes](void* mapped) { munmap(mapped, bytes); }}, bytes};
+  return {{owner, memory}, bytes};
 }
 
 InputHost::InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,

@@ -1,0 +1,41 @@
+#include "io/huge_pages.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <memory>
+
+namespace bw::io {
+namespace {
+
+constexpr std::size_t huge_page_bytes = 2 << 20;
+
+// An older Linux refuses these.
+constexpr int populate_read = 22;  // MADV_POPULATE_READ, from 5.14 on
+constexpr int collapse = 25;       // MADV_COLLAPSE, from 6.1 on
+
+}  // namespace
+
+void advise_huge_pages(std::span<std::byte> buffer) {
+  void* first = buffer.data();
+  std::size_t bytes = buffer.size();
+  if (std::align(huge_page_bytes, huge_page_bytes, first, bytes) == nullptr) return;
+  madvise(first, bytes / huge_page_bytes * huge_page_bytes, MADV_HUGEPAGE);
+}
+
+HugePageMapper::HugePageMapper(std::span<std::byte> memory, std::size_t small_bytes)
+    : memory_(memory), small_bytes_(small_bytes), prepared_(memory.size() / huge_page_bytes) {}
+
+void HugePageMapper::prepare(std::span<std::byte> buffer, std::uint32_t generation) {
+  const std::size_t begin = buffer.data() - memory_.data();
+  const std::size_t end = std::min(begin + buffer.size(), prepared_.size() * huge_page_bytes);
+  for (std::size_t page = std::max(begin, small_bytes_) / huge_page_bytes;
+       page * huge_page_bytes < end; ++page) {
+    if (prepared_[page].exchange(generation + 1) == generation + 1) continue;
+    std::byte* first = &memory_[page * huge_page_bytes];
+    madvise(first, 1, populate_read);  // a range with no page at all is not collapsed
+    madvise(first, huge_page_bytes, collapse);
+  }
+}
+
+}  // namespace bw::io
