@@ -13,6 +13,15 @@ namespace detail {
 // The serial number of the Job that is running, in the launcher and in its workers; else 0.
 extern std::uint32_t running_job;
 
+// Takes what a callback emits for the output with this index in the plan.
+class PieceSink {
+ public:
+  virtual void emit(BlockId block, Round round, std::uint32_t output, Bytes piece) = 0;
+
+ protected:
+  ~PieceSink() = default;
+};
+
 // Adds a word to a hash, by the finalizer of SplitMix64.
 constexpr std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
   hash += (word + 1) * 0x9E37'79B9'7F4A'7C15;
@@ -112,10 +121,19 @@ class Block : public Moment {
   // block, step to step and iteration to iteration, and is the same in every run and every replay.
   std::uint64_t seed() const { return detail::mix(place(), id_.value); }
 
+  // For the steps that write output, and for the engine, which gives a sink to the callbacks that
+  // may emit.
+  void emit(std::uint32_t output, Bytes piece) const {
+    if (sink_ == nullptr) throw std::logic_error("this callback cannot write output");
+    sink_->emit(id_, round_, output, std::move(piece));
+  }
+  void set_sink(detail::PieceSink* sink) { sink_ = sink; }
+
  private:
   const Decomposition* decomposition_;
   BlockId id_;
   Round round_;
+  detail::PieceSink* sink_ = nullptr;
 };
 
 }  // namespace bw

@@ -169,6 +169,43 @@ class Job {
     return {};
   }
 
+  // Adds `std::vector<Row> rows_of(State&)` of every block to a table (io/table.hpp). Like each(),
+  // it takes no round, and it may stand in a loop. Rows are in the order in which such steps are
+  // reached, and within a step in the declared order of the blocks. They leave the worker at once,
+  // and the file appears, complete, before run() calls `finish`.
+  void write_table(const auto& table, auto rows_of) {
+    const std::uint32_t output = plan_.add_output(table.output());
+    plan_.add(detail::Work{[=](void* held, const Block& block) {
+      table.encode(detail::call(rows_of, block, state(held)), emitter(output, block));
+    }});
+  }
+
+  // Writes `Array<T> cells_of(State&)` of every block that has cells to a field (io/field.hpp); for
+  // several variables it returns a tuple, such as std::tie makes. The arrays may have ghosts. Each
+  // cell is written once, so the only loop that this may stand in is that over windows. It takes a
+  // round only if the blocks differ in size. The file appears as that of write_table() does.
+  void write_field(const auto& field, auto cells_of) {
+    const std::uint32_t output = plan_.add_output(field.output());
+    const auto send = [=](void* held, Outbox<Bytes>* outbox, const Block& block) {
+      if (block.bounds().cells() == 0) return;
+      const auto& arrays = detail::call(cells_of, block, state(held));
+      field.send(field.cells_of(arrays), block, outbox, emitter(output, block));
+    };
+    if (const std::optional<Links> links = field.links()) {
+      const auto share = [=](void* held, detail::Drafts& drafts, const Block& block) {
+        Outbox<Bytes> outbox(drafts);
+        send(held, &outbox, block);
+      };
+      const auto join = [=](void*, std::span<const detail::Letter> letters, const Block& block) {
+        Inbox<Bytes> inbox(letters);
+        field.receive(inbox, emitter(output, block));
+      };
+      plan_.add(detail::Exchange{*links, share, join});
+    } else {
+      plan_.add(detail::Work{[=](void* held, const Block& block) { send(held, nullptr, block); }});
+    }
+  }
+
   // An exchange in which any block may send to any other: void send(State&, Postbox<Message>&).
   // Messages are routed, so that in each round a block writes to fewer than `ways` others.
   template <class Message>
@@ -304,6 +341,10 @@ class Job {
     static_assert(
         requires { array.cells(); }, "swap_ghosts takes members of type bw::Array");
     return array.cells();
+  }
+
+  static EmitPiece emitter(std::uint32_t output, const Block& block) {
+    return [output, &block](Bytes piece) { block.emit(output, std::move(piece)); };
   }
 
   template <class Message>

@@ -2,7 +2,9 @@
 
 // Output files that appear whole or not at all, whenever the program or its machine dies.
 
+#include <blockwork/bytes.hpp>
 #include <functional>
+#include <memory>
 #include <string>
 
 namespace bw {
@@ -15,5 +17,76 @@ void check_writable(const std::string& path);
 // then replaces `path`, and is on disk under that name when this returns. Throws JobFailed, or
 // whatever `write` throws, and then removes the draft. A symbolic link is followed, and stays.
 void write_by_rename(const std::string& path, const std::function<void(const std::string&)>& write);
+
+// ---- For those who add a file format. Analysts use io/table.hpp and io/field.hpp.
+
+// Hands the engine a piece of an output: some bytes, best no more than a few megabytes.
+using EmitPiece = std::function<void(Bytes)>;
+
+// Makes one output file from its pieces, under a temporary name. If it is destroyed before
+// publish() has returned, it removes what it made. Its calls throw JobFailed.
+class OutputWriter {
+ public:
+  virtual ~OutputWriter() = default;
+
+  // Called with each piece once, in order. Calls may come from different threads, one at a time.
+  virtual void write(const Bytes& piece) = 0;
+
+  // The job is done and every piece has been written: syncs the file and gives it its name.
+  virtual void publish() = 0;
+};
+
+// Who is running a job, as seen from one launcher.
+struct OutputContext {
+  std::string job;      // a word that is the same on every machine and after a resume
+  std::string machine;  // the launcher's name, which is unique within the job
+  int launchers = 1;    // how many the job has: one for each machine, or one for a local cluster
+};
+
+// A file that a job writes while it runs. Blocks emit pieces, which the engine keeps as safe as a
+// checkpoint and brings, in order and once each, to a launcher that gives them to an OutputWriter.
+// A writer may be dropped and another opened, here or on another machine, at any time.
+class Output {
+ public:
+  virtual ~Output() = default;
+
+  virtual const std::string& path() const = 0;
+
+  // Called in every launcher before it starts its workers. Throws BadInput.
+  virtual void prepare(const OutputContext& context) = 0;
+  virtual std::unique_ptr<OutputWriter> open() = 0;  // throws JobFailed
+  // A count that rises while a writer is getting somewhere, so that one which is only slow is not
+  // taken for stuck. Any thread may call it.
+  virtual std::uint64_t progress() const { return 0; }
+  // Called as that launcher ends, to remove what it has left beside the file. If `is_over`, nobody
+  // will need what the job's other processes have left there either.
+  virtual void clean_up(bool is_over) noexcept = 0;
+};
+
+// A new, empty file beside `path`, which is removed unless it is published. Its name begins with
+// draft_prefix(path, tag), and nobody else writes to it. Its calls throw JobFailed.
+class DraftFile {
+ public:
+  explicit DraftFile(std::string path, const std::string& tag = "");
+  DraftFile(const DraftFile&) = delete;
+  DraftFile& operator=(const DraftFile&) = delete;
+  ~DraftFile();
+
+  const std::string& name() const { return name_; }
+  void publish() const;  // as write_by_rename does
+
+ private:
+  std::string path_;
+  std::string name_;
+};
+
+// A rename would replace a symbolic link, and leave the old output in the file that it names.
+std::string behind_links(const std::string& path);
+
+// The start of a hidden name in the directory that `path` is in, behind any links.
+std::string draft_prefix(const std::string& path, const std::string& tag);
+
+// Removes every file and directory whose name begins with draft_prefix(path, tag), if it can.
+void remove_drafts(const std::string& path, const std::string& tag) noexcept;
 
 }  // namespace bw

@@ -33,6 +33,18 @@ void Plan::check_may_load() const {
   }
 }
 
+std::uint32_t Plan::add_output(const std::shared_ptr<Output>& output) {
+  const auto known = std::ranges::find(outputs, output->path(), &Output::path);
+  if (known == outputs.end()) {
+    outputs.push_back(output);
+    return outputs.size() - 1;
+  }
+  if (*known != output) {
+    throw BadInput("two outputs are written to " + output->path() + ": give each its own path");
+  }
+  return known - outputs.begin();
+}
+
 std::uint32_t Plan::add_merge(Merge merge, MergeHints merge_hints) {
   merge.index = merge_count;
   merge.hints = std::move(merge_hints);

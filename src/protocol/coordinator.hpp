@@ -5,6 +5,7 @@
 #include "protocol/coordinator/copies.hpp"
 #include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/coordinator/network_probe.hpp"
+#include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/quarantine.hpp"
 #include "protocol/ledger_view.hpp"
 
@@ -37,10 +38,7 @@ class Coordinator {
     bool has_healthy_member_besides(std::string_view machine) const;
   };
 
-  struct CurrentReport {
-    MachineId machine;
-    const Report& report;
-  };
+  using CurrentReport = OutputDriver::MemberReport;
 
   // coordinator/coordinator.cpp
   void decide();
@@ -101,6 +99,7 @@ class Coordinator {
   std::vector<Capacity> capacities(const View& view, const Health& health) const;
   Record begin_epoch(Change change, const BlockRanges& lost, const Copies& copies) const;
 
+  bool has_outputs() const { return !context_.plan.outputs.empty(); }
   const Record& record() const { return ledger_.record(); }
   const View& view() const { return *record().view; }
   bool is_running() const { return view().started() && missing_.empty(); }
@@ -116,6 +115,7 @@ class Coordinator {
   Time decided_at_{};
 
   CheckpointDriver checkpoints_;
+  OutputDriver output_;
   Copies::Errands errands_;
   std::uint64_t serial_ = 0;      // of the last directive
   std::uint64_t view_version_;    // the first version with the present view

@@ -134,6 +134,10 @@ class NodeHost : public Host {
   // That worker's mark, if it is inside a callback.
   virtual std::optional<CallbackMark> callback_mark(std::uint16_t slot) = 0;
 
+  // This machine is to write the output files, and may begin with the log that has this head. Its
+  // blobs may still be on their way to the store, and the job may yet end with another log.
+  virtual void output_grew(Hash /*head*/) {}
+
   // The ledger holds an ending. Called once; a coordinator has told the others first.
   virtual void ended(const Record& record) = 0;
 

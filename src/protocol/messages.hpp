@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "protocol/letters.hpp"
+#include "protocol/output_log.hpp"
 #include "protocol/pace.hpp"
 #include "protocol/record.hpp"
 
@@ -126,7 +127,7 @@ struct Restored {
 struct Written {
   std::uint64_t bytes = 0;
 };
-using ToWorker = std::variant<Orders, Restored, Written>;
+using ToWorker = std::variant<Orders, Restored, Written, EmittedStored>;
 
 struct Saved {
   enum class Kind : std::uint8_t {
@@ -153,7 +154,7 @@ struct RestoreWanted {
 struct Taken {
   std::uint64_t bytes = 0;
 };
-using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted, Taken>;
+using FromWorker = std::variant<Progress, Saved, AllSaved, RestoreWanted, Taken, Emitted>;
 
 // ---- Between nodes
 
@@ -199,6 +200,7 @@ struct Report {
   std::vector<Crash> crashes;
   CallbackTimes callbacks{};
   Crowding crowding{};  // as this machine has lately measured it
+  OutputReport output{};
 };
 
 // Asks a node to become a holder of a part.
@@ -227,6 +229,7 @@ struct Directive {
   std::vector<Errand> errands;
   bool powerless = false;  // the coordinator cannot reach the ledger
   Crowding crowding{};     // the worst that any machine reports
+  std::optional<OutputAssignment> output{};
 };
 
 // From a node that cannot hear the coordinator, to one that might replace it.
@@ -262,7 +265,7 @@ struct Echo {
   Bytes padding;
 };
 
-using NodeMessage =
-    std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven, EchoWanted, Echo>;
+using NodeMessage = std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven,
+                                 EchoWanted, Echo, PiecesWanted, PiecesGiven>;
 
 }  // namespace bw

@@ -3,6 +3,8 @@
 #include "protocol/coordinator.hpp"
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/callback_timer.hpp"
+#include "protocol/node/output_replica.hpp"
+#include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
 #include "protocol/node/succession.hpp"
@@ -54,6 +56,8 @@ class Node {
   Keeper keeper_;
   Saver saver_;
   Restorer restorer_;
+  PieceList pieces_{context_, keeper_};
+  OutputReplica output_{context_, keeper_, [this] { report(); }};
   std::optional<Coordinator> coordinator_;
 
   std::shared_ptr<const Crew> crew_;

@@ -53,6 +53,11 @@ inline constexpr Duration max_probation = 1min;
 // A machine that was evicted for a broken link or a full disk is avoided for this long at first.
 inline constexpr Duration first_avoidance = 5s;
 
+// A replica of the output asks again for a machine's list of pieces after this long.
+inline constexpr Duration piece_list_timeout = 1s;
+// If the machine that writes the output files gets no further for this long, another begins to.
+inline constexpr Duration output_stall_timeout = 10s;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 

@@ -105,7 +105,8 @@ Hash fingerprint_of(const detail::Plan& plan) {
     steps.emplace_back(step.index(), hash_of(description));
   }
   return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity,
-                          plan.rereadable.has_value(), steps, static_cast<bool>(plan.gather)));
+                          plan.rereadable.has_value(), steps, static_cast<bool>(plan.gather),
+                          plan.outputs.size()));
 }
 
 std::uint32_t step_number(const detail::Plan& plan, std::uint32_t index) {

@@ -41,6 +41,7 @@ void validate(const Record& record) {
     }
   };
   if (record.commit) std::ranges::for_each(record.commit->parts, check_part);
+  if (record.commit) check_part(record.commit->output);
   if (record.ending) check_part(record.ending->result);
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {

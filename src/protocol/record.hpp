@@ -91,6 +91,7 @@ struct Commit {
   Round round;
   bool replicated = false;  // false only in a job of one machine
   std::vector<Part> parts;
+  Part output{};  // the log up to `round` (output_log.hpp): its head, and no blocks
 };
 
 enum class Verdict : std::uint8_t { done, failed, bad_input };
@@ -105,6 +106,7 @@ struct Ending {
   MergeTimes merge_times{};
   std::vector<Hash> pieces{};  // manifests of a gathered list; each holder of `result` has them all
   Round round{};               // if done: the last
+  Hash output{};               // the head of the output's log, which each holder of `result` has
 };
 
 // A worker process that died inside a callback.

@@ -4,6 +4,7 @@
 
 #include "protocol/host.hpp"
 #include "protocol/settings.hpp"
+#include "protocol/worker/emitter.hpp"
 #include "protocol/worker/itinerary.hpp"
 #include "protocol/worker/merge_watch.hpp"
 #include "protocol/worker/replay_log.hpp"
@@ -72,7 +73,7 @@ class Worker {
   void send_to(WorkerId worker, PeerMessage::Body body);
   void guard(BlockId block, Round round, const std::function<void()>& callbacks);
   // What a callback is told: one of the round itself, or one of its local steps.
-  Block as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore = nullptr) const;
+  Block as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore = nullptr);
 
   // worker/merges.cpp: entering and leaving merges.
   bool may_enter_merge(Resident& block, const Leg& leg);
@@ -129,6 +130,7 @@ class Worker {
   const Life life_;
   WorkerHost& host_;
   const BlockOrder order_;
+  Emitter emitter_{host_, order_};
 
   WorkerId self_;
   std::shared_ptr<const View> view_;

@@ -80,11 +80,11 @@ std::vector<std::uint64_t> packs_in(const Path& dir) {
   return numbers;
 }
 
-std::vector<Extent> scan_pack(const File& pack) {
+std::vector<Extent> scan_pack(const File& pack, std::uint64_t start) {
   std::vector<Extent> extents;
   const auto status = pack.status();
   if (!status || !status->regular) return extents;
-  for (std::uint64_t at = 0; at + sizeof(Header) <= status->bytes;) {
+  for (std::uint64_t at = start; at + sizeof(Header) <= status->bytes;) {
     const std::uint64_t size = std::min(scan_window_bytes, status->bytes - at);
     const auto window = pack.read(at, size);
     at = window ? scan_window(window->text(), at, status->bytes, extents) : at + size;

@@ -28,8 +28,9 @@ struct Extent {
 // The numbers of the packs in `dir`, oldest first.
 std::vector<std::uint64_t> packs_in(const Path& dir);
 
-// Every extent that has a sound header and ends inside the file. Contents are not checked.
-std::vector<Extent> scan_pack(const File& pack);
+// Every extent that has a sound header and ends inside the file, from offset `start` on. Contents
+// are not checked.
+std::vector<Extent> scan_pack(const File& pack, std::uint64_t start = 0);
 
 // Nothing unless the content matches the hash.
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent);

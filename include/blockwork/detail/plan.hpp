@@ -8,6 +8,7 @@
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 #include <blockwork/options.hpp>
+#include <blockwork/output.hpp>
 #include <blockwork/result.hpp>
 #include <functional>
 #include <string>
@@ -118,6 +119,9 @@ struct Plan {
   void add(auto step) { steps.emplace_back(std::move(step)); }
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
+  // Returns its index, which is the same each time. BadInput if another output has its path.
+  std::uint32_t add_output(const std::shared_ptr<Output>& output);
+
   // A loop or a condition is opened before its steps are added, and closed after them.
   std::uint32_t open_loop(std::optional<std::int64_t> count = {});
   std::uint32_t open_windows();            // BadInput inside another loop over windows
@@ -149,6 +153,7 @@ struct Plan {
   std::uint32_t merge_count = 0;
   // If set, it follows the last step: a block's piece of the result, which may be empty.
   std::function<Bytes(void* state, const Block&)> gather;
+  std::vector<std::shared_ptr<Output>> outputs;
 
   // For an interpreter, which must be made ready for a fork. The first runs in the launcher and
   // calls `fork_nodes`; the second runs in each worker, before any other callback, and is told how

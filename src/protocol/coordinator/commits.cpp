@@ -104,6 +104,11 @@ std::optional<Commit> Coordinator::secure_cut(Copies& copies, std::size_t needed
   }
   checkpoints_.on_progress(total, all_saved ? std::optional(saved_bytes) : std::nullopt);
   commit.round = cut().round;
+  if (has_outputs()) {
+    commit.output = output_.synced_through(commit.round, current_reports());
+    std::ranges::sort(commit.output.holders);
+    all_secure = all_secure && commit.output.holders.size() >= needed;
+  }
   return all_saved && all_secure ? std::optional(std::move(commit)) : std::nullopt;
 }
 
@@ -148,17 +153,21 @@ std::optional<Record> Coordinator::repair(Copies& copies) {
 
 std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit,
                                            const Copies& copies) {
-  std::shared_ptr<Commit> updated;
-  for (std::size_t i = 0; commit && i < commit->parts.size(); ++i) {
-    const Part& part = commit->parts[i];
-    const std::vector<MachineId>& holders = copies.holders(part.manifest);
-    if (std::ranges::includes(part.holders, holders)) continue;
-    if (!updated) updated = std::make_shared<Commit>(*commit);
-    // Those that are away stay listed, since they may come back with their copies.
-    updated->parts[i].holders.clear();
-    std::ranges::set_union(part.holders, holders, std::back_inserter(updated->parts[i].holders));
-  }
-  return updated ? updated : commit;
+  if (!commit) return commit;
+  const auto has_grown = [&](const Part& part) {
+    return !std::ranges::includes(part.holders, copies.holders(part.manifest));
+  };
+  if (std::ranges::none_of(commit->parts, has_grown) && !has_grown(commit->output)) return commit;
+
+  // Those that are away stay listed, since they may come back with their copies.
+  const auto add_holders = [&](Part& part) {
+    const std::vector<MachineId> listed = std::exchange(part.holders, {});
+    std::ranges::set_union(listed, copies.holders(part.manifest), std::back_inserter(part.holders));
+  };
+  auto updated = std::make_shared<Commit>(*commit);
+  std::ranges::for_each(updated->parts, add_holders);
+  add_holders(updated->output);
+  return updated;
 }
 
 }  // namespace bw

@@ -34,6 +34,7 @@ void Coordinator::on_record(const Record& before) {
   if (before.commit != record().commit) commit_version_ = record().version;
   if (before.generation != record().generation) {
     errands_.clear();
+    output_.on_generation();
     alone_since_.reset();
     has_noted_pieces_ = false;
     generation_began_at_ = context_.now;
@@ -80,6 +81,9 @@ std::optional<Record> Coordinator::next_record() {
   if (!view().started()) return change_epoch();
   const std::optional<Progress> total = total_progress();
   Copies copies(roll_, view(), record().generation);
+  if (has_outputs()) {
+    output_.update({record(), copies, current_reports(), total, cut(), alone_since_.has_value()});
+  }
 
   std::optional<Record> next = end_in_failure();
   if (!next) next = finish(copies, total);
@@ -131,8 +135,10 @@ void Coordinator::direct(Contact& contact) {
   directive.powerless = ledger_.silent();
   directive.crowding = context_.crowding_anywhere;
   if (machine && errands_.contains(*machine)) directive.errands = errands_.at(*machine);
+  if (machine) directive.output = output_.assignment_of(*machine);
   const bool is_new_version = contact.told.version != directive.version;
   if (!is_new_version && contact.told.cut == cut() && contact.told.errands == directive.errands &&
+      contact.told.output == directive.output &&
       now - contact.told_at < context_.timeouts().heartbeat()) {
     return;
   }

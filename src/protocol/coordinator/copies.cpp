@@ -37,6 +37,17 @@ const std::vector<MachineId>& Copies::holders(Hash manifest) const {
   return found == holders_.end() ? nobody : found->second;
 }
 
+std::vector<MachineId> Copies::keeper_ids(bool with_hopeless) const {
+  std::vector<MachineId> machines = keepers_;
+  if (with_hopeless) machines.insert(machines.end(), hopeless_.begin(), hopeless_.end());
+  return machines;
+}
+
+const Contact* Copies::contact(MachineId machine) const {
+  const auto found = present_.find(machine);
+  return found == present_.end() ? nullptr : found->second;
+}
+
 bool Copies::secure(Part& part, std::size_t needed, MachineId maker, Nth nth) {
   // A node that is behind may hold the same content for a cut that it is about to throw away.
   part.holders = holders(part.manifest);
@@ -88,7 +99,6 @@ void Copies::ask_the_hopeless(std::span<const Share> shares, MachineId root) {
   for (const MachineId machine : hopeless_) bring(shares, machine);
 }
 
-// Has `machine` fetch the first few of `shares` that it lacks.
 void Copies::bring(std::span<const Share> shares, MachineId machine) {
   std::size_t count = 0;
   std::uint64_t bytes = 0;

@@ -26,11 +26,21 @@ class Copies {
     return keepers_.size() > 1 || (keepers_.size() == 1 && keepers_.front() != machine);
   }
 
+  std::vector<MachineId> keeper_ids(bool with_hopeless) const;
+  bool is_preferred(MachineId keeper) const {
+    return std::ranges::binary_search(preferred_, keeper);
+  }
+  const LinkMonitor& links() const { return links_; }
+  const Contact* contact(MachineId machine) const;  // null unless it is present
+
   // Those that hold every one of `shares`, and will not throw any away.
   std::vector<MachineId> holders_of_all(std::span<const Share> shares) const;
 
   // Has the root's machine and so many `others` fetch what they lack of `shares`.
   void gather(std::span<const Share> shares, MachineId root, std::size_t others);
+
+  // Has `machine` fetch the first few of `shares` that it lacks.
+  void bring(std::span<const Share> shares, MachineId machine);
 
   // Has the machines that keep being cut off fetch them too: the last try for a second holder.
   void ask_the_hopeless(std::span<const Share> shares, MachineId root);
@@ -55,7 +65,6 @@ class Copies {
  private:
   void mend(const Part& part);
   void send_for(Hash manifest, MachineId source, Nth nth);
-  void bring(std::span<const Share> shares, MachineId machine);
   std::optional<MachineId> find_keeper(MachineId source, Nth nth,
                                        const std::function<bool(MachineId)>& suits) const;
 

@@ -193,6 +193,9 @@ bool Coordinator::is_anyone_restoring() const {
 // If anything that has to be restored has no live copy: all the blocks that have none.
 BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& to_restore) const {
   if (!record().commit || record().start_over) return {};
+  // No block can go on without the output that the commit covers.
+  const Hash output = record().commit->output.manifest;
+  if (output != Hash() && copies.holders(output).empty()) return context_.every_block();
   std::set<Hash> being_restored;
   for (const auto& [machine, report] : current_reports()) {
     being_restored.insert(report.needs.begin(), report.needs.end());

@@ -1,6 +1,7 @@
 // A job ends once two machines each hold the whole of its result, so that either can give it alone.
 // The root's machine has the last bookmark. The pieces of a gathered list lie where they were made,
 // and the holders fetch them side by side, beginning with those of the machines that finish first.
+// If the job has outputs, the holders are the replicas of their log, which have most of it by then.
 
 #include "protocol/coordinator.hpp"
 
@@ -34,19 +35,26 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
     pieces.push_back(report.pieces->manifest);
   }
   if (shares.empty()) return std::nullopt;
-  if (is_complete && !pieces.empty() && !std::exchange(has_noted_pieces_, true)) {
+  if (is_complete && (!pieces.empty() || has_outputs()) &&
+      !std::exchange(has_noted_pieces_, true)) {
     context_.host.note("pieces", "every piece of the result has been made");
   }
 
+  // The first holder writes the output.
   std::vector<MachineId> holders = copies.holders_of_all(shares);
-  const bool has_spare = !pieces.empty() && view().count_alive() >= least_machines_for_a_spare;
-  if (holders.size() < 2) copies.gather(shares, root, has_spare ? 2 : 1);
-  if (has_spare && holders.size() == 1) quickest_holder_ = holders.front();
+  const Part output = output_.synced_through(every_round, current_reports());
+  if (has_outputs()) {
+    for (const MachineId replica : output_.replicas()) copies.bring(shares, replica);
+    holders = output_.holders_of_result(output, holders);
+  } else {
+    const bool has_spare = !pieces.empty() && view().count_alive() >= least_machines_for_a_spare;
+    if (holders.size() < 2) copies.gather(shares, root, has_spare ? 2 : 1);
+    if (has_spare && holders.size() == 1) quickest_holder_ = holders.front();
+    std::ranges::stable_partition(holders, [&](MachineId one) { return one == quickest_holder_; });
+  }
   if (!is_complete || !may_end_with(holders, copies, shares, root)) return std::nullopt;
 
   Part result = *of_root->result;
-  // The first writes the output.
-  std::ranges::stable_partition(holders, [&](MachineId one) { return one == quickest_holder_; });
   if (holders.size() > 2) holders.resize(2);
   result.holders = std::move(holders);
   Record next = record();
@@ -56,7 +64,8 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
                        total->read_seconds,
                        total->merge_times,
                        std::move(pieces),
-                       total->slowest.value_or(Round())};
+                       total->slowest.value_or(Round()),
+                       output.manifest};
   return next;
 }
 
@@ -65,7 +74,9 @@ bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& co
                                std::span<const Share> shares, MachineId root) {
   if (holders.size() != 1) return holders.size() > 1;
   // A machine that has only just fallen silent still counts, until it is evicted.
-  if (copies.has_keeper_besides(root) || !roll_.absences(view()).silent.empty()) return false;
+  if (copies.has_keeper_besides(has_outputs() ? holders.front() : root) ||
+      !roll_.absences(view()).silent.empty())
+    return false;
   if (!alone_since_) alone_since_ = context_.now;
   if (view().count_alive() == 1 || context_.now - *alone_since_ >= last_try_for_a_copy) {
     return true;

@@ -70,6 +70,21 @@ void Keeper::write(Hash hash, Bytes blob, std::function<void()> done) {
   });
 }
 
+void Keeper::put_until_stored(Hash hash, Bytes blob, std::function<void()> done) {
+  being_written_.insert(hash);
+  // A put leaves a blob that is there as it is, and an earlier process may have left it damaged.
+  store_.lacking({hash}, [](const std::vector<Hash>& /*absent*/) {});
+  Unwritten put{hash, blob, std::move(done)};
+  store_.put(hash, std::move(blob), [this, put = std::move(put)](bool ok) {
+    if (!ok) {
+      unwritten_.push_back(put);
+      return on_write_failed();
+    }
+    being_written_.erase(being_written_.find(put.hash));
+    put.done();
+  });
+}
+
 // A state that has not changed is the same blob, so a later cut can make a damaged copy whole. An
 // errand for that copy may still be asking for the blob, of machines that lack it too.
 void Keeper::fill_gaps(Hash blob) {
@@ -155,9 +170,13 @@ void Keeper::sync(Hash manifest) {
         holding.held = true;
         changed_();
       });
-  store_.sync([this, on_synced](bool ok) {
+  sync_store(on_synced);
+}
+
+void Keeper::sync_store(std::function<void(bool)> done) {
+  store_.sync([this, done = std::move(done)](bool ok) {
     failed_syncs_ += ok ? 0 : 1;
-    on_synced(ok);
+    done(ok);
     if (!ok) on_write_failed();
   });
 }
@@ -206,6 +225,7 @@ void Keeper::serve(const BlobsWanted& request) {
   for (const Hash hash : request.hashes) {
     store_.get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
       if (!blob) distrust(hash);
+      if (!blob && !being_written_.contains(hash)) guests_.on_missing(hash);
       context_.host.send(to, Lane::bulk, BlobGiven{hash, std::move(blob)});
     });
   }
@@ -237,6 +257,10 @@ void Keeper::tick() {
   store_.tick();
   share_link();
   if (has_garbage_ && admitted_) collect_garbage();
+  for (Unwritten& put : writable_ ? std::exchange(unwritten_, {}) : std::vector<Unwritten>()) {
+    being_written_.erase(being_written_.find(put.hash));
+    put_until_stored(put.hash, std::move(put.blob), std::move(put.done));
+  }
   if (probe_at_ && context_.host_time >= *probe_at_) probe();
 }
 
@@ -273,6 +297,7 @@ void Keeper::collect_garbage() {
     return;
   }
   std::vector<Hash> kept = loose_;
+  if (!guests_.list_blobs(kept)) return;
   for (const auto& [manifest, holding] : holdings_) {
     if (!holding.manifest) return;  // it is still being read or fetched: try at the next tick
     kept.push_back(manifest);

@@ -11,8 +11,16 @@ namespace bw {
 
 class Keeper {
  public:
+  // The output's pieces are in the same store, but are looked after by others.
+  struct Guests {
+    // Adds the blobs that must not be deleted, or returns false if none may be for now.
+    std::function<bool(std::vector<Hash>&)> list_blobs = [](std::vector<Hash>&) { return true; };
+    std::function<void(Hash)> on_missing = [](Hash) {};  // another machine asked for it in vain
+  };
+
   Keeper(NodeContext& context, std::function<void()> changed)
       : context_(context), store_(context), changed_(std::move(changed)) {}
+  void set_guests(Guests guests) { guests_ = std::move(guests); }
 
   // Not called once the job has ended, nor is tick(), so the result is never taken for garbage.
   void on_record(const Record& record);
@@ -22,6 +30,14 @@ class Keeper {
   // Holds a part whose blobs have all been put.
   Hash hold_own(const Manifest& manifest);
   void on_errands(const std::vector<Errand>& errands);
+
+  // For the guests. A blob that cannot be written waits in memory until the disk works again.
+  void put_until_stored(Hash hash, Bytes blob, std::function<void()> done);
+  void sync_store(std::function<void(bool ok)> done);
+  std::uint64_t failed_syncs() const { return failed_syncs_; }
+  Store& store() { return store_; }  // for reading
+  bool is_stalled() const { return store_.stalled(); }
+  bool is_admitted() const { return admitted_; }
 
   void serve(const BlobsWanted& request);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
@@ -51,6 +67,12 @@ class Keeper {
     Lifeline lifeline;
   };
 
+  struct Unwritten {
+    Hash hash;
+    Bytes blob;
+    std::function<void()> done;
+  };
+
   void list_parts();
   void look_for_copies();
   void write(Hash hash, Bytes blob, std::function<void()> done);
@@ -71,6 +93,9 @@ class Keeper {
   NodeContext& context_;
   WatchedStore store_;
   std::function<void()> changed_;
+  Guests guests_;
+  std::vector<Unwritten> unwritten_;   // of the guests
+  std::multiset<Hash> being_written_;  // those, and the ones whose put has not returned
   Record record_;
   std::map<Hash, Holding> holdings_;     // by manifest
   std::set<Hash> listed_;                // the commit's parts that name this machine as a holder

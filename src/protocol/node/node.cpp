@@ -18,7 +18,7 @@ bool is_news(const Report& now, const Report& before) {
                       r.checking, r.store_failing, r.save_soon, r.unreachable.size(), r.crowding);
   };
   return key(now) != key(before) || now.holds != before.holds || now.needs != before.needs ||
-         is_news(now.progress, before.progress);
+         now.output.synced != before.output.synced || is_news(now.progress, before.progress);
 }
 
 }  // namespace
@@ -30,7 +30,17 @@ Node::Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bo
       succession_(context_, ledger_, founder),
       keeper_(context_, [this] { report(); }),
       saver_(context_, keeper_),
-      restorer_(context_) {}
+      restorer_(context_) {
+  const auto list_blobs = [this](std::vector<Hash>& blobs) {
+    pieces_.list_blobs(blobs);
+    return output_.list_blobs(blobs);
+  };
+  const auto on_missing = [this](Hash blob) {
+    pieces_.on_missing(blob);
+    output_.on_missing(blob);
+  };
+  keeper_.set_guests({list_blobs, on_missing});
+}
 
 void Node::start() {
   context_.host_time = context_.host.now();
@@ -50,6 +60,7 @@ void Node::tick() {
   }
   succession_.tick();
   keeper_.tick();
+  output_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
   std::erase_if(outages_, [&](auto& one) {
     return context_.now - one.second.last >
@@ -88,6 +99,10 @@ void Node::on_message(NodeMessage message) {
     succession_.on_support(*support);
   } else if (const auto* wanted = std::get_if<BlobsWanted>(&message)) {
     keeper_.serve(*wanted);
+  } else if (const auto* pieces_wanted = std::get_if<PiecesWanted>(&message)) {
+    pieces_.serve(*pieces_wanted);
+  } else if (const auto* pieces_given = std::get_if<PiecesGiven>(&message)) {
+    output_.on_pieces(*pieces_given);
   } else if (const auto* asked = std::get_if<EchoWanted>(&message)) {
     context_.host.send(asked->reply_to, asked->lane, NetworkProbe::answer(*asked));
   } else if (const auto* echo = std::get_if<Echo>(&message)) {
@@ -127,10 +142,12 @@ void Node::on_record(const Record& before) {
   }
 
   relay(context_, before, record());
+  output_.on_record(record());
   keeper_.on_record(record());
   restorer_.on_record(record());
   if (record().generation != before.generation) {
     cut_ = {};
+    pieces_.on_generation(record());
     saver_.begin(record(), *crew_);
   }
   if (before.view && before.view->epoch != view.epoch) outages_.clear();
@@ -161,6 +178,7 @@ void Node::on_directive(Directive directive) {
   context_.crowding_anywhere = directive.crowding;
   succession_.on_coordinator_heard(directive.powerless);
   keeper_.on_errands(directive.errands);
+  output_.on_assignment(directive.output);
   if (std::exchange(cut_, directive.cut) != directive.cut) give_orders();
   report();
 }
@@ -174,6 +192,7 @@ void Node::on_blob(const BlobGiven& given) {
 void Node::for_each_transfer(const std::function<void(Transfer&)>& visit) {
   keeper_.for_each_transfer(visit);
   restorer_.for_each_transfer(visit);
+  output_.for_each_transfer(visit);
 }
 
 void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
@@ -183,6 +202,8 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
     const bool is_result = saved->kind == Saved::Kind::result;
     saver_.on_saved(slot, std::move(*saved));
     if (!is_result) return;
+  } else if (auto* emitted = std::get_if<Emitted>(&message)) {
+    return pieces_.on_emitted(slot, std::move(*emitted));
   } else if (const auto* all = std::get_if<AllSaved>(&message)) {
     saver_.on_all_saved(*all);
   } else if (const auto* wanted = std::get_if<RestoreWanted>(&message)) {
@@ -226,6 +247,7 @@ void Node::begin_life() {
   callback_timer_.restart(crew_->ports.size());
   saver_.begin(record(), *crew_);
   restorer_.forget_workers();
+  pieces_.on_new_workers(crew_->life);
 }
 
 void Node::give_orders() {
@@ -273,6 +295,9 @@ Report Node::make_report() const {
   report.crashes = crashes_;
   report.callbacks = callback_timer_.times(context_.now);
   report.crowding = context_.crowding_here;
+  report.progress.doubt = report.progress.doubt || pieces_.has_lost_a_piece();
+  report.output.pieces_made = pieces_.size();
+  output_.add_to(report);
   return report;
 }
 
@@ -280,7 +305,8 @@ void Node::report() {
   if (!record().view || record().ending) return;
   Report report = make_report();
   const Duration age = context_.now - reported_at_;
-  const bool has_moved = report.progress.slowest != reported_.progress.slowest;
+  const bool has_moved = report.progress.slowest != reported_.progress.slowest ||
+                         report.output.pieces_made != reported_.output.pieces_made;
   if (!is_news(report, reported_) &&
       age < (has_moved ? between_progress_reports : context_.timeouts().heartbeat())) {
     return;

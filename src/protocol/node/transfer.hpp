@@ -19,6 +19,7 @@ class Transfer {
   void set_sources(std::vector<Address> sources);
   void want(Hash hash, std::uint64_t bytes);
   void ask();  // call after want()
+  bool is_idle() const { return wanted_.empty(); }
 
   // What other transfers have asked for may come first, over the same link.
   std::uint64_t bytes_asked() const { return bytes_asked_; }

@@ -16,6 +16,8 @@ void Worker::on_node_message(ToWorker message) {
   } else if (auto* restored = std::get_if<Restored>(&message)) {
     acknowledge(*restored);
     on_restored(std::move(*restored));
+  } else if (const auto* stored = std::get_if<EmittedStored>(&message)) {
+    if (emitter_.on_stored(stored->bytes)) residents_.wake_parked();
   } else {
     on_written(std::get<Written>(message).bytes);
   }
@@ -55,6 +57,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
     }
   }
   view_ = std::move(view);
+  emitter_.on_epoch(view_->epoch);
   BW_REQUIRE(view_->find_alive(life_).has_value());
   self_.machine = *view_->find_alive(life_);
   std::erase_if(progress_.unreachable, [&](Life life) { return !view_->find_alive(life); });

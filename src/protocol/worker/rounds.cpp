@@ -132,6 +132,10 @@ void Worker::count_reading_since(Time start) {
 // This, send() and receive() return whether the block has gone on to its next phase.
 bool Worker::prepare(Resident& block, const Leg& leg) {
   if (!pass_cut(block, leg)) return false;
+  if (emitter_.is_full()) {
+    residents_.park(block);
+    return false;
+  }
   if (leg.opens_merge() && !may_enter_merge(block, leg)) return false;
   journey_->furthest = std::max(journey_->furthest, block.round);
   if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size());
@@ -140,10 +144,12 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   for (const Leg::Chore& chore : leg.chores) {
     const Time start = chore.work->reads ? host_.now() : Time();
     host_.enter_step(chore.step);
+    emitter_.begin_call(&chore - leg.chores.data());
     chore.work->run(state, as_block(block, leg, &chore));
     if (chore.work->reads) count_reading_since(start);
   }
   host_.enter_step(leg.cursor.step);
+  emitter_.begin_call(Emitter::after_chores);
   if (leg.opens_merge()) enter_merge(block, leg);
   block.phase = Phase::prepared;
   return true;
@@ -234,12 +240,14 @@ bool Worker::receive(Resident& block, const Leg& leg) {
   return true;
 }
 
-Block Worker::as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore) const {
+Block Worker::as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore) {
   const Moment moment = chore != nullptr
                             ? Moment(leg.start.values, chore->iteration, chore->place)
                             : Moment(leg.start.values, leg.cursor.iteration(), leg.place);
-  return {plan_.decomposition_in(chore != nullptr ? chore->window : leg.cursor.window), block.id,
-          block.round, moment};
+  Block told(plan_.decomposition_in(chore != nullptr ? chore->window : leg.cursor.window), block.id,
+             block.round, moment);
+  told.set_sink(&emitter_);
+  return told;
 }
 
 [[gnu::flatten]] inline void Worker::post(Letter&& letter) {

@@ -23,7 +23,33 @@ struct Trial {
   Tracing tracing;
 };
 
+// Stands in for an output in a trial, which must not write the file. It keeps a digest instead.
+class OutputDigest final : public Output {
+ public:
+  explicit OutputDigest(std::string path) : path_(std::move(path)) {}
+
+  const std::string& path() const override { return path_; }
+  void prepare(const OutputContext& /*context*/) override {}
+  void clean_up(bool /*is_over*/) noexcept override {}
+  std::unique_ptr<OutputWriter> open() override { return std::make_unique<Digester>(digest_); }
+  Hash digest() const { return digest_; }
+
+ private:
+  struct Digester final : OutputWriter {
+    explicit Digester(Hash& result) : result(result) {}
+    void write(const Bytes& piece) override { so_far = hash_of(to_bytes(so_far, hash_of(piece))); }
+    void publish() override { result = so_far; }
+
+    Hash& result;
+    Hash so_far;
+  };
+
+  std::string path_;
+  Hash digest_;
+};
+
 struct Run {
+  std::vector<std::shared_ptr<OutputDigest>> outputs;
   Trace::Contents trace;
   std::optional<Result> result;
   std::string failure;  // if there is no result
@@ -96,7 +122,9 @@ class Checker {
     }
     if (!findings_.empty()) fail("nothing else was found");
     say("check passed: nothing was found on this input");
-    return std::move(*reference_.result);
+    if (plan_.outputs.empty()) return std::move(*reference_.result);
+    say("check: running once more, to write the output");
+    return launch(plan_, layout(1, 0));
   }
 
  private:
@@ -128,6 +156,9 @@ class Checker {
     plan.threads = 1;  // or else sums would be rounded differently from one trial to the next
     if (trial.stripe > 0) plan.hints = {.stripe = trial.stripe};
     Run run;
+    for (std::shared_ptr<Output>& output : plan.outputs) {
+      output = run.outputs.emplace_back(std::make_shared<OutputDigest>(output->path()));
+    }
     try {
       run.result = launch(plan, trial.options);
     } catch (const JobFailed& error) {
@@ -187,6 +218,11 @@ class Checker {
     if (!run.result)
       fail(fmt::format("the job fails when run {}: {}", trial.description, run.failure));
     compare_results(trial, *run.result);
+    for (std::size_t i = 0; i < run.outputs.size(); ++i) {
+      if (run.outputs[i]->digest() == reference_.outputs[i]->digest()) continue;
+      fail(fmt::format("what is written to {} is not deterministic: it differed when run {}",
+                       run.outputs[i]->path(), trial.description));
+    }
     return run;
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <thread>
 
 #include "protocol/outcome.hpp"
@@ -11,8 +12,14 @@
 namespace bw {
 namespace {
 
-constexpr Clock::duration head_start = 10s;
-constexpr Clock::duration head_start_without_a_pulse = 2s;
+constexpr Clock::duration pulse_timeout = 2s;
+
+[[noreturn]] void throw_result_is_gone(const PreparedJob& job, const Record& record) {
+  throw JobFailed(
+      fmt::format("the job finished, but its result is no longer in a store here (it was on {}); "
+                  "to compute it again: blockwork resume --from-start {}",
+                  fmt::join(result_holders(record), " and "), job.dir.path().string()));
+}
 
 // From the stores of these machines, which must have all of it between them.
 Result read_result(const PreparedJob& job, const Record& record,
@@ -21,20 +28,24 @@ Result read_result(const PreparedJob& job, const Record& record,
   for (const std::string& machine : machines) stores.push_back(job.dir.store(machine));
   const auto read = [&](const auto& hashes) { return read_blobs(stores, hashes); };
   if (auto result = result_of(job.setup.plan, record, read)) return std::move(*result);
-  throw JobFailed(
-      fmt::format("the job finished, but its result is no longer in a store here (it was on {}); "
-                  "to compute it again: blockwork resume --from-start {}",
-                  fmt::join(result_holders(record), " and "), job.dir.path().string()));
+  throw_result_is_gone(job, record);
 }
 
-// Tells the second holder of the result that the first is still at work on the output.
-void keep_pulse_going(const std::stop_token& stop, const LedgerPlace& place) {
+// Tells the second holder of the result that the first is still getting on with the output. The
+// program's own `finish` shows no progress, so it is given as long as a stalled write is.
+void keep_pulse_going(const std::stop_token& stop, const LedgerPlace& place,
+                      const OutputFiles& outputs) {
+  Clock::time_point progressed_at = Clock::now();
+  std::uint64_t progress = outputs.progress();
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any woken;
   std::optional<LedgerClient> ledger;
   try {
     while (!woken.wait_for(lock, stop, 250ms, [&] { return stop.stop_requested(); })) {
+      const std::uint64_t latest = outputs.progress();
+      if (std::exchange(progress, latest) != latest) progressed_at = Clock::now();
+      if (Clock::now() - progressed_at > pace::output_stall_timeout - pulse_timeout) continue;
       if (!ledger) ledger.emplace(place);
       if (!ledger->latest().record) ledger->refresh(500ms);
       ledger->beat();
@@ -47,13 +58,11 @@ bool is_delivered(const LedgerClient& ledger) {
   return !ledger.latest().record->delivered_by.empty();
 }
 
-// Until it has written the output, or its head start is over. The ledger says only who has written
+// Until it has written the output, or its pulse has stopped. The ledger says only who has written
 // it, and not who is about to: a machine that made such a claim might then die.
 void wait_for_first_holder(LedgerClient& ledger) {
-  const Clock::time_point latest = Clock::now() + head_start;
   Clock::time_point pulse_at = Clock::now();
-  while (!is_delivered(ledger) &&
-         Clock::now() < std::min(latest, pulse_at + head_start_without_a_pulse)) {
+  while (!is_delivered(ledger) && Clock::now() < pulse_at + pulse_timeout) {
     const Bytes pulse = to_bytes(ledger.latest().pulse);
     std::this_thread::sleep_for(50ms);
     ledger.refresh();
@@ -87,8 +96,22 @@ std::string output_writer(const Record& record) {
   return record.delivered_by.empty() ? result_holders(record).front() : record.delivered_by;
 }
 
-std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, bool again,
-                              const std::function<void(Result&)>& write_output) {
+OutputFiles prepare_outputs(const PreparedJob& job) {
+  const std::optional<NodeOptions>& node = job.file.node;
+  const OutputContext context{fmt::format("{:016x}", job.setup.secret.job()),
+                              node ? node->name : "local", node ? job.file.machines : 1};
+  // A file that may not grow is a full disk, and no reason to end the job.
+  if (!job.setup.plan.outputs.empty()) std::signal(SIGXFSZ, SIG_IGN);
+  for (const std::shared_ptr<Output>& output : job.setup.plan.outputs) output->prepare(context);
+  std::vector<fs::path> stores;
+  for (int i = 0; i < (node ? 1 : job.file.machines); ++i) {
+    stores.push_back(job.dir.store(node ? node->name : stand_in_name(i)));
+  }
+  return {job.setup.plan.outputs, std::move(stores)};
+}
+
+std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, OutputFiles& outputs,
+                              bool again, const std::function<void(Result&)>& write_output) {
   const Record record = *ledger.latest().record;
   const std::vector<std::string> holders = result_holders(record);
   const std::optional<NodeOptions>& node = job.file.node;
@@ -96,7 +119,7 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, bool
 
   const bool is_first_holder = node && node->name == holders.front();
   std::jthread pulse;
-  if (is_first_holder) pulse = std::jthread(keep_pulse_going, job.setup.ledger);
+  if (is_first_holder) pulse = std::jthread(keep_pulse_going, job.setup.ledger, std::cref(outputs));
   Result result = read_result(job, record, node ? std::vector{node->name} : holders);
   if (node && !again) {
     if (!is_first_holder) wait_for_first_holder(ledger);
@@ -105,8 +128,16 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, bool
   if (holders.size() < 2) say("no second machine could keep it, so the result has only one copy");
   // The workers have checked what they read, except for any that died.
   check_inspected_input(job.setup.plan);
+  try {
+    if (!outputs.publish(record.ending->output)) throw_result_is_gone(job, record);
+  } catch (const JobFailed&) {
+    // The other holder has taken this one for dead, written the files, and removed its drafts.
+    if (node && !again && ledger.refresh() && is_delivered(ledger)) return std::nullopt;
+    throw;
+  }
   write_output(result);
   if (node) record_delivery(ledger, node->name);
+  outputs.on_job_over();
   return result;
 }
 

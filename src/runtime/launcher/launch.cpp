@@ -36,6 +36,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   EventLog log(job.dir.log("launcher"), "launcher");
   log.write(job.resumed ? "resumed" : "launched", "");
   const LedgerReading before = take_up_ledger(job);
+  OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
   if (!before.ended()) {
@@ -43,16 +44,20 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   }
   LedgerClient ledger(job.setup.ledger, before);
 
-  watch_until_ended(job, machines, ledger, log);
+  watch_until_ended(job, machines, ledger, outputs, log);
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
   const Ending ending = *ledger.latest().record->ending;
   log.write("ended", ending.reason);
-  if (ending.verdict != Verdict::done) throw_failure(ending.verdict, ending.reason);
+  if (ending.verdict != Verdict::done) {
+    if (!ledger.latest().record->commit) outputs.on_job_over();  // a resume would begin afresh
+    throw_failure(ending.verdict, ending.reason);
+  }
   thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
 
-  std::optional<Result> result = deliver(job, ledger, before.ended(), [&](Result& ours) {
+  std::optional<Result> result = deliver(job, ledger, outputs, before.ended(), [&](Result& ours) {
+    if (!job.setup.plan.outputs.empty()) log.write("published", "");
     ours.input_counts = total_input_counts(machines.input_counters());
     say_what_auto_chose(ours);
     write_output(ours, finish, options);

@@ -127,7 +127,8 @@ void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
   if (victim) kill(getpid(), signal);
 }
 
-Notice Machines::wait(std::chrono::milliseconds timeout) {
+Notice Machines::wait(std::chrono::milliseconds timeout,
+                      const std::function<void(Hash)>& on_output) {
   const Clock::time_point deadline = Clock::now() + timeout;
   Notice heard;
   pollfd notices{.fd = notices_.get(), .events = POLLIN};
@@ -135,6 +136,7 @@ Notice Machines::wait(std::chrono::milliseconds timeout) {
     std::optional<Notice> notice = receive_notice(notices_.get());
     if (!notice) break;
     if (notice->refusal) return *notice;
+    if (notice->output) on_output(*notice->output);
     if (notice->record) heard.record = std::move(notice->record);
     heard.ended = heard.ended || notice->ended;
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());

@@ -19,7 +19,8 @@ class Machines {
   void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
 
   // The latest that the nodes have said. Returns early on a signal, a refusal or an ending.
-  Notice wait(std::chrono::milliseconds timeout);
+  // Word of the output is not held back so long, but given to `on_output` as it comes.
+  Notice wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
 
   // What the workers have measured so far, into the logs. The destructor does so too.
   void write_profile();

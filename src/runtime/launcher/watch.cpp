@@ -23,10 +23,12 @@ std::string describe_loss(const Status& status) {
 
 class Watch {
  public:
-  Watch(const PreparedJob& job, Machines& machines, LedgerClient& ledger, EventLog& log)
+  Watch(const PreparedJob& job, Machines& machines, LedgerClient& ledger, OutputFiles& outputs,
+        EventLog& log)
       : job_(job),
         machines_(machines),
         ledger_(ledger),
+        outputs_(outputs),
         log_(log),
         display_(job.setup.plan.decomposition, job.dir) {}
 
@@ -36,7 +38,8 @@ class Watch {
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines_.any_running();
-      Notice notice = machines_.wait(any_running ? between_looks : 0ms);
+      Notice notice = machines_.wait(any_running ? between_looks : 0ms,
+                                     [&](Hash head) { outputs_.follow(head); });
       if (notice.refusal) throw_failure(notice.refusal->verdict, notice.refusal->reason);
       if (notice.record) ledger_.learn(std::move(*notice.record));
       if (job_.etcd) job_.etcd->tend();
@@ -105,6 +108,7 @@ class Watch {
   const PreparedJob& job_;
   Machines& machines_;
   LedgerClient& ledger_;
+  OutputFiles& outputs_;
   EventLog& log_;
   const StopSignals signals_;
   ProgressDisplay display_;
@@ -115,8 +119,8 @@ class Watch {
 }  // namespace
 
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
-                       EventLog& log) {
-  Watch(job, machines, ledger, log).until_ended();
+                       OutputFiles& outputs, EventLog& log) {
+  Watch(job, machines, ledger, outputs, log).until_ended();
 }
 
 void throw_failure(Verdict verdict, const std::string& reason) {

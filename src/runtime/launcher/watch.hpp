@@ -2,6 +2,7 @@
 
 #include "runtime/launcher/ledger_client.hpp"
 #include "runtime/launcher/machines.hpp"
+#include "runtime/launcher/output_files.hpp"
 #include "runtime/launcher/prepare.hpp"
 #include "runtime/machine/event_log.hpp"
 
@@ -10,7 +11,7 @@ namespace bw {
 // Shows the job's progress, and looks after its etcd and its profile, until `ledger` holds an
 // ending. Throws if a node refuses the job, if every node here dies, or after a signal to stop.
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
-                       EventLog& log);
+                       OutputFiles& outputs, EventLog& log);
 
 // Throws BadInput or JobFailed, as the verdict says.
 [[noreturn]] void throw_failure(Verdict verdict, const std::string& reason);

@@ -78,6 +78,8 @@ class NodeProcess final : public NodeHost {
   }
   void refuse(Failure why) override { send_notice(notice_socket_, {.refusal = std::move(why)}); }
 
+  void output_grew(Hash head) override { send_notice(notice_socket_, {.output = head}); }
+
   void ended(const Record&) override {
     pass_on_record();
     send_notice(notice_socket_, {.ended = true});

@@ -10,6 +10,7 @@ struct Notice {
   std::optional<Failure> refusal{};  // why it cannot take part
   std::optional<Record> record{};    // saves hundreds of launchers from fetching it all at once
   bool ended = false;
+  std::optional<Hash> output{};  // see NodeHost::output_grew
 };
 
 // Neither waits.

@@ -1,0 +1,117 @@
+#include "protocol/coordinator/output_driver.hpp"
+
+#include "core/require.hpp"
+
+namespace bw {
+namespace {
+
+// A job of this many has a third replica, so that the death of one near the end does not leave the
+// job waiting while another fetches the whole output.
+constexpr std::size_t min_machines_for_a_spare = 16;
+
+// The last round whose pieces have all been counted in the reports. It never passes an announced
+// cut, since a commit needs the log up to exactly there.
+Round complete_through(const OutputDriver::Situation& situation) {
+  const auto& [record, copies, reports, total, cut, is_last_try] = situation;
+  const Round committed = record.commit ? record.commit->round : Round();
+  if (!total) return committed;
+  if (total->finished) return every_round;
+  const Round slowest = std::max(total->slowest.value_or(committed), committed);
+  if (cut.stage != Cut::Stage::saving) return slowest;
+  const bool all_saved = std::ranges::all_of(reports, [](auto& one) { return !!one.report.parts; });
+  const Round round = total->window_end.value_or(cut.round);
+  const bool is_round_known = total->window_end || !cut.between_windows;
+  return all_saved && is_round_known ? round : std::min(slowest, round);
+}
+
+}  // namespace
+
+void OutputDriver::update(const Situation& situation) {
+  choose_replicas(situation);
+  assignment_ = {.through = complete_through(situation)};
+  for (const auto& [machine, report] : situation.reports) {
+    if (report.output.pieces_made == 0) continue;
+    assignment_.makers.push_back({report.node.address, report.output.pieces_made});
+  }
+
+  holders_.clear();
+  damaged_holders_.clear();
+  const Part& committed = situation.record.commit ? situation.record.commit->output : Part();
+  if (committed.manifest == Hash()) return;
+  const std::vector<MachineId>& whole = situation.copies.holders(committed.manifest);
+  for (const MachineId machine : whole.empty() ? committed.holders : whole) {
+    const Contact* contact = situation.copies.contact(machine);
+    if (contact == nullptr) continue;
+    holders_.emplace(machine, contact->node.address);
+    if (whole.empty()) damaged_holders_.push_back(machine);
+  }
+}
+
+// A replica stays one for as long as it is in good standing, since another would begin with
+// nothing. New ones are far apart in the order of names, and leave the coordinator's link free.
+void OutputDriver::choose_replicas(const Situation& situation) {
+  const View& view = *situation.record.view;
+  const Copies& copies = situation.copies;
+  const std::size_t wanted = view.count_alive() >= min_machines_for_a_spare ? 3 : 2;
+  std::vector<MachineId> candidates = copies.keeper_ids(situation.is_last_try);
+  std::set<MachineId> cut_off;
+  for (const auto& [machine, report] : situation.reports) {
+    if (report.output.pieces_made == 0) continue;
+    const std::set<MachineId>& others = copies.links().partitioned_from(machine);
+    cut_off.insert(others.begin(), others.end());
+  }
+  const Hash head = situation.record.commit ? situation.record.commit->output.manifest : Hash();
+  const std::size_t stride = std::max<std::size_t>(1, view.members.size() / wanted);
+  const auto drawbacks = [&](MachineId machine) {
+    const Contact& contact = *copies.contact(machine);
+    const Report& report = *contact.report;
+    const std::size_t rank = rank_of(machine);
+    return std::tuple(report.store_failing, !copies.is_preferred(machine),
+                      cut_off.contains(machine), rank, report.output.rank.value_or(UINT32_MAX),
+                      !report.holds.contains(head), contact.node.boot == view.coordinator.boot,
+                      (machine.value + stride - 1) % stride, machine);
+  };
+  const auto count = static_cast<std::ptrdiff_t>(std::min(wanted, candidates.size()));
+  std::ranges::partial_sort(candidates, candidates.begin() + count, {}, drawbacks);
+  candidates.resize(count);
+  replicas_ = std::move(candidates);
+}
+
+std::size_t OutputDriver::rank_of(MachineId machine) const {
+  return std::ranges::find(replicas_, machine) - replicas_.begin();
+}
+
+std::optional<OutputAssignment> OutputDriver::assignment_of(MachineId machine) const {
+  const std::size_t rank = rank_of(machine);
+  const bool is_replica = rank < replicas_.size();
+  if (!is_replica && std::ranges::count(damaged_holders_, machine) == 0) return std::nullopt;
+  OutputAssignment assignment = is_replica ? assignment_ : OutputAssignment();
+  assignment.rank = is_replica ? rank : UINT32_MAX;
+  for (const auto& [holder, address] : holders_) {
+    if (holder != machine) assignment.committed_on.push_back(address);
+  }
+  return assignment;
+}
+
+std::vector<MachineId> OutputDriver::holders_of_result(const Part& log,
+                                                       std::span<const MachineId> of_rest) const {
+  std::vector<MachineId> holders = log.holders;
+  std::erase_if(holders, [&](MachineId one) { return std::ranges::count(of_rest, one) == 0; });
+  if (!holders.empty() && !replicas_.empty() && rank_of(holders.front()) > 0) holders.clear();
+  return holders;
+}
+
+Part OutputDriver::synced_through(Round round, std::span<const MemberReport> reports) const {
+  Part log;
+  for (const auto& [machine, report] : reports) {
+    const std::optional<SyncedLog>& synced = report.output.synced;
+    if (!synced || synced->through != round) continue;
+    BW_REQUIRE(log.holders.empty() || log.manifest == synced->head);
+    log.manifest = synced->head;
+    log.holders.push_back(machine);
+  }
+  std::ranges::stable_sort(log.holders, {}, [&](MachineId machine) { return rank_of(machine); });
+  return log;
+}
+
+}  // namespace bw

@@ -1,0 +1,54 @@
+#pragma once
+
+// The coordinator's share of the output's log (output_log.hpp): it chooses the replicas, tells them
+// how far the log is complete and where its pieces are, and finds those that have synced it.
+
+#include "protocol/coordinator/copies.hpp"
+
+namespace bw {
+
+class OutputDriver {
+ public:
+  struct MemberReport {
+    MachineId machine;
+    const Report& report;
+  };
+
+  // What the coordinator knows when it makes a decision.
+  struct Situation {
+    const Record& record;
+    const Copies& copies;
+    std::span<const MemberReport> reports;  // of this generation, by rising id
+    const std::optional<Progress>& total;   // if there is one from every member
+    const Cut& cut;
+    bool is_last_try = false;  // for a second holder of the result
+  };
+
+  // Makers count their pieces anew in each generation.
+  void on_generation() { assignment_ = {}; }
+  // Call it before each decision.
+  void update(const Situation& situation);
+
+  const std::vector<MachineId>& replicas() const { return replicas_; }  // by rank
+  std::optional<OutputAssignment> assignment_of(MachineId machine) const;
+
+  // The log through exactly this round, with the machines that have synced it: first the replicas,
+  // by rank. It has no holders if none has.
+  Part synced_through(Round round, std::span<const MemberReport> reports) const;
+
+  // Those holders of the whole `log` that also have the rest of the result. There are none until
+  // the first replica is among them, since it has begun to write the files.
+  std::vector<MachineId> holders_of_result(const Part& log,
+                                           std::span<const MachineId> of_rest) const;
+
+ private:
+  void choose_replicas(const Situation& situation);
+  std::size_t rank_of(MachineId machine) const;  // past the last if it is no replica
+
+  std::vector<MachineId> replicas_;
+  OutputAssignment assignment_;             // but for its rank
+  std::map<MachineId, Address> holders_;    // of the commit's log, or of what is left of it
+  std::vector<MachineId> damaged_holders_;  // if there is no whole one: they complete each other
+};
+
+}  // namespace bw

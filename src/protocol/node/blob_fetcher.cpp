@@ -1,0 +1,144 @@
+#include "protocol/node/blob_fetcher.hpp"
+
+namespace bw {
+namespace {
+
+// Enough to hide the round trips, and no flood for the link.
+constexpr std::uint64_t window_bytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t overhead_bytes = 32 << 10;  // so that the window bounds the count as well
+
+}  // namespace
+
+// False if it is stored or on its way already.
+bool BlobFetcher::make_pending(Hash hash, Round round) {
+  Blob& blob = blobs_[hash];
+  blob.round = std::max(blob.round, round);
+  if (blob.state != State::unknown) return false;
+  blob.state = State::pending;
+  return true;
+}
+
+void BlobFetcher::want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source) {
+  if (make_pending(hash, place.round))
+    queue_.emplace(place, Wanted{hash, bytes, std::move(source)});
+}
+
+void BlobFetcher::put(Hash hash, Bytes blob, Round round) {
+  if (!make_pending(hash, round)) return;
+  keeper_.put_until_stored(hash, std::move(blob), lifeline_.guard([this, hash] {
+    on_stored(hash);
+    on_progress_();
+  }));
+}
+
+void BlobFetcher::set_committed_sources(std::vector<Address> sources) {
+  committed_sources_ = std::move(sources);
+  const auto transfer = transfers_.find(std::nullopt);
+  if (transfer != transfers_.end()) transfer->second.set_sources(committed_sources_);
+}
+
+void BlobFetcher::start() {
+  std::vector<Wanted> batch;
+  std::vector<Hash> hashes;
+  for (; !queue_.empty() && bytes_in_flight_ < window_bytes; queue_.erase(queue_.begin())) {
+    const Wanted& wanted = batch.emplace_back(std::move(queue_.begin()->second));
+    hashes.push_back(wanted.hash);
+    in_flight_.emplace(wanted.hash, wanted);
+    bytes_in_flight_ += wanted.bytes + overhead_bytes;
+  }
+  if (batch.empty()) return;
+  keeper_.store().lacking(
+      std::move(hashes),
+      lifeline_.guard([this, batch = std::move(batch)](const std::vector<Hash>& lacking) {
+        on_checked(batch, lacking);
+      }));
+}
+
+void BlobFetcher::on_checked(const std::vector<Wanted>& batch, const std::vector<Hash>& lacking) {
+  const std::set<Hash> absent(lacking.begin(), lacking.end());
+  std::set<Source> sources;
+  for (const Wanted& wanted : batch) {
+    if (absent.contains(wanted.hash)) {
+      transfer_from(wanted.source).want(wanted.hash, wanted.bytes);
+      sources.insert(wanted.source);
+    } else {
+      on_stored(wanted.hash);
+    }
+  }
+  for (const Source& source : sources) transfer_from(source).ask();
+  on_progress_();
+}
+
+Transfer& BlobFetcher::transfer_from(const Source& source) {
+  const auto store = [this](Hash hash, Bytes blob, const std::function<void()>& done) {
+    keeper_.put_until_stored(hash, std::move(blob), lifeline_.guard([this, hash, done] {
+      done();
+      on_stored(hash);
+      on_progress_();
+    }));
+  };
+  const auto [entry, is_new] = transfers_.try_emplace(source, context_, store);
+  if (is_new) entry->second.set_sources(source ? std::vector{*source} : committed_sources_);
+  return entry->second;
+}
+
+void BlobFetcher::on_stored(Hash hash) {
+  blobs_.at(hash).state = State::stored;
+  if (const auto wanted = in_flight_.extract(hash)) {
+    bytes_in_flight_ -= wanted.mapped().bytes + overhead_bytes;
+  }
+}
+
+bool BlobFetcher::has(Hash hash) const {
+  const auto blob = blobs_.find(hash);
+  return blob != blobs_.end() && blob->second.state == State::stored;
+}
+
+bool BlobFetcher::is_fetching_committed() const {
+  const auto transfer = transfers_.find(std::nullopt);
+  return transfer != transfers_.end() && !transfer->second.is_idle();
+}
+
+void BlobFetcher::cancel() {
+  for (auto& [hash, blob] : blobs_) {
+    if (blob.state == State::pending) blob.state = State::unknown;
+  }
+  queue_.clear();
+  in_flight_.clear();
+  bytes_in_flight_ = 0;
+  transfers_.clear();
+  lifeline_ = {};
+}
+
+void BlobFetcher::distrust(const std::function<bool(Hash)>& is_in_doubt) {
+  for (auto& [hash, blob] : blobs_) {
+    if (blob.state == State::stored && is_in_doubt(hash)) blob.state = State::unknown;
+  }
+}
+
+void BlobFetcher::release(Round round, const std::set<Hash>& kept) {
+  std::erase_if(blobs_, [&](const auto& entry) {
+    const auto& [hash, blob] = entry;
+    return blob.state != State::pending && blob.round <= round && !kept.contains(hash);
+  });
+}
+
+void BlobFetcher::list_blobs(std::vector<Hash>& blobs) const {
+  for (const auto& [hash, blob] : blobs_) blobs.push_back(hash);
+}
+
+void BlobFetcher::for_each_transfer(const std::function<void(Transfer&)>& visit) {
+  for (auto& [source, transfer] : transfers_) visit(transfer);
+}
+
+// Blobs come from many machines at once, and on a slow link each waits for the others.
+void BlobFetcher::tick() {
+  std::erase_if(transfers_, [](const auto& entry) { return entry.second.is_idle(); });
+  std::uint64_t bytes = 0;
+  for (const auto& [source, transfer] : transfers_) bytes += transfer.bytes_asked();
+  for (auto& [source, transfer] : transfers_) {
+    transfer.allow_for_others(bytes - transfer.bytes_asked());
+  }
+}
+
+}  // namespace bw

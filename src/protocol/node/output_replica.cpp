@@ -1,0 +1,208 @@
+#include "protocol/node/output_replica.hpp"
+
+namespace bw {
+
+OutputReplica::OutputReplica(NodeContext& context, Keeper& keeper, std::function<void()> changed)
+    : context_(context),
+      keeper_(keeper),
+      changed_(std::move(changed)),
+      fetcher_(context, keeper, [this] { advance(); }) {}
+
+// A replica is dropped only here, since until the generation is over a commit may come to name it.
+void OutputReplica::on_record(const Record& record) {
+  const bool is_new_generation = record.generation != record_.generation;
+  const bool held = holds_committed();
+  const Hash head_before = committed_head();
+  record_ = record;
+  if (!is_new_generation && (stage_ != Stage::absent || !is_listed())) return;
+
+  if (assignment_) {
+    assignment_->through = committed_round();
+    assignment_->makers.clear();
+  }
+  // Whatever an earlier process left on this disk is worth something only if the commit names it.
+  const bool may_have_it = !keeper_.is_admitted() || (held && committed_head() == head_before);
+  if (assignment_ || is_listed() || (may_have_it && committed_head() != Hash())) return restart();
+  stage_ = Stage::absent;
+  collector_.reset();
+  lifeline_ = {};
+  log_ = {};
+  synced_ = 0;
+  fetcher_.cancel();
+  fetcher_.release(every_round, {});
+}
+
+bool OutputReplica::is_listed() const {
+  const std::optional<MachineId> self = record_.view->find(context_.self.name);
+  return self && record_.commit && std::ranges::count(record_.commit->output.holders, *self) > 0;
+}
+
+void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignment) {
+  const auto is_first = [](const auto& one) { return one && one->rank == 0; };
+  if (is_first(assignment) && !is_first(assignment_)) {
+    context_.host.note("output-writer", "this machine is to write the output");
+  }
+  assignment_ = assignment;
+  fetcher_.set_committed_sources(assignment ? assignment->committed_on : std::vector<Address>());
+  if (!assignment) return;
+  if (stage_ == Stage::absent) return restart();
+  collector_->on_assignment(*assignment);
+  advance();
+}
+
+void OutputReplica::on_pieces(const PiecesGiven& given) {
+  if (stage_ == Stage::absent || !collector_->on_pieces(given)) return;
+  for (const OutputPiece& piece : given.pieces) {
+    fetcher_.want(piece.hash, piece.bytes, piece.place, given.from);
+  }
+  collector_->ask();
+  advance();
+}
+
+void OutputReplica::on_missing(Hash blob) {
+  if (!fetcher_.has(blob)) return;
+  context_.host.note("output-damaged", "the replica of the output on this disk is incomplete");
+  fetcher_.distrust([&](Hash hash) { return hash == blob; });
+  synced_ = 0;
+  restart();
+  changed_();
+}
+
+// Goes back to the commit's log. The blobs of later rounds stay in the store, so what a recovery
+// leaves as it was is not fetched again.
+void OutputReplica::restart() {
+  stage_ = Stage::indexing;
+  lifeline_ = {};
+  is_waiting_for_store_ = false;
+  fetcher_.cancel();
+  collector_.emplace(context_, record_.generation, committed_round());
+  if (assignment_) collector_->on_assignment(*assignment_);
+  advance();
+}
+
+void OutputReplica::advance() {
+  if (stage_ == Stage::indexing) index_committed();
+  if (stage_ == Stage::growing) {
+    for (std::vector<OutputPiece>& pieces : collector_->take_complete_rounds()) {
+      const Round round = pieces.front().place.round;
+      Bytes segment = log_.append(std::move(pieces));
+      fetcher_.put(log_.head(), std::move(segment), round);
+    }
+    const bool writes_files = assignment_ && assignment_->rank == 0;
+    if (writes_files && std::exchange(announced_, log_.head()) != log_.head()) {
+      context_.host.output_grew(log_.head());
+    }
+    count_stored();
+    sync();
+  }
+  fetcher_.start();
+}
+
+void OutputReplica::index_committed() {
+  if (is_waiting_for_store_) return;
+  if (const std::optional<Hash> unknown = log_.seek(committed_head())) {
+    if (!fetcher_.has(*unknown)) return fetcher_.want(*unknown, 0, {}, std::nullopt);
+    is_waiting_for_store_ = true;
+    keeper_.store().get(*unknown, lifeline_.guard([this, unknown](std::optional<Bytes> blob) {
+      is_waiting_for_store_ = false;
+      if (!blob) return on_missing(*unknown);
+      log_.supply(*unknown, *blob);
+      advance();
+    }));
+    return;
+  }
+
+  stage_ = Stage::growing;
+  committed_ = log_.segments().size();
+  stored_ = stored_pieces_ = 0;
+  synced_ = std::min(synced_, log_.kept());
+  for (const OutputLog::Segment& segment : log_.segments()) {
+    fetcher_.want(segment.hash, 0, {}, std::nullopt);
+  }
+  for (const OutputPiece& piece : log_.pieces()) {
+    fetcher_.want(piece.hash, piece.bytes, piece.place, std::nullopt);
+  }
+  fetcher_.release(committed_round(), blobs_of_first(committed_));
+}
+
+std::set<Hash> OutputReplica::blobs_of_first(std::size_t segments) const {
+  std::set<Hash> blobs;
+  for (std::size_t i = 0, piece = 0; i < segments; ++i) {
+    blobs.insert(log_.segments()[i].hash);
+    for (; piece < log_.segments()[i].end; ++piece) blobs.insert(log_.pieces()[piece].hash);
+  }
+  return blobs;
+}
+
+void OutputReplica::count_stored() {
+  const std::vector<OutputPiece>& pieces = log_.pieces();
+  while (stored_pieces_ < pieces.size() && fetcher_.has(pieces[stored_pieces_].hash)) {
+    ++stored_pieces_;
+  }
+  for (; stored_ < log_.segments().size(); ++stored_) {
+    const OutputLog::Segment& segment = log_.segments()[stored_];
+    if (segment.end > stored_pieces_ || !fetcher_.has(segment.hash)) break;
+  }
+}
+
+void OutputReplica::sync() {
+  if (is_waiting_for_store_ || awaits_disk_ || synced_ >= stored_) return;
+  is_waiting_for_store_ = true;
+  keeper_.sync_store(lifeline_.guard([this, stored = stored_](bool /*ok*/) {
+    is_waiting_for_store_ = false;
+    if (keeper_.failed_syncs() != failed_syncs_) return notice_failed_syncs();
+    synced_ = stored;
+    advance();
+    changed_();
+  }));
+}
+
+// A failed sync, whoever asked for it, may have taken every blob that had not been synced before.
+void OutputReplica::notice_failed_syncs() {
+  if (std::exchange(failed_syncs_, keeper_.failed_syncs()) == keeper_.failed_syncs()) return;
+  const std::set<Hash> safe = blobs_of_first(synced_);
+  fetcher_.distrust([&](Hash hash) { return !safe.contains(hash); });
+  awaits_disk_ = true;
+  if (stage_ != Stage::absent) restart();
+}
+
+void OutputReplica::for_each_transfer(const std::function<void(Transfer&)>& visit) {
+  fetcher_.for_each_transfer(visit);
+}
+
+void OutputReplica::tick() {
+  notice_failed_syncs();
+  awaits_disk_ = awaits_disk_ && !keeper_.writable();
+  if (stage_ == Stage::absent) return;
+  fetcher_.tick();
+  if (assignment_) collector_->ask();
+  advance();
+}
+
+bool OutputReplica::holds_committed() const {
+  return stage_ == Stage::growing && synced_ >= committed_ && !keeper_.is_stalled();
+}
+
+void OutputReplica::add_to(Report& report) const {
+  if (stage_ == Stage::absent) return;
+  if (assignment_) report.output.rank = assignment_->rank;
+  if (holds_committed() && synced_ == log_.segments().size()) {
+    report.output.synced = {collector_->through(), log_.head()};
+  }
+  if (committed_head() == Hash()) return;
+  if (holds_committed()) {
+    report.holds.insert(committed_head());
+    return;
+  }
+  if (assignment_) report.needs.insert(committed_head());
+  report.checking = report.checking ||
+                    (!fetcher_.is_fetching_committed() && !awaits_disk_ && !keeper_.is_stalled());
+}
+
+bool OutputReplica::list_blobs(std::vector<Hash>& blobs) const {
+  fetcher_.list_blobs(blobs);
+  // What is left of a damaged replica may be all there is of some pieces.
+  return stage_ != Stage::indexing || (fetcher_.is_fetching_committed() && !is_listed());
+}
+
+}  // namespace bw

@@ -1,0 +1,73 @@
+#pragma once
+
+// This machine's replica of the output's log (output_log.hpp), if it has one: the log of the last
+// commit, and after it the rounds that all blocks have finished since. It claims to have a log only
+// once it has checked and synced every blob of it, however they came to be in the store.
+
+#include "protocol/node/blob_fetcher.hpp"
+#include "protocol/node/piece_collector.hpp"
+
+namespace bw {
+
+class OutputReplica {
+ public:
+  // `changed` is called when the node has something new to report.
+  OutputReplica(NodeContext& context, Keeper& keeper, std::function<void()> changed);
+
+  // Call it before the Keeper hears of the record.
+  void on_record(const Record& record);
+  void on_assignment(const std::optional<OutputAssignment>& assignment);
+  void on_pieces(const PiecesGiven& given);
+  void on_missing(Hash blob);  // the store has been found not to have it
+
+  void for_each_transfer(const std::function<void(Transfer&)>& visit);
+  void tick();
+
+  void add_to(Report& report) const;
+  // False if it does not know yet which blobs it needs, so that none may be deleted.
+  bool list_blobs(std::vector<Hash>& blobs) const;
+
+ private:
+  enum class Stage : std::uint8_t {
+    absent,    // this machine keeps no replica
+    indexing,  // it is reading or fetching the segments of the commit's log
+    growing,
+  };
+
+  Hash committed_head() const { return record_.commit ? record_.commit->output.manifest : Hash(); }
+  Round committed_round() const { return record_.commit ? record_.commit->round : Round(); }
+  bool is_listed() const;
+  bool holds_committed() const;
+  std::set<Hash> blobs_of_first(std::size_t segments) const;
+
+  void restart();
+  void advance();
+  void index_committed();
+  void count_stored();
+  void sync();
+  void notice_failed_syncs();
+
+  NodeContext& context_;
+  Keeper& keeper_;
+  std::function<void()> changed_;
+  BlobFetcher fetcher_;
+  Record record_;
+  std::optional<OutputAssignment> assignment_;
+  Stage stage_ = Stage::absent;
+  std::optional<PieceCollector> collector_;  // unless absent
+
+  OutputLog log_;
+  // How far the log is committed, in the store, and synced. All but one count segments.
+  std::size_t committed_ = 0;
+  std::size_t stored_ = 0;
+  std::size_t stored_pieces_ = 0;
+  std::size_t synced_ = 0;
+
+  bool is_waiting_for_store_ = false;  // to read a segment, or to sync
+  std::uint64_t failed_syncs_ = 0;     // of the store, as last seen
+  bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
+  Hash announced_;                     // to the launcher
+  Lifeline lifeline_;                  // ends with each restart
+};
+
+}  // namespace bw

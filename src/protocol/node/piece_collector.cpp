@@ -1,0 +1,61 @@
+#include "protocol/node/piece_collector.hpp"
+
+#include "core/require.hpp"
+
+namespace bw {
+
+void PieceCollector::on_assignment(const OutputAssignment& assignment) {
+  latest_ = assignment;
+  for (const auto& [node, pieces] : assignment.makers) {
+    lists_[node].length = std::max(lists_[node].length, pieces);
+  }
+  ask();
+}
+
+void PieceCollector::ask() {
+  const Duration timeout = context_.crowding().stretched(pace::piece_list_timeout);
+  for (auto& [node, list] : lists_) {
+    if (list.known >= list.length) continue;
+    if (list.asked_at && context_.now - *list.asked_at < timeout) continue;
+    list.asked_at = context_.now;
+    context_.host.send(node, Lane::bulk,
+                       PiecesWanted{context_.self.address, generation_, list.known});
+  }
+}
+
+bool PieceCollector::on_pieces(const PiecesGiven& given) {
+  const auto list = lists_.find(given.from);
+  if (given.generation != generation_ || list == lists_.end()) return false;
+  if (given.first != list->second.known) return false;
+  for (const OutputPiece& piece : given.pieces) {
+    BW_REQUIRE(piece.place.round > through_);
+    waiting_.emplace(piece.place, piece);
+  }
+  list->second.known += given.pieces.size();
+  list->second.asked_at.reset();
+  return true;
+}
+
+bool PieceCollector::knows_all_of(const OutputAssignment& assignment) const {
+  return std::ranges::all_of(assignment.makers, [&](const OutputAssignment::Maker& maker) {
+    return lists_.at(maker.node).known >= maker.pieces;
+  });
+}
+
+std::vector<std::vector<OutputPiece>> PieceCollector::take_complete_rounds() {
+  while (current_ || latest_) {
+    if (!current_) current_.swap(latest_);
+    if (!knows_all_of(*current_)) break;
+    through_ = std::max(through_, current_->through);
+    current_.reset();
+  }
+  std::vector<std::vector<OutputPiece>> rounds;
+  auto next = waiting_.begin();
+  for (; next != waiting_.end() && next->first.round <= through_; next = waiting_.erase(next)) {
+    const bool is_new_round = rounds.empty() || rounds.back()[0].place.round != next->first.round;
+    (is_new_round ? rounds.emplace_back() : rounds.back()).push_back(next->second);
+  }
+  return rounds;
+}
+
+}  // namespace bw

@@ -1,0 +1,55 @@
+#include "protocol/node/piece_list.hpp"
+
+namespace bw {
+
+void PieceList::on_generation(const Record& record) {
+  record_ = record;
+  std::erase_if(entries_, [&](const Entry& entry) { return !is_current(entry); });
+  lost_count_ = std::ranges::count(entries_, true, &Entry::lost);
+}
+
+void PieceList::on_new_workers(Life life) {
+  life_ = life;
+  entries_.clear();
+  lost_count_ = 0;
+}
+
+// Like a letter, a piece outlives its epoch but not the restoring of its block.
+bool PieceList::is_current(const Entry& entry) const {
+  return record_.view->placement.find(entry.block).since <= entry.epoch &&
+         (!record_.commit || entry.piece.place.round > record_.commit->round);
+}
+
+void PieceList::on_emitted(std::uint16_t slot, Emitted emitted) {
+  const Entry entry{emitted.epoch, emitted.block, emitted.piece};
+  const auto acknowledge = [this, slot, life = life_, bytes = entry.piece.bytes] {
+    if (life == life_) context_.host.tell_worker(slot, EmittedStored{bytes});
+  };
+  if (!is_current(entry)) return acknowledge();
+  entries_.push_back(entry);
+  keeper_.put_until_stored(entry.piece.hash, std::move(emitted.contents), acknowledge);
+}
+
+void PieceList::serve(const PiecesWanted& request) const {
+  if (request.generation != record_.generation || request.first >= entries_.size()) return;
+  PiecesGiven given{context_.self.address, request.generation, request.first, {}};
+  for (const Entry& entry : std::span(entries_).subspan(request.first)) {
+    given.pieces.push_back(entry.piece);
+  }
+  context_.host.send(request.reply_to, Lane::bulk, std::move(given));
+}
+
+void PieceList::on_missing(Hash blob) {
+  for (Entry& entry : entries_) {
+    if (entry.piece.hash != blob || std::exchange(entry.lost, true)) continue;
+    if (lost_count_++ == 0) context_.host.note("piece-lost", "the disk has lost some output");
+  }
+}
+
+bool PieceList::has_lost_a_piece() const { return lost_count_ > 0; }
+
+void PieceList::list_blobs(std::vector<Hash>& blobs) const {
+  for (const Entry& entry : entries_) blobs.push_back(entry.piece.hash);
+}
+
+}  // namespace bw

@@ -1,0 +1,48 @@
+#pragma once
+
+// The pieces of output that this machine's workers have emitted since the last commit. They are in
+// its store, unsynced, for the output's replicas to fetch. If the machine dies, so do the blocks
+// that made them, and those make them again.
+
+#include "protocol/node/keeper.hpp"
+
+namespace bw {
+
+class PieceList {
+ public:
+  PieceList(NodeContext& context, Keeper& keeper) : context_(context), keeper_(keeper) {}
+
+  // Drops the pieces that a commit now covers, and those of blocks that have been restored.
+  void on_generation(const Record& record);
+  void on_new_workers(Life life);
+
+  void on_emitted(std::uint16_t slot, Emitted emitted);
+  void serve(const PiecesWanted& request) const;
+
+  // The store has been found not to have this blob.
+  void on_missing(Hash blob);
+  // Then only a rollback can make the piece again, since its block has moved on.
+  bool has_lost_a_piece() const;
+
+  std::uint64_t size() const { return entries_.size(); }
+  void list_blobs(std::vector<Hash>& blobs) const;
+
+ private:
+  struct Entry {
+    Epoch epoch;
+    BlockId block;
+    OutputPiece piece;
+    bool lost = false;
+  };
+
+  bool is_current(const Entry& entry) const;
+
+  NodeContext& context_;
+  Keeper& keeper_;
+  Record record_;
+  Life life_;
+  std::vector<Entry> entries_;  // in the order of their arrival
+  std::size_t lost_count_ = 0;
+};
+
+}  // namespace bw

@@ -1,0 +1,141 @@
+#pragma once
+
+// What blocks emit for a job's output files forms one log. Each piece is a blob. The pieces of one
+// round are listed by a segment, which is a blob too and names the segment before it. So the hash
+// of the last segment, the head, names the whole log, and every machine that puts the log together
+// arrives at the same one. The empty log has the head Hash().
+//
+// A piece stays on the machine that made it until the next commit. A few machines, the output's
+// replicas, fetch all pieces while the job runs, and a commit or an ending names a head only once
+// two of them have synced that log. The launcher of the first replica turns it into files.
+
+#include "protocol/record.hpp"
+
+namespace bw {
+
+// Where a piece stands in the log. Pieces with the same place keep the order in which they were
+// emitted.
+struct PiecePlace {
+  Round round;
+  std::uint32_t call = 0;      // counts a block's callbacks in that round
+  std::uint32_t position = 0;  // of the block, in the declared order
+
+  friend auto operator<=>(const PiecePlace&, const PiecePlace&) = default;
+};
+
+struct OutputPiece {
+  PiecePlace place;
+  std::uint32_t output = 0;  // into Plan::outputs
+  Hash hash;
+  std::uint64_t bytes = 0;
+
+  friend bool operator==(const OutputPiece&, const OutputPiece&) = default;
+};
+
+struct OutputSegment {
+  Hash previous;
+  std::vector<OutputPiece> pieces;  // at least one, in order
+};
+
+// Stands for the end of the job, where a round is asked for.
+inline constexpr Round every_round{UINT64_MAX};
+
+// ---- Between a worker and its node
+
+struct Emitted {
+  Epoch epoch;  // the worker's
+  BlockId block;
+  OutputPiece piece;
+  Bytes contents;
+};
+// The node has stored this much more of what was emitted, which makes room for more.
+struct EmittedStored {
+  std::uint64_t bytes = 0;
+};
+
+// ---- Between a replica and a machine that has made pieces
+
+// A machine lists the pieces that it has made since the last commit. The list only grows within a
+// generation.
+struct PiecesWanted {
+  Address reply_to;
+  Generation generation;
+  std::uint64_t first = 0;  // into the list
+};
+struct PiecesGiven {
+  Address from;
+  Generation generation;
+  std::uint64_t first = 0;
+  std::vector<OutputPiece> pieces;  // the rest of the list
+};
+
+// ---- Between a node and the coordinator
+
+// The log of every round up to `through` is synced on this machine.
+struct SyncedLog {
+  Round through;
+  Hash head;
+
+  friend bool operator==(const SyncedLog&, const SyncedLog&) = default;
+};
+
+struct OutputReport {
+  std::uint64_t pieces_made = 0;        // the length of its list
+  std::optional<std::uint32_t> rank{};  // if it is a replica
+  std::optional<SyncedLog> synced{};
+};
+
+// Makes a node one of the output's replicas.
+struct OutputAssignment {
+  struct Maker {
+    Address node;
+    std::uint64_t pieces = 0;
+
+    friend bool operator==(const Maker&, const Maker&) = default;
+  };
+
+  std::uint32_t rank = 0;  // the launcher of replica 0 writes the files
+  // Every piece up to this round is in the last commit's log, or among those counted in `makers`.
+  Round through;
+  std::vector<Maker> makers;
+  std::vector<Address> committed_on;  // where the last commit's log can be fetched
+
+  friend bool operator==(const OutputAssignment&, const OutputAssignment&) = default;
+};
+
+// The index of a log, without the contents of its pieces. It can follow the log as that grows, and
+// as its end is taken back by a recovery.
+class OutputLog {
+ public:
+  struct Segment {
+    Hash hash;
+    std::size_t end = 0;  // of its pieces
+  };
+
+  // Makes this the log with that head, and returns nothing. If it needs a segment that it does not
+  // know, it returns that one's hash and stays as it is: supply() it, and call this again.
+  std::optional<Hash> seek(Hash head);
+  void supply(Hash segment, const Bytes& blob);
+
+  // Adds the pieces of a later round than any before, and returns the blob of the new head.
+  Bytes append(std::vector<OutputPiece> pieces);
+
+  // How many segments the last seek that succeeded left in their places.
+  std::size_t kept() const { return kept_; }
+
+  Hash head() const { return segments_.empty() ? Hash() : segments_.back().hash; }
+  const std::vector<Segment>& segments() const { return segments_; }
+  const std::vector<OutputPiece>& pieces() const { return pieces_; }
+
+ private:
+  void add(Hash hash, const OutputSegment& segment);
+
+  std::vector<OutputPiece> pieces_;
+  std::vector<Segment> segments_;
+  std::map<Hash, std::size_t> lengths_;     // of the log that each of `segments_` is the head of
+  std::map<Hash, OutputSegment> supplied_;  // for a seek that has not succeeded yet
+  std::vector<Hash> trail_;                 // of that seek: from its head, backwards
+  std::size_t kept_ = 0;
+};
+
+}  // namespace bw

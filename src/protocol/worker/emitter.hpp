@@ -1,0 +1,48 @@
+#pragma once
+
+// Passes what a worker's callbacks emit on to its node, with each piece's place in the output's
+// log. The worker keeps nothing: a piece that is lost is made again with the block that made it.
+
+#include "protocol/block_order.hpp"
+#include "protocol/host.hpp"
+
+namespace bw {
+
+class Emitter final : public detail::PieceSink {
+ public:
+  Emitter(WorkerHost& host, const BlockOrder& order) : host_(host), order_(order) {}
+
+  void on_epoch(Epoch epoch) { epoch_ = epoch; }
+
+  // Says which callback is about to run: the chore with this index, or else the round's own.
+  static constexpr std::uint32_t after_chores = UINT32_MAX;
+  void begin_call(std::uint32_t call) { call_ = call; }
+
+  void emit(BlockId block, Round round, std::uint32_t output, Bytes piece) override {
+    const PiecePlace place{round, call_, order_.position_of(block)};
+    const OutputPiece description{place, output, hash_of(piece), piece.size()};
+    unstored_bytes_ += piece.size();
+    host_.tell_node(Emitted{epoch_, block, description, std::move(piece)});
+  }
+
+  // While the node's disk is this far behind, no block begins a round.
+  bool is_full() const { return unstored_bytes_ > max_unstored_bytes; }
+
+  // True if blocks that were waiting may go on.
+  bool on_stored(std::uint64_t bytes) {
+    const bool was_full = is_full();
+    unstored_bytes_ -= bytes;
+    return was_full && !is_full();
+  }
+
+ private:
+  static constexpr std::uint64_t max_unstored_bytes = std::uint64_t{16} << 20;
+
+  WorkerHost& host_;
+  const BlockOrder& order_;
+  Epoch epoch_;
+  std::uint32_t call_ = after_chores;
+  std::uint64_t unstored_bytes_ = 0;
+};
+
+}  // namespace bw

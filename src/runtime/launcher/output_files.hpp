@@ -1,0 +1,60 @@
+#pragma once
+
+// Turns the output's log (protocol/output_log.hpp), as this host's stores have it, into the job's
+// output files. It can write drafts on a thread of its own while the job runs, so that little is
+// left to do at the end. Only publish() gives them their names, and only if they hold exactly the
+// log that it is given: so what a recovery has taken back never shows, and no other process ever
+// writes to a file that this one publishes.
+
+#include <condition_variable>
+#include <thread>
+
+#include "protocol/output_log.hpp"
+#include "runtime/system.hpp"
+#include "storage/store_reader.hpp"
+
+namespace bw {
+
+class OutputFiles {
+ public:
+  using Outputs = std::vector<std::shared_ptr<Output>>;
+
+  OutputFiles(Outputs outputs, std::vector<fs::path> stores)
+      : outputs_(std::move(outputs)), stores_(std::move(stores)) {}
+  OutputFiles(const OutputFiles&) = delete;
+  ~OutputFiles();  // removes the drafts
+
+  // Has the drafts follow the log with this head. It starts a thread, so call it only once the
+  // nodes have been forked. If writing fails, it is left for publish() to try again.
+  void follow(Hash head);
+
+  // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.
+  bool publish(Hash head);
+
+  // No resume will need what any process of the job has left beside the files.
+  void on_job_over() { is_over_ = true; }
+
+  // A count that rises while it gets further. Any thread may call it.
+  std::uint64_t progress() const;
+
+ private:
+  void keep_following(const std::stop_token& stop);
+  bool seek(Hash head);
+  bool write_next_piece();
+  void open_writers();
+
+  Outputs outputs_;
+  StoreReader stores_;
+  OutputLog log_;
+  std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
+  std::vector<OutputPiece> written_;                    // to those
+  std::atomic<std::uint64_t> steps_ = 0;
+  bool is_over_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any head_changed_;
+  Hash head_;              // guarded by `mutex_`
+  std::jthread follower_;  // while it runs, it alone uses the members above the mutex
+};
+
+}  // namespace bw

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "storage/pack.hpp"
+
+namespace bw {
+
+// Reads single blobs from stores that other processes have open and are adding to. It remembers
+// where it has seen each blob, and looks through only what has been added since. It blocks.
+class StoreReader {
+ public:
+  explicit StoreReader(std::vector<storage::Path> stores) : stores_(std::move(stores)) {}
+
+  // From the first store that has it whole; nothing if none has at present.
+  std::optional<Bytes> read(Hash hash);
+
+  // Forgets where blobs were, in case a store has been replaced.
+  void forget();
+
+ private:
+  struct Place {
+    const storage::Path* pack;  // a key of `scanned_`
+    storage::Extent extent;
+  };
+  struct Scanned {
+    std::uint64_t file_bytes = 0;
+    std::uint64_t sound_bytes = 0;  // up to the end of the last whole blob
+  };
+
+  std::optional<Bytes> read_known(Hash hash);
+  bool scan();  // true if it found more blobs
+
+  std::vector<storage::Path> stores_;
+  std::map<storage::Path, Scanned> scanned_;
+  std::multimap<Hash, Place> places_;
+};
+
+}  // namespace bw
