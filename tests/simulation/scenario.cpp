@@ -94,6 +94,17 @@ void add_bad_machine(Random& random, Scenario& scenario) {
   scenario.faults.insert(scenario.faults.begin(), fault);
 }
 
+// As a piece is on its way, or just before the end.
+void aim_at_the_output(Random& random, FaultPlan& faults) {
+  for (Fault& fault : faults) {
+    fault.trigger = random.pick<const char*>({"output:grew", "output:grew", "pieces"});
+    fault.skip = *fault.trigger == "pieces" ? 0 : random.pick({0, 1, 2, 4});
+    fault.round.reset();
+    fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
+    fault.wait += 10s;
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
@@ -112,6 +123,8 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   }
   scenario.faults = draw_faults(random, scenario.job_time);
   scenario.job.gathers = may_gather && random.one_in(2);
+  scenario.job.writes_output = seed >= first_seed_with_output;
+  if (scenario.job.writes_output && random.one_in(3)) aim_at_the_output(random, scenario.faults);
   if (scenario.job.gathers) aim_at_the_gathering(random, scenario.faults);
   // Crowding is a condition rather than an event: it comes first, and the other faults meet it.
   if (seed % 10 == 7) {

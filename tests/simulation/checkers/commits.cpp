@@ -44,8 +44,8 @@ class Commits : public Checker {
       reader(tile);
       rolls[block] = tile.rolls;
     }
-    if (truth_.deterministic()) return compare(states, commit.round, truth_.history);
-    compare(states, commit.round, truth_.history_with(rolls));
+    if (truth_.deterministic()) return compare(states, commit, truth_.history);
+    compare(states, commit, truth_.history_with(rolls));
   }
 
   // Those are checked by what comes of them after a recovery.
@@ -56,7 +56,9 @@ class Commits : public Checker {
     return saved.slice(saved.size() - reader.left(), reader.left());
   }
 
-  void compare(const std::map<BlockId, Bytes>& states, Round round, const History& history) const {
+  void compare(const std::map<BlockId, Bytes>& states, const Commit& commit,
+               const History& history) const {
+    const Round round = commit.round;
     const std::vector<Round> rounds = truth_.rounds_of(history);
     const std::size_t next = std::ranges::upper_bound(rounds, round) - rounds.begin();
     if (!expect(next < rounds.size(), "the job has no round {} to commit", round.value)) return;
@@ -64,6 +66,8 @@ class Commits : public Checker {
       expect(digest_of(saved) == history[next].states[block.value],
              "block {} is not saved as it was after round {}", block.value, round.value);
     }
+    expect(truth_.is_log_of(commit.output.manifest, std::span(history).first(next)),
+           "the commit does not have the output up to round {}", round.value);
   }
 
   void on_call(const WorkerProcess& worker, const Call& call) override {

@@ -23,7 +23,7 @@ class Copies : public Checker {
   void on_record(const Record* before, const Record& after) override {
     if (is_new_commit(before, after)) {
       expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one copy");
-      adopt(after.commit->parts, *after.view, after.commit->replicated ? 2 : 1);
+      adopt(truth_.parts_of(*after.commit), *after.view, after.commit->replicated ? 2 : 1);
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
       const Part& result = after.ending->result;
@@ -32,6 +32,8 @@ class Copies : public Checker {
           sent_alone_.contains({world_.ledger.record_sent_at(), result.holders.front()});
       std::vector<Part> parts{result};
       for (const Hash pieces : after.ending->pieces) parts.push_back({pieces, {}, result.holders});
+      if (after.ending->output != Hash())
+        parts.push_back({after.ending->output, {}, result.holders});
       adopt(parts, *after.view, alone ? 1 : 2);
     } else if (!after.commit && !after.ending) {
       needed_.clear();
@@ -101,7 +103,7 @@ class Copies : public Checker {
     if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)
       return;
     world_.event("check:copies-after-calm", nullptr);
-    for (const Part& part : world_.ledger.record()->commit->parts) {
+    for (const Part& part : truth_.parts_of(*world_.ledger.record()->commit)) {
       const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
         const auto kept = [&](Hash blob) {
           return machine.disk.kept(blob, machine.node()->booted);

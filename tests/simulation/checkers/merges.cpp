@@ -1,5 +1,5 @@
 // Promise 1: every merged value that a callback or the user sees is the model's, as is a
-// gathered list.
+// gathered list and the output.
 
 #include "checkers/checker.hpp"
 #include "protocol/outcome.hpp"
@@ -25,8 +25,10 @@ class Merges : public Checker {
         result_of(truth_.job.plan, after, [&](const auto& hashes) { return read(hashes); });
     if (!expect(result.has_value(), "the result was never written")) return;
 
-    const Phase end = truth_.job.rolls ? truth_.history_with(result->get(*truth_.job.rolls)).back()
-                                       : truth_.history.back();
+    const History history =
+        truth_.job.rolls ? truth_.history_with(result->get(*truth_.job.rolls)) : truth_.history;
+    const Phase& end = history.back();
+    expect(truth_.is_log_of(after.ending->output, history), "the output is wrong");
     compare(Moment(result->values, 0), end.merged, "the answer");
     expect(result->pieces == end.pieces, "the gathered list is wrong");
   }

@@ -30,7 +30,7 @@ class Pauses : public Checker {
     // The protocol keeps track of parts, so one block with no copy holds up all of its part.
     std::vector<BlockRange> gone;
     std::vector<BlockRange> not_whole;
-    for (const Part& part : record.commit->parts) {
+    for (const Part& part : truth_.parts_of(*record.commit)) {
       for (const ManifestEntry& entry : truth_.manifest(part)) {
         if (!seems_to_have_copy(entry.state)) gone.push_back({entry.block, entry.block + 1});
       }

@@ -24,6 +24,8 @@ std::vector<Round> Truth::rounds_of(const History& history) const {
 }
 
 void Truth::on_record(const Record* before, const Record& after) {
+  if (after.commit) log_heads_.insert(after.commit->output.manifest);
+  if (after.ending) log_heads_.insert(after.ending->output);
   if (!before || before->schedules != after.schedules) rounds_ = rounds_of(history);
   if (before && before->view->epoch != after.view->epoch) world.event("record:epoch", nullptr);
 }
@@ -46,7 +48,47 @@ const Bytes* Truth::blob(Hash hash) const {
   return found != world.blobs_written.end() ? &found->second : nullptr;
 }
 
+std::optional<OutputLog> Truth::read_log(Hash head) const {
+  OutputLog log;
+  while (const std::optional<Hash> segment = log.seek(head)) {
+    if (blob(*segment) == nullptr) return std::nullopt;
+    log.supply(*segment, *blob(*segment));
+  }
+  return log;
+}
+
+bool Truth::is_log_of(Hash head, std::span<const Phase> phases) const {
+  const std::optional<OutputLog> log = read_log(head);
+  if (!log) return false;
+  std::vector<EmittedPiece> logged;
+  for (const OutputPiece& piece : log->pieces()) {
+    if (blob(piece.hash) == nullptr) return false;
+    logged.emplace_back(piece.output, *blob(piece.hash));
+  }
+  std::vector<EmittedPiece> emitted;
+  for (const Phase& phase : phases) std::ranges::copy(phase.emitted, std::back_inserter(emitted));
+  return logged == emitted;
+}
+
+std::vector<Part> Truth::parts_of(const Commit& commit) const {
+  std::vector<Part> parts = commit.parts;
+  const BlockId bookmark(job.plan.decomposition.block_count());
+  const Part& log = commit.output;
+  if (log.manifest != Hash())
+    parts.push_back({log.manifest, {{bookmark, bookmark + 1}}, log.holders});
+  return parts;
+}
+
 Manifest Truth::manifest(const Part& part) const {
+  if (log_heads_.contains(part.manifest)) {
+    const OutputLog log = read_log(part.manifest).value_or(OutputLog());
+    const BlockId bookmark(job.plan.decomposition.block_count());
+    Manifest entries;
+    for (const OutputLog::Segment& segment : log.segments())
+      entries.push_back({bookmark, segment.hash});
+    for (const OutputPiece& piece : log.pieces()) entries.push_back({bookmark, piece.hash});
+    return entries;
+  }
   const Bytes* bytes = blob(part.manifest);
   return bytes != nullptr ? from_bytes<Manifest>(*bytes) : Manifest{};
 }

@@ -32,10 +32,19 @@ class Truth : public Observer {
   // The manifest itself, and all that it names.
   std::vector<Hash> blobs_of(const Part& part) const;
 
+  // With the output's log as one more, if it is not empty. Like the bookmark, no block can do
+  // without it, so it has that one's id.
+  std::vector<Part> parts_of(const Commit& commit) const;
+  // Whether the log with this head holds exactly what these phases emit, in order.
+  bool is_log_of(Hash head, std::span<const Phase> phases) const;
+
  private:
   void on_record(const Record* before, const Record& after) override;
 
+  std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
+
   std::vector<Round> rounds_;  // of `history`
+  std::set<Hash> log_heads_;   // that the ledger has named
 };
 
 }  // namespace bw::sim

@@ -24,6 +24,30 @@ void absorb(Tile& tile, Inbox<Words>& inbox) {
   for (const auto& [from, words] : inbox) tile.loud = mix(tile.loud + from.value, digest(words));
 }
 
+// A table whose pieces are its rows as they are. Nobody turns them into a file.
+class RawTable {
+ public:
+  explicit RawTable(std::string path) : output_(std::make_shared<Unwritten>(std::move(path))) {}
+
+  std::shared_ptr<Output> output() const { return output_; }
+  static void encode(const Words& rows, const EmitPiece& emit) {
+    for (const std::uint64_t row : rows) emit(to_bytes(row));
+  }
+
+ private:
+  struct Unwritten final : Output {
+    explicit Unwritten(std::string name) : name(std::move(name)) {}
+    const std::string& path() const override { return name; }
+    void prepare(const OutputContext& /*context*/) override {}
+    std::unique_ptr<OutputWriter> open() override { return nullptr; }
+    void clean_up(bool /*is_over*/) noexcept override {}
+
+    std::string name;
+  };
+
+  std::shared_ptr<Output> output_;
+};
+
 class Author {
  public:
   Author(const JobShape& shape, Mischief& mischief)
@@ -51,6 +75,7 @@ class Author {
     if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(10)) affine_merge();
     if (shape_.flaw == Flaw::rolls_dice) merge_rolls();
     if (random_.one_in(5)) work();
+    if (shape_.writes_output && (job_.plan().outputs.empty() || random_.one_in(3))) write_table();
     return finish();
   }
 
@@ -90,6 +115,17 @@ class Author {
     if (has_windows()) urn.insert(urn.end(), along.weight, &along);
     (this->*random_.pick(urn)->declare)();
     if (shape_.flaw == Flaw::rolls_dice && random_.one_in(2)) roll_dice();
+    if (shape_.writes_output && random_.one_in(2)) write_table();
+  }
+
+  // Most blocks give no rows. Some rows are the same in many blocks and rounds, and so share a
+  // blob.
+  void write_table() {
+    job_.write_table(tables_.at(random_.below(2)), [rarity = random_.between(1, 6)](Tile& tile) {
+      const std::uint64_t word = mix(tile.loud, ++tile.silent);
+      if (word % rarity > 0) return Words();
+      return word % 7 == 0 ? Words{word, 7, word + 1} : Words{word};
+    });
   }
 
   // ---- Steps
@@ -354,6 +390,7 @@ class Author {
   Mischief& mischief_;
   Random random_;
   Job<Tile> job_;
+  std::array<RawTable, 2> tables_{RawTable("one"), RawTable("other")};
   int depth_ = 0;
   std::vector<Reader> readable_;  // merges that have surely run by this point of the plan
   std::map<std::uint32_t, Reader> merges_;

@@ -45,6 +45,7 @@ struct JobShape {
   bool stays_hot = false;  // some blocks do, through a long loop, so that they are moved
   bool lingers = false;    // once, so that the job is still running when all has settled
   bool gathers = false;  // a list, to which some blocks give nothing, and others their ballast too
+  bool writes_output = false;  // to two tables, here and there in the plan
 };
 
 struct DeclaredJob {

@@ -21,7 +21,7 @@ class RecordedMischief : public Mischief {
   const Rolls& rolls_;
 };
 
-class Model {
+class Model final : private detail::PieceSink {
  public:
   explicit Model(const DeclaredJob& job) : job_(job), plan_(job.plan) {}
 
@@ -196,8 +196,18 @@ class Model {
     if (kind != Kind::work) iteration_is_idle_ = false;
     for (std::size_t id = 0; id < states_.size(); ++id) {
       history_.back().states.push_back(digest_state(plan_, states_[id].get()));
-      callback(states_[id].get(), block(BlockId(id)));
+      Block told = block(BlockId(id));
+      told.set_sink(this);
+      callback(states_[id].get(), told);
     }
+    for (std::size_t place = 0; !emitted_.empty(); ++place) {
+      std::ranges::move(emitted_[at(place)], std::back_inserter(history_.back().emitted));
+      emitted_.erase(at(place));
+    }
+  }
+
+  void emit(BlockId block, Round /*round*/, std::uint32_t output, Bytes piece) override {
+    emitted_[block].emplace_back(output, std::move(piece));
   }
 
   BlockId at(std::size_t place) const {
@@ -216,6 +226,7 @@ class Model {
   std::uint32_t idle_rounds_ = 0;
   MergedValues values_;
   MergedDigests merged_;
+  std::map<BlockId, std::vector<EmittedPiece>> emitted_;  // in the present phase
   History history_;
 };
 

@@ -11,6 +11,8 @@ namespace bw::sim {
 // The digest of each merge that has run, by its index.
 using MergedDigests = std::map<std::uint32_t, std::uint64_t>;
 
+using EmittedPiece = std::pair<std::uint32_t, Bytes>;  // with the index of its output
+
 // One callback, for every block. Digests are by block id.
 struct Phase {
   Call::Kind kind;
@@ -20,7 +22,8 @@ struct Phase {
   std::vector<std::uint64_t> states;  // as it begins
   std::vector<std::uint64_t> letters;  // for a receive
   MergedDigests merged;
-  std::vector<Bytes> pieces{};  // at the end: of the gathered list, in the declared order
+  std::vector<Bytes> pieces{};          // at the end: of the gathered list, in the declared order
+  std::vector<EmittedPiece> emitted{};  // for the outputs, in the declared order
 };
 
 // The last phase stands for the end, with a step beyond the plan's.

@@ -30,6 +30,8 @@ foreach(entry ${bugs})
     set(first ${first_seed_with_windows})
   elseif(bug MATCHES "machine")
     set(first ${first_seed_with_a_bad_machine})
+  elseif(bug MATCHES "output")
+    set(first ${first_seed_with_output})
   endif()
   add_test(NAME Planted.${bug}
            COMMAND simulate_planted --first ${first} --seeds 100000 --processes 2 --until-caught-by ${checker})

@@ -67,6 +67,18 @@ std::string show(const Saved& saved) {
                     flag(saved.kind == Saved::Kind::piece, "piece"));
 }
 
+std::string show(const Emitted& emitted) {
+  return format("emitted e{} r{} block {} {}", emitted.epoch.value, emitted.piece.place.round.value,
+                emitted.block.value, describe(emitted.piece.hash));
+}
+
+std::string show(const OutputReport& output) {
+  return (output.pieces_made > 0 ? format(" made={}", output.pieces_made) : "") +
+         (output.synced ? format(" synced=r{}:{}", output.synced->through.value,
+                                 describe(output.synced->head))
+                        : "");
+}
+
 std::string show(const Orders& orders) {
   return format("orders g{} {}", orders.generation.value, show(orders.cut)) +
          (orders.view ? format(" e{}", orders.view->epoch.value) : "");
@@ -77,7 +89,7 @@ std::string show(const Report& report) {
   return format("report v{} {} {}", report.version, describe(report.life), show(report.progress)) +
          (report.parts ? " saved" + list("", *report.parts, parts) : "") +
          flag(report.result.has_value(), "result") + flag(report.pieces.has_value(), "pieces") +
-         list("holds", report.holds) + list("needs", report.needs) +
+         show(report.output) + list("holds", report.holds) + list("needs", report.needs) +
          list("unreachable", report.unreachable) + flag(report.deaf, "deaf") +
          flag(report.checking, "checking") + flag(report.store_failing, "store-failing");
 }
@@ -89,6 +101,9 @@ std::string show(const Update& update) {
 std::string show(const Directive& directive) {
   return format("directive v{} {}", directive.version, show(directive.cut)) +
          flag(directive.powerless, "powerless") +
+         (directive.output ? format(" replica {} through r{}", directive.output->rank,
+                                    directive.output->through.value)
+                           : "") +
          list("errands", directive.errands, [](const Errand& errand) {
            return describe(errand.manifest) + list("", errand.sources, std::mem_fn(&Address::host));
          });
@@ -132,6 +147,7 @@ std::string describe(const Record& record) {
   if (record.commit) {
     text += list(format("commit r{}", record.commit->round.value), record.commit->parts,
                  [](const Part& part) { return show(part); });
+    if (record.commit->output.manifest != Hash()) text += " output " + show(record.commit->output);
   }
   if (record.ending)
     text += format(" ENDING {} {}", record.ending->reason, show(record.ending->result));

@@ -102,6 +102,8 @@ void NodeProcess::lose(WorkerProcess& worker, Time when, std::optional<Crash> cr
   });
 }
 
+void NodeProcess::output_grew(Hash head) { world_.event("output:grew", &machine, describe(head)); }
+
 void NodeProcess::ended(const Record& record) {
   BW_REQUIRE(!ended_);
   ended_ = true;

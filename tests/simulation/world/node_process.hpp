@@ -40,6 +40,7 @@ class NodeProcess final : public Process, private NodeHost {
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
     return crew_.at(slot)->callback_mark();
   }
+  void output_grew(Hash head) override;
   void ended(const Record& record) override;
   void refuse(Failure why) override;
 
