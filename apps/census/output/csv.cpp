@@ -4,17 +4,19 @@
 #include <blockwork/errors.hpp>
 #include <cstdio>
 
-#include "census/output/decimal.hpp"
 #include "census/output/in_order.hpp"
 #include "census/output/writers.hpp"
+#include "io/output/decimal.hpp"
 
 namespace census {
 namespace {
 
+using namespace bw::io;
+
 constexpr std::string_view header =
     "id,track,snapshot,rotation,polarity,cells,x,y,depth,top,bottom,area,radius,min_w,"
     "mean_vorticity";
-constexpr std::size_t most_row_chars = 16 * most_decimal_chars;
+constexpr std::size_t most_row_chars = 16 * max_decimal_chars;
 
 // Text that many rows share, padded so that it is copied without a branch.
 class Word {
@@ -28,7 +30,7 @@ class Word {
   }
 
  private:
-  std::array<char, most_decimal_chars> text_{};
+  std::array<char, max_decimal_chars> text_{};
   std::size_t size_;
 };
 

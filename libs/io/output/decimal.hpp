@@ -5,10 +5,10 @@
 #include <array>
 #include <cstdint>
 
-namespace census {
+namespace bw::io {
 
 // Printing may write this far past `out`, though the text is shorter. It returns the text's end.
-inline constexpr std::size_t most_decimal_chars = 32;
+inline constexpr std::size_t max_decimal_chars = 32;
 
 char* print_whole(std::uint64_t number, char* out);
 
@@ -19,6 +19,7 @@ class Decimals {
   static constexpr std::size_t count = 64;
 
   void set(std::size_t index, double number) { numbers_[index] = number; }
+  double get(std::size_t index) const { return numbers_[index]; }
   void round();
   char* print(std::size_t index, char* out) const;
 
@@ -31,4 +32,4 @@ class Decimals {
 // For a lone number.
 char* print_decimal(double number, char* out);
 
-}  // namespace census
+}  // namespace bw::io

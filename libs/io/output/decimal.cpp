@@ -1,4 +1,4 @@
-#include "census/output/decimal.hpp"
+#include "io/output/decimal.hpp"
 
 #include <algorithm>
 #include <array>
@@ -8,9 +8,9 @@
 #include <cstdint>
 #include <cstring>
 
-#include "census/kernel.hpp"
+#include "io/kernel.hpp"
 
-namespace census {
+namespace bw::io {
 namespace {
 
 constexpr int digits = 9;
@@ -50,9 +50,9 @@ void store(std::uint64_t eight, char* out) {
   std::memcpy(out, &eight, sizeof eight);
 }
 
-CENSUS_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __restrict exponents,
-                             std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
-                             std::uint32_t* __restrict last) {
+BW_IO_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __restrict exponents,
+                            std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
+                            std::uint32_t* __restrict last) {
   for (std::size_t i = 0; i < Decimals::count; ++i) {
     // The exponent is clamped without a branch. print() leaves numbers beyond it to std::to_chars.
     const auto bits = std::bit_cast<std::int64_t>(std::abs(numbers[i]));
@@ -95,7 +95,7 @@ char* Decimals::print(std::size_t index, char* out) const {
   const double number = numbers_[index];
   if (!(std::abs(number) > 1e-50 && std::abs(number) < 1e50)) {
     if (number == 0) return print_whole(0, out);
-    return std::to_chars(out, out + most_decimal_chars, number, std::chars_format::general, digits)
+    return std::to_chars(out, out + max_decimal_chars, number, std::chars_format::general, digits)
         .ptr;
   }
   *out = '-';
@@ -135,4 +135,4 @@ char* print_decimal(double number, char* out) {
   return decimals.print(0, out);
 }
 
-}  // namespace census
+}  // namespace bw::io

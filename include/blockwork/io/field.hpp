@@ -1,0 +1,84 @@
+#pragma once
+
+// Variables on a job's grid that its blocks write in parallel, compressed, as NetCDF or Zarr. The
+// result opens in xarray with no special argument. Link with Blockwork::io.
+//
+//   bw::FieldOutput heat("heat.zarr", job.decomposition(), {"y", "x"});
+//   heat.variable<float>("heat", {{"units", bw::text_attribute("K")}});
+//   heat.coordinate("x", {"x"}, longitudes);
+//   job.write_field(heat, [](Tile& tile) -> const bw::Array<float>& { return tile.heat; });
+
+#include <blockwork/array.hpp>
+#include <blockwork/io/attributes.hpp>
+#include <blockwork/links.hpp>
+#include <blockwork/messages.hpp>
+#include <blockwork/output.hpp>
+#include <tuple>
+
+namespace bw {
+namespace io {
+class FieldFile;
+}
+
+// A block's values of one variable, in C order. `box` contains the block's bounds.
+struct FieldCells {
+  Box box;
+  ElementType type;
+  const void* values = nullptr;
+};
+
+// For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a
+// mistake in a declaration throws BadInput.
+class FieldOutput {
+ public:
+  // The format follows from the end of `path`: .nc or .zarr. `dimensions` names each axis of the
+  // grid. An empty name leaves out an axis of length 1.
+  FieldOutput(const std::string& path, const Decomposition& decomposition,
+              std::vector<std::string> dimensions, Attributes attributes = {});
+
+  // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
+  template <class T>
+  void variable(const std::string& name, Attributes attributes = {}) {
+    variable(name, element_type(data_type_of<T>()), std::move(attributes));
+  }
+  // Without a type, it takes that of the cells that the blocks give, on which they must agree.
+  void variable(const std::string& name, std::optional<ElementType> type, Attributes attributes);
+
+  // Adds a coordinate along some of the dimensions, or none, with its values in C order. Unless it
+  // is named after its dimension, it is listed in the `coordinates` attribute of each variable that
+  // was not given one.
+  template <class T>
+  void coordinate(const std::string& name, std::vector<std::string> dimensions,
+                  const std::vector<T>& values, Attributes attributes = {}) {
+    const std::string_view bytes(reinterpret_cast<const char*>(values.data()),
+                                 values.size() * sizeof(T));
+    coordinate(name, std::move(dimensions), element_type(data_type_of<T>()), Bytes::copy_of(bytes),
+               std::move(attributes));
+  }
+  void coordinate(const std::string& name, std::vector<std::string> dimensions, ElementType type,
+                  Bytes values, Attributes attributes);
+
+  // The rest is for Job::write_field. Chunks are all of one shape and blocks need not be, so a
+  // chunk that several blocks share is put together by one of them, after an exchange.
+  std::shared_ptr<Output> output() const;
+  std::optional<Links> links() const;  // nothing if no chunk is shared
+  // `outbox` is null if there are no links. `cells` has an entry for each variable.
+  void send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
+            const EmitPiece& emit) const;
+  void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const;
+
+  template <class T>
+  static std::vector<FieldCells> cells_of(const Array<T>& array) {
+    return {{array.box(), element_type(data_type_of<T>()), array.values().data()}};
+  }
+  template <class... Arrays>
+  static std::vector<FieldCells> cells_of(const std::tuple<Arrays...>& arrays) {
+    return std::apply([](auto&... array) { return std::vector{cells_of(array).front()...}; },
+                      arrays);
+  }
+
+ private:
+  std::shared_ptr<io::FieldFile> file_;
+};
+
+}  // namespace bw

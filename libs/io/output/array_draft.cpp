@@ -1,0 +1,63 @@
+#include "io/output/array_draft.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+
+#include "io/output/compression.hpp"
+#include "io/output/netcdf_draft.hpp"
+#include "io/output/zarr_draft.hpp"
+
+namespace bw {
+
+ElementType element_type(DataType type) {
+  using Kind = ElementType::Kind;
+  if (!is_number(type)) throw BadInput("an output holds only numbers");
+  if (type <= DataType::float64) return {Kind::real, type == DataType::float32 ? 4U : 8U};
+  const int index = static_cast<int>(type) - static_cast<int>(DataType::int8);
+  return {index % 2 == 0 ? Kind::integer : Kind::unsigned_integer, 1U << index / 2};
+}
+
+namespace io {
+
+std::unique_ptr<ArrayDraft> open_draft(const Destination& destination,
+                                       DatasetDescription description) {
+  const auto open = destination.format() == Format::zarr ? open_zarr_draft : open_netcdf_draft;
+  return open(destination, std::move(description));
+}
+
+// A table's chunks are encoded by its one writer, which deflate would slow down tenfold.
+Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> values,
+                   ElementType type) {
+  if (format == Format::zarr) return blosc_encode(values, type.bytes);
+  if (!is_table) return shuffle_and_deflate(values, type.bytes);
+  return Bytes::copy_of({reinterpret_cast<const char*>(values.data()), values.size()});
+}
+
+void check_name(const Destination& destination, const std::string& name) {
+  const auto is_control = [](unsigned char letter) { return letter < ' '; };
+  const bool starts_well =
+      !name.empty() && (std::isalnum(static_cast<unsigned char>(name[0])) != 0 || name[0] == '_' ||
+                        static_cast<unsigned char>(name[0]) >= 0x80);
+  if (starts_well && name.find('/') == std::string::npos && name.size() <= 200 &&
+      std::ranges::none_of(name, is_control) && name.back() != ' ' && name != "zarr.json") {
+    return;
+  }
+  throw BadInput(
+      fmt::format("'{}' cannot name a variable or a dimension of {}: begin with a "
+                  "letter, and use no slash",
+                  name, destination.path()));
+}
+
+void check_type(const Destination& destination, const std::string& name, ElementType type) {
+  using Kind = ElementType::Kind;
+  const bool is_netcdf = destination.format() == Format::netcdf;
+  const bool is_exotic = type.kind == Kind::complex || (type.kind == Kind::real && type.bytes == 2);
+  const std::uint32_t max_bytes = type.kind == Kind::complex ? 16 : 8;
+  if (type.kind == Kind::text || (type.bytes <= max_bytes && !(is_netcdf && is_exotic))) return;
+  throw BadInput(fmt::format("{} cannot hold the type of {}; convert it{}", destination.path(),
+                             name, is_exotic ? ", or write Zarr" : ""));
+}
+
+}  // namespace io
+}  // namespace bw

@@ -1,0 +1,56 @@
+#pragma once
+
+// A NetCDF file or a Zarr store that is being written, chunk by chunk, under a temporary name.
+
+#include <blockwork/io/attributes.hpp>
+
+#include "io/output/files.hpp"
+
+namespace bw::io {
+
+using Shape = std::vector<std::int64_t>;
+
+struct ArrayDescription {
+  std::string name;
+  std::vector<std::string> dimensions;
+  Shape shape;
+  ElementType type;
+  Attributes attributes;
+  Shape chunk{};   // for an array that is written in chunks
+  Bytes values{};  // else all of them, as for a coordinate
+};
+
+struct DatasetDescription {
+  Attributes attributes;
+  std::vector<ArrayDescription> arrays;
+  // The arrays have one dimension, whose length is known only at the end.
+  bool is_table = false;
+};
+
+// Its calls throw JobFailed. If it is destroyed before it is published, it removes what it made.
+class ArrayDraft {
+ public:
+  virtual ~ArrayDraft() = default;
+
+  // `position` counts chunks along each axis. Threads may call it at once.
+  virtual void write_chunk(std::size_t array, const Shape& position, const Bytes& encoded) = 0;
+  // The same for a chunk that a worker has left in the staging directory (staging.hpp).
+  virtual void adopt_chunk(std::size_t array, const Shape& position, const fs::path& staged) = 0;
+
+  // `rows` is the length of a table, and means nothing otherwise.
+  virtual void publish(std::int64_t rows) = 0;
+};
+
+// The destination must outlive the draft.
+std::unique_ptr<ArrayDraft> open_draft(const Destination& destination,
+                                       DatasetDescription description);
+
+// A whole chunk as write_chunk takes it.
+Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> values,
+                   ElementType type);
+
+// These throw BadInput if the format cannot hold such a thing.
+void check_name(const Destination& destination, const std::string& name);
+void check_type(const Destination& destination, const std::string& name, ElementType type);
+
+}  // namespace bw::io

@@ -1,0 +1,41 @@
+#pragma once
+
+// Divides a job's grid into the chunks of an output field, which are all of one shape. Where the
+// blocks allow it, each chunk lies in one block. Otherwise it is put together by its owner: the
+// block that has its middle cell. No chunk reaches into two windows.
+
+#include <blockwork/links.hpp>
+#include <functional>
+#include <optional>
+
+namespace bw::io {
+
+class ChunkGrid {
+ public:
+  ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells);
+
+  const Coords& chunk_shape() const { return chunk_; }
+  std::int64_t chunk_count() const { return counts_.product(); }
+
+  // Chunks are numbered in C order.
+  Coords position(std::int64_t chunk) const;
+  Box extent(std::int64_t chunk) const;  // may reach past the end of the grid
+  Box bounds(std::int64_t chunk) const;  // the cells of it that the grid has
+  BlockId owner(std::int64_t chunk) const;
+  void for_each_chunk_in(const Box& box, const std::function<void(std::int64_t)>& visit) const;
+
+  // From each block to the owners of its cells, itself included. Nothing if no chunk is shared.
+  std::optional<Links> links() const;
+
+ private:
+  Decomposition decomposition_;
+  Coords chunk_;
+  Coords counts_;
+  bool has_shared_chunks_ = false;
+};
+
+// Copies the cells of `part` between two arrays in C order, which cover these boxes.
+void copy_cells(const Box& part, const Box& from_box, const std::byte* from, const Box& to_box,
+                std::byte* to, std::size_t cell_bytes);
+
+}  // namespace bw::io

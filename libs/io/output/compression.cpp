@@ -1,0 +1,96 @@
+#include "io/output/compression.hpp"
+
+#include <blosc.h>
+#include <libdeflate.h>
+#include <zstd.h>
+
+#include <blockwork/errors.hpp>
+#include <memory>
+#include <vector>
+
+#include "io/kernel.hpp"
+
+namespace bw::io {
+namespace {
+
+// Room for a result whose size is not known yet. It is used again and again, since fresh pages cost
+// as much as compressing.
+char* scratch(std::size_t bytes) {
+  thread_local std::vector<char> room;
+  if (room.size() < bytes) room.resize(bytes);
+  return room.data();
+}
+
+template <class T, class Freed>
+std::unique_ptr<T, Freed (*)(T*)> owned(T* made, Freed (*free)(T*)) {
+  if (made == nullptr) throw std::bad_alloc();
+  return {made, free};
+}
+
+template <std::size_t ValueBytes>
+[[gnu::always_inline]] inline void shuffle(const std::byte* __restrict values, std::size_t count,
+                                           std::byte* __restrict out) {
+  for (std::size_t i = 0; i < count; ++i) {
+    for (std::size_t byte = 0; byte < ValueBytes; ++byte) {
+      out[byte * count + i] = values[i * ValueBytes + byte];
+    }
+  }
+}
+
+BW_IO_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_t value_bytes,
+                          std::byte* out) {
+  if (value_bytes == 8) return shuffle<8>(values, count, out);
+  if (value_bytes == 4) return shuffle<4>(values, count, out);
+  if (value_bytes == 2) return shuffle<2>(values, count, out);
+  for (std::size_t i = 0; i < count * value_bytes; ++i) {
+    out[i % value_bytes * count + i / value_bytes] = values[i];
+  }
+}
+
+}  // namespace
+
+Bytes compress_text(std::string_view text) {
+  thread_local const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  const std::size_t room = ZSTD_compressBound(text.size());
+  char* const out = scratch(room);
+  const std::size_t size = ZSTD_compress2(context.get(), out, room, text.data(), text.size());
+  if (ZSTD_isError(size) != 0) throw JobFailed(ZSTD_getErrorName(size));
+  return Bytes::copy_of({out, size});
+}
+
+void decompress_text(const Bytes& compressed, std::span<char> out) {
+  thread_local const auto context = owned(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const std::size_t size = ZSTD_decompressDCtx(context.get(), out.data(), out.size(),
+                                               compressed.data(), compressed.size());
+  if (size != out.size()) throw Malformed("a piece of the output cannot be decompressed");
+}
+
+Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes) {
+  const std::size_t room = values.size() + BLOSC_MAX_OVERHEAD;
+  char* const out = scratch(room);
+  const int size = blosc_compress_ctx(blosc_level, BLOSC_SHUFFLE, value_bytes, values.size(),
+                                      values.data(), out, room, "zstd", 0, 1);
+  if (size <= 0) throw JobFailed("Blosc cannot compress a chunk of the output");
+  return Bytes::copy_of({out, static_cast<std::size_t>(size)});
+}
+
+void blosc_decode(const Bytes& encoded, std::span<std::byte> out) {
+  if (blosc_decompress_ctx(encoded.data(), out.data(), out.size(), 1) != std::ssize(out)) {
+    throw Malformed("a piece of the output cannot be decompressed");
+  }
+}
+
+Bytes shuffle_and_deflate(std::span<const std::byte> values, std::size_t value_bytes) {
+  thread_local const auto compressor =
+      owned(libdeflate_alloc_compressor(deflate_level), libdeflate_free_compressor);
+  const std::size_t room = libdeflate_zlib_compress_bound(compressor.get(), values.size());
+  char* const shuffled = scratch(values.size() + room);
+  char* const out = shuffled + values.size();
+  shuffle(values.data(), values.size() / value_bytes, value_bytes,
+          reinterpret_cast<std::byte*>(shuffled));
+  return Bytes::copy_of(
+      {out, libdeflate_zlib_compress(compressor.get(), shuffled, values.size(), out, room)});
+}
+
+}  // namespace bw::io

@@ -1,0 +1,22 @@
+#pragma once
+
+// The codecs of the output. Any thread may call them.
+
+#include <blockwork/bytes.hpp>
+
+namespace bw::io {
+
+// For the text of a CSV on its way to the writer. `out` has the size of the text.
+Bytes compress_text(std::string_view text);
+void decompress_text(const Bytes& compressed, std::span<char> out);
+
+// Blosc, with a byte shuffle and Zstandard: a chunk of a Zarr store.
+inline constexpr int blosc_level = 1;
+Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes);
+void blosc_decode(const Bytes& encoded, std::span<std::byte> out);
+
+// HDF5's shuffle and deflate filters: a chunk of a NetCDF file. Every reader has these.
+inline constexpr int deflate_level = 1;
+Bytes shuffle_and_deflate(std::span<const std::byte> values, std::size_t value_bytes);
+
+}  // namespace bw::io

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <blockwork/io/table.hpp>
+
+namespace bw::io {
+
+// Turns columns of numbers into the lines of a CSV.
+class CsvPrinter {
+ public:
+  void add_column(const Column& column);
+
+  std::string header() const { return header_ + '\n'; }
+  // Printing may write this far for each row.
+  std::size_t max_row_chars() const { return max_row_chars_; }
+
+  // Returns the end of the text. Throws std::out_of_range for a value that should have a label.
+  char* print(std::span<const void* const> columns, std::size_t count, char* out) const;
+
+ private:
+  enum class Style : std::uint8_t { integer, natural, label, nine_digits, shortest };
+  struct Field {
+    std::string name;
+    DataType type;
+    Style style;
+    std::vector<std::int64_t> values;  // rising
+    std::vector<std::string> labels;   // of those, quoted where they need it
+  };
+  struct Batch;
+
+  static char* print_label(const Field& field, std::int64_t value, char* out);
+
+  std::vector<Field> fields_;
+  std::string header_;
+  std::size_t max_row_chars_ = 0;
+};
+
+}  // namespace bw::io

@@ -1,0 +1,101 @@
+// The workers print the lines, and compress them for the way. The writer's threads put each piece
+// at its offset in the draft.
+
+#include <fcntl.h>
+
+#include "io/output/compression.hpp"
+#include "io/output/csv_printer.hpp"
+#include "io/output/table_base.hpp"
+#include "io/output/task_pool.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr std::size_t max_text_bytes = 8 << 20;  // that a piece could come to
+
+struct TextPiece {
+  std::int64_t rows = 0;
+  std::uint64_t text_bytes = 0;
+  Bytes compressed;
+};
+
+std::span<char> text_buffer(std::size_t bytes) {
+  thread_local std::vector<char> room;
+  if (room.size() < bytes) room.resize(bytes);
+  return {room.data(), bytes};
+}
+
+class CsvWriter final : public OutputWriter {
+ public:
+  CsvWriter(TableBase& table, const std::string& header)
+      : table_(table),
+        draft_(table.path(), table.destination().draft_tag()),
+        file_(table.destination(), draft_.name(), O_WRONLY),
+        size_(header.size()) {
+    file_.write(0, header);
+  }
+
+  void write(const Bytes& bytes) override {
+    const auto piece = from_bytes<TextPiece>(bytes);
+    pool_.add([this, piece, offset = size_] {
+      const std::span<char> text = text_buffer(piece.text_bytes);
+      decompress_text(piece.compressed, text);
+      file_.write(offset, {text.data(), text.size()});
+      file_.keep_disk_near(offset);
+    });
+    size_ += piece.text_bytes;
+    rows_ += piece.rows;
+  }
+
+  void publish() override {
+    pool_.wait_for_all();
+    file_.sync();
+    draft_.publish();
+    table_.on_published(rows_);
+  }
+
+ private:
+  TableBase& table_;
+  const DraftFile draft_;
+  const OpenFile file_;
+  std::uint64_t size_;
+  std::int64_t rows_ = 0;
+  TaskPool pool_;
+};
+
+class CsvTable final : public TableBase {
+ public:
+  using TableBase::TableBase;
+
+  void add_column(Column column) override {
+    TableBase::add_column(std::move(column));
+    printer_.add_column(columns().back());
+  }
+
+  void encode(std::span<const void* const> values, std::size_t count,
+              const EmitPiece& emit) const override {
+    const std::size_t max_rows =
+        std::max<std::size_t>(1, max_text_bytes / printer_.max_row_chars());
+    for (std::size_t first = 0; first < count; first += max_rows) {
+      const std::size_t rows = std::min(max_rows, count - first);
+      char* const begin = text_buffer(rows * printer_.max_row_chars()).data();
+      const std::string_view text(begin, printer_.print(from_row(values, first), rows, begin));
+      emit(to_bytes(TextPiece{static_cast<std::int64_t>(rows), text.size(), compress_text(text)}));
+    }
+  }
+
+  std::unique_ptr<OutputWriter> open() override {
+    return std::make_unique<CsvWriter>(*this, printer_.header());
+  }
+
+ private:
+  CsvPrinter printer_;
+};
+
+}  // namespace
+
+std::shared_ptr<TableFile> make_csv_table(Destination destination) {
+  return std::make_shared<CsvTable>(std::move(destination));
+}
+
+}  // namespace bw::io

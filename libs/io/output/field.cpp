@@ -1,0 +1,180 @@
+// The workers' side of a field: they cut their cells into chunks, and compress those.
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "io/output/field_file.hpp"
+
+namespace bw {
+namespace io {
+namespace {
+
+// A block's cells of a chunk that it shares with others, on their way to its owner.
+struct Fragment {
+  std::uint32_t variable = 0;
+  ElementType type;
+  std::int64_t chunk = 0;
+  Box box;
+  Bytes values;
+};
+
+// Gathers the chunks of one callback into pieces.
+class ChunkEmitter {
+ public:
+  ChunkEmitter(FieldFile& file, const EmitPiece& emit) : file_(file), emit_(emit) {}
+
+  // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has.
+  void add(std::uint32_t variable, ElementType type, std::int64_t chunk,
+           const std::function<void(const Box&, std::byte*)>& fill) {
+    const Box extent = file_.chunks().extent(chunk);
+    thread_local std::vector<std::byte> values;
+    if (extent != file_.chunks().bounds(chunk)) values.clear();  // zeros past the end
+    values.resize(extent.cells() * type.bytes);
+    fill(extent, values.data());
+    add(variable, type, chunk, values);
+  }
+
+  void add(std::uint32_t variable, ElementType type, std::int64_t chunk,
+           std::span<const std::byte> values) {
+    Bytes encoded = encode_chunk(file_.destination().format(), false, values, type);
+    bytes_ += encoded.size();
+    piece_.push_back({variable, type, chunk, std::move(encoded), ""});
+    if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
+  }
+
+  void flush() {
+    if (piece_.empty()) return;
+    std::vector<Bytes> encoded;
+    for (const FieldChunk& chunk : piece_) encoded.push_back(chunk.encoded);
+    if (auto names = file_.staging().stage(encoded)) {
+      for (std::size_t i = 0; i < piece_.size(); ++i) {
+        piece_[i].encoded = {};
+        piece_[i].staged = std::move((*names)[i]);
+      }
+    }
+    emit_(to_bytes(std::exchange(piece_, {})));
+    bytes_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t piece_bytes = 4 << 20;
+  static constexpr std::size_t max_piece_chunks = 64;  // staging holds a file open for each
+
+  FieldFile& file_;
+  const EmitPiece& emit_;
+  FieldPiece piece_;
+  std::size_t bytes_ = 0;
+};
+
+void check_cells(const FieldFile& file, std::span<const FieldCells> cells, const Box& bounds) {
+  if (cells.size() != file.variables().size()) {
+    throw std::logic_error(fmt::format("{} has {} variables, but was given {} arrays", file.path(),
+                                       file.variables().size(), cells.size()));
+  }
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    const FieldFile::Variable& variable = file.variables()[i];
+    const Box& box = cells[i].box;
+    if (box.lower.size() != bounds.lower.size() || box.intersect(bounds) != bounds) {
+      throw std::logic_error(
+          fmt::format("the array for {} does not cover the block's bounds", variable.name));
+    }
+    if (variable.type.value_or(cells[i].type) != cells[i].type) {
+      throw std::logic_error(
+          fmt::format("the array for {} is not of the type that was declared", variable.name));
+    }
+    check_type(file.destination(), variable.name, cells[i].type);
+  }
+}
+
+// Whether the cells of `part` lie one after another in an array that covers `box`; if so, where.
+std::optional<std::int64_t> offset_if_adjacent(const Box& part, const Box& box) {
+  std::int64_t offset = 0;
+  bool is_thick = false;
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    const std::int64_t length = box.upper[axis] - box.lower[axis];
+    if (is_thick && part.upper[axis] - part.lower[axis] != length) return std::nullopt;
+    is_thick = is_thick || part.upper[axis] - part.lower[axis] > 1;
+    offset = offset * length + part.lower[axis] - box.lower[axis];
+  }
+  return offset;
+}
+
+}  // namespace
+}  // namespace io
+
+FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposition,
+                         std::vector<std::string> dimensions, Attributes attributes)
+    : file_(std::make_shared<io::FieldFile>(path, decomposition, std::move(dimensions),
+                                            std::move(attributes))) {}
+
+void FieldOutput::variable(const std::string& name, std::optional<ElementType> type,
+                           Attributes attributes) {
+  file_->add_variable({name, type, std::move(attributes)});
+}
+
+void FieldOutput::coordinate(const std::string& name, std::vector<std::string> dimensions,
+                             ElementType type, Bytes values, Attributes attributes) {
+  file_->add_coordinate(
+      {name, std::move(dimensions), {}, type, std::move(attributes), {}, std::move(values)});
+}
+
+std::shared_ptr<Output> FieldOutput::output() const { return file_; }
+
+std::optional<Links> FieldOutput::links() const { return file_->chunks().links(); }
+
+void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
+                       const EmitPiece& emit) const {
+  const Box bounds = block.bounds();
+  io::check_cells(*file_, cells, bounds);
+  const io::ChunkGrid& chunks = file_->chunks();
+  io::ChunkEmitter emitter(*file_, emit);
+  chunks.for_each_chunk_in(bounds, [&](std::int64_t chunk) {
+    const Box part = chunks.bounds(chunk).intersect(bounds);
+    for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
+      const FieldCells& array = cells[variable];
+      const auto* values = static_cast<const std::byte*>(array.values);
+      const std::size_t bytes = part.cells() * array.type.bytes;
+      const auto copy = [&](const Box& to_box, std::byte* to) {
+        io::copy_cells(part, array.box, values, to_box, to, array.type.bytes);
+      };
+      const std::optional<std::int64_t> offset = io::offset_if_adjacent(part, array.box);
+      if (part != chunks.bounds(chunk)) {
+        const io::Fragment fragment{variable, array.type, chunk, part, Bytes(bytes)};
+        copy(part, fragment.values.data());
+        outbox->send(chunks.owner(chunk), to_bytes(fragment));
+      } else if (offset && part == chunks.extent(chunk)) {
+        emitter.add(variable, array.type, chunk, {values + *offset * array.type.bytes, bytes});
+      } else {
+        emitter.add(variable, array.type, chunk, copy);
+      }
+    }
+  });
+  emitter.flush();
+}
+
+void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
+  std::map<std::pair<std::int64_t, std::uint32_t>, std::vector<io::Fragment>> chunks;
+  for (const auto& [from, bytes] : inbox) {
+    auto fragment = from_bytes<io::Fragment>(bytes);
+    chunks[{fragment.chunk, fragment.variable}].push_back(std::move(fragment));
+  }
+  io::ChunkEmitter emitter(*file_, emit);
+  for (const auto& entry : chunks) {
+    const std::vector<io::Fragment>& fragments = entry.second;
+    const io::Fragment& first = fragments.front();
+    emitter.add(first.variable, first.type, first.chunk, [&](const Box& extent, std::byte* to) {
+      for (const io::Fragment& fragment : fragments) {
+        if (fragment.type != first.type) {
+          throw std::logic_error(fmt::format("blocks give cells of different types for {}",
+                                             file_->variables()[first.variable].name));
+        }
+        io::copy_cells(fragment.box, fragment.box, fragment.values.data(), extent, to,
+                       first.type.bytes);
+      }
+    });
+  }
+  emitter.flush();
+}
+
+}  // namespace bw

@@ -1,0 +1,116 @@
+#include "io/output/field_file.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+
+namespace bw::io {
+namespace {
+
+constexpr std::int64_t max_chunk_cells = 1 << 19;
+
+}  // namespace
+
+FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition,
+                     std::vector<std::string> dimensions, Attributes attributes)
+    : destination_(path),
+      cells_(decomposition.grid().cells),
+      chunks_(decomposition.in_window(0), max_chunk_cells),
+      dimensions_(std::move(dimensions)),
+      attributes_(std::move(attributes)) {
+  const auto refuse = [&](std::string_view why) {
+    throw BadInput(fmt::format("the field {} {}", path, why));
+  };
+  if (destination_.format() == Format::csv) refuse("must be NetCDF (.nc) or Zarr (.zarr)");
+  if (std::ssize(dimensions_) != cells_.size()) {
+    refuse(fmt::format("needs a name for each of the grid's {} axes", cells_.size()));
+  }
+  if (on_named_axes(cells_).empty()) refuse("needs at least one dimension");
+  for (int axis = 0; axis < cells_.size(); ++axis) {
+    const std::string& name = dimensions_[axis];
+    if (name.empty() && cells_[axis] == 1) continue;
+    check_name(destination_, name);
+    if (std::ranges::count(dimensions_, name) > 1) refuse("has two dimensions named " + name);
+  }
+}
+
+void FieldFile::check_new_name(const std::string& name) const {
+  check_name(destination_, name);
+  if (std::ranges::count(variables_, name, &Variable::name) > 0 ||
+      std::ranges::count(coordinates_, name, &ArrayDescription::name) > 0) {
+    throw BadInput(fmt::format("{} already has a variable or a coordinate named {}", path(), name));
+  }
+}
+
+void FieldFile::add_variable(Variable variable) {
+  check_new_name(variable.name);
+  if (on_named_axes(cells_).size() > 1 && std::ranges::count(dimensions_, variable.name) > 0) {
+    throw BadInput(fmt::format("{} is a dimension of {}: give the variable another name",
+                               variable.name, path()));
+  }
+  if (variable.type) check_type(destination_, variable.name, *variable.type);
+  variables_.push_back(std::move(variable));
+}
+
+void FieldFile::add_coordinate(ArrayDescription coordinate) {
+  check_new_name(coordinate.name);
+  check_type(destination_, coordinate.name, coordinate.type);
+  std::size_t count = 1;
+  for (const std::string& name : coordinate.dimensions) {
+    const auto axis = std::ranges::find(dimensions_, name);
+    if (axis == dimensions_.end() || name.empty()) {
+      throw BadInput(fmt::format("the coordinate {} lies along '{}', which is no dimension of {}",
+                                 coordinate.name, name, path()));
+    }
+    count *= coordinate.shape.emplace_back(cells_[static_cast<int>(axis - dimensions_.begin())]);
+  }
+  if (coordinate.values.size() != count * coordinate.type.bytes) {
+    throw BadInput(
+        fmt::format("the coordinate {} of {} needs {} values", coordinate.name, path(), count));
+  }
+  coordinates_.push_back(std::move(coordinate));
+}
+
+void FieldFile::prepare(const OutputContext& context) {
+  if (variables_.empty()) throw BadInput(fmt::format("the field {} has no variables", path()));
+  destination_.prepare(context);
+  if (destination_.format() == Format::zarr) staging_.leave_marker();
+}
+
+std::unique_ptr<OutputWriter> FieldFile::open() { return open_field_writer(*this); }
+
+void FieldFile::clean_up(bool is_over) noexcept {
+  staging_.remove_marker();
+  if (is_over) destination_.remove_all_drafts();
+}
+
+Shape FieldFile::on_named_axes(const Coords& coords) const {
+  Shape named;
+  for (int axis = 0; axis < coords.size(); ++axis) {
+    if (!dimensions_[axis].empty()) named.push_back(coords[axis]);
+  }
+  return named;
+}
+
+DatasetDescription FieldFile::describe(std::span<const ElementType> types) const {
+  std::vector<std::string> dimensions = dimensions_;
+  std::erase(dimensions, "");
+  std::vector<std::string> auxiliary;
+  for (const ArrayDescription& coordinate : coordinates_) {
+    if (coordinate.dimensions != std::vector{coordinate.name}) auxiliary.push_back(coordinate.name);
+  }
+  DatasetDescription dataset{attributes_, {}};
+  for (std::size_t i = 0; i < variables_.size(); ++i) {
+    Attributes attributes = variables_[i].attributes;
+    if (!auxiliary.empty()) {
+      attributes.try_emplace("coordinates",
+                             text_attribute(fmt::format("{}", fmt::join(auxiliary, " "))));
+    }
+    dataset.arrays.push_back({variables_[i].name, dimensions, on_named_axes(cells_), types[i],
+                              std::move(attributes), on_named_axes(chunks_.chunk_shape())});
+  }
+  dataset.arrays.insert(dataset.arrays.end(), coordinates_.begin(), coordinates_.end());
+  return dataset;
+}
+
+}  // namespace bw::io

@@ -1,0 +1,67 @@
+#pragma once
+
+// What lies behind a FieldOutput. A piece is some whole chunks, which the workers have compressed
+// as the format stores them, so all that is left for the writer is to put them in their places.
+
+#include <blockwork/io/field.hpp>
+
+#include "io/output/array_draft.hpp"
+#include "io/output/chunk_grid.hpp"
+#include "io/output/staging.hpp"
+
+namespace bw::io {
+
+struct FieldChunk {
+  std::uint32_t variable = 0;
+  ElementType type;
+  std::int64_t number = 0;
+  Bytes encoded;
+  std::string staged;  // in place of `encoded`: its name in the staging directory
+};
+using FieldPiece = std::vector<FieldChunk>;
+
+class FieldFile final : public Output {
+ public:
+  struct Variable {
+    std::string name;
+    std::optional<ElementType> type;
+    Attributes attributes;
+  };
+
+  FieldFile(const std::string& path, const Decomposition& decomposition,
+            std::vector<std::string> dimensions, Attributes attributes);
+
+  void add_variable(Variable variable);
+  void add_coordinate(ArrayDescription coordinate);  // whose shape it fills in
+
+  const std::string& path() const override { return destination_.path(); }
+  void prepare(const OutputContext& context) override;
+  std::unique_ptr<OutputWriter> open() override;
+  std::uint64_t progress() const override { return destination_.progress(); }
+  void clean_up(bool is_over) noexcept override;
+
+  const Destination& destination() const { return destination_; }
+  const ChunkGrid& chunks() const { return chunks_; }
+  Staging& staging() { return staging_; }
+  const std::vector<Variable>& variables() const { return variables_; }
+
+  // The variables come first, with these types, and then the coordinates.
+  DatasetDescription describe(std::span<const ElementType> types) const;
+  Shape on_named_axes(const Coords& coords) const;
+
+ private:
+  void check_new_name(const std::string& name) const;
+
+  Destination destination_;
+  Staging staging_{destination_};
+  Coords cells_;
+  ChunkGrid chunks_;
+  std::vector<std::string> dimensions_;  // for each axis; empty for one that is left out
+  Attributes attributes_;
+  std::vector<Variable> variables_;
+  std::vector<ArrayDescription> coordinates_;
+};
+
+std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file);
+
+}  // namespace bw::io

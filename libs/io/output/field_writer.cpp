@@ -1,0 +1,93 @@
+// The launcher's side of a field: it puts each chunk in its place, and publishes the file only if
+// it has had every chunk exactly once.
+
+#include <fmt/format.h>
+
+#include "io/output/field_file.hpp"
+#include "io/output/task_pool.hpp"
+
+namespace bw::io {
+namespace {
+
+class FieldWriter final : public OutputWriter {
+ public:
+  explicit FieldWriter(FieldFile& file)
+      : file_(file),
+        is_written_(file.variables().size(), std::vector<bool>(file.chunks().chunk_count())) {
+    for (const FieldFile::Variable& variable : file.variables()) types_.push_back(variable.type);
+  }
+
+  void write(const Bytes& piece) override {
+    for (FieldChunk& chunk : from_bytes<FieldPiece>(piece)) {
+      note(chunk);
+      waiting_.push_back(std::move(chunk));
+    }
+    if (!draft_ && !begin()) return;
+    for (FieldChunk& chunk : std::exchange(waiting_, {})) {
+      pool_.add([this, chunk = std::move(chunk)] { place(chunk); });
+    }
+  }
+
+  void publish() override {
+    for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
+      const auto missing = std::ranges::find(is_written_[variable], false);
+      if (missing == is_written_[variable].end()) continue;
+      fail(variable, missing - is_written_[variable].begin(),
+           "were never written: write_field must be reached once in every window");
+    }
+    pool_.wait_for_all();
+    draft_->publish(0);
+  }
+
+ private:
+  void note(const FieldChunk& chunk) {
+    std::optional<ElementType>& type = types_.at(chunk.variable);
+    if (type.value_or(chunk.type) != chunk.type) {
+      fail(chunk.variable, chunk.number, "are of another type than the first block's");
+    }
+    type = chunk.type;
+    if (is_written_[chunk.variable].at(chunk.number)) {
+      fail(chunk.variable, chunk.number,
+           "were written twice: write_field may stand in no loop but that over windows");
+    }
+    is_written_[chunk.variable][chunk.number] = true;
+  }
+
+  // False until the type of every variable is known, which it is after the first block's chunks.
+  bool begin() {
+    std::vector<ElementType> types;
+    for (const std::optional<ElementType>& type : types_) {
+      if (!type) return false;
+      types.push_back(*type);
+    }
+    draft_ = open_draft(file_.destination(), file_.describe(types));
+    return true;
+  }
+
+  void place(const FieldChunk& chunk) const {
+    const Shape position = file_.on_named_axes(file_.chunks().position(chunk.number));
+    if (chunk.staged.empty()) return draft_->write_chunk(chunk.variable, position, chunk.encoded);
+    draft_->adopt_chunk(chunk.variable, position, file_.staging().path_of(chunk.staged));
+  }
+
+  [[noreturn]] void fail(std::size_t variable, std::int64_t chunk, std::string_view what) const {
+    file_.destination().fail(
+        fmt::format("the cells of {} from ({}) on {}", file_.variables()[variable].name,
+                    fmt::join(file_.chunks().bounds(chunk).lower, ", "), what));
+  }
+
+  FieldFile& file_;
+  std::vector<std::optional<ElementType>> types_;  // by variable
+  std::vector<std::vector<bool>> is_written_;      // by variable, and then by chunk
+  std::vector<FieldChunk> waiting_;                // for the draft to begin
+  std::unique_ptr<ArrayDraft> draft_;
+  TaskPool pool_;
+};
+
+}  // namespace
+
+std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file) {
+  return std::make_unique<FieldWriter>(file);
+}
+
+}  // namespace bw::io

@@ -1,0 +1,236 @@
+// The NetCDF library lays out the file, and then HDF5 takes chunks that are compressed already.
+
+#include "io/output/netcdf_draft.hpp"
+
+#include <fcntl.h>
+#include <hdf5.h>
+#include <netcdf.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <map>
+#include <mutex>
+
+#include "io/output/compression.hpp"
+
+namespace bw::io {
+namespace {
+
+using Kind = ElementType::Kind;
+
+// Neither library may be entered by two threads at once, even for different files.
+std::mutex libraries_mutex;
+
+nc_type netcdf_type(ElementType type) {
+  constexpr std::array integers{NC_BYTE, NC_SHORT, NC_INT, NC_INT64};
+  constexpr std::array naturals{NC_UBYTE, NC_USHORT, NC_UINT, NC_UINT64};
+  if (type.kind == Kind::text) return NC_STRING;
+  if (type.kind == Kind::real) return type.bytes == 4 ? NC_FLOAT : NC_DOUBLE;
+  return (type.kind == Kind::unsigned_integer ? naturals : integers)
+      .at(std::countr_zero(type.bytes));
+}
+
+// Writes the header and the coordinates.
+class Layout {
+ public:
+  Layout(const Destination& destination, const std::string& path) : destination_(destination) {
+    check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_));
+  }
+  Layout(const Layout&) = delete;
+  ~Layout() {
+    if (file_ >= 0) nc_close(file_);
+  }
+
+  void write(const DatasetDescription& dataset) {
+    describe(NC_GLOBAL, dataset.attributes, NC_NAT);
+    std::vector<int> variables;
+    for (const ArrayDescription& array : dataset.arrays) {
+      variables.push_back(define(array, dataset.is_table));
+    }
+    check(nc_enddef(file_));
+    for (std::size_t i = 0; i < variables.size(); ++i) {
+      if (dataset.arrays[i].chunk.empty()) put_values(variables[i], dataset.arrays[i]);
+    }
+    check(nc_close(std::exchange(file_, -1)));
+  }
+
+ private:
+  int define(const ArrayDescription& array, bool is_table) {
+    std::vector<int> axes;
+    for (std::size_t axis = 0; axis < array.dimensions.size(); ++axis) {
+      const auto [dimension, is_new] = dimensions_.try_emplace(array.dimensions[axis]);
+      const std::size_t length = is_table ? NC_UNLIMITED : array.shape[axis];
+      if (is_new) check(nc_def_dim(file_, dimension->first.c_str(), length, &dimension->second));
+      axes.push_back(dimension->second);
+    }
+    int variable = 0;
+    const nc_type type = netcdf_type(array.type);
+    check(nc_def_var(file_, array.name.c_str(), type, static_cast<int>(axes.size()), axes.data(),
+                     &variable));
+    if (!array.chunk.empty()) {
+      const std::vector<std::size_t> chunk(array.chunk.begin(), array.chunk.end());
+      check(nc_def_var_chunking(file_, variable, NC_CHUNKED, chunk.data()));
+      if (!is_table) check(nc_def_var_deflate(file_, variable, 1, 1, deflate_level));
+    }
+    describe(variable, array.attributes, type);
+    // This is how xarray knows the bytes for booleans.
+    if (array.type.kind == Kind::boolean)
+      describe(variable, {{"dtype", text_attribute("bool")}}, 0);
+    return variable;
+  }
+
+  void describe(int variable, const Attributes& attributes, nc_type type_of_variable) {
+    for (const auto& [name, value] : attributes) {
+      if (!is_number(value.type)) {
+        check(nc_put_att_text(file_, variable, name.c_str(), value.text.size(), value.text.data()));
+        continue;
+      }
+      const bool is_fill = name == "_FillValue" && variable != NC_GLOBAL;
+      const nc_type type = is_fill ? type_of_variable : netcdf_type(element_type(value.type));
+      check(nc_put_att_double(file_, variable, name.c_str(), type, value.numbers.size(),
+                              value.numbers.data()));
+    }
+  }
+
+  void put_values(int variable, const ArrayDescription& array) {
+    if (array.type.kind != Kind::text)
+      return check(nc_put_var(file_, variable, array.values.data()));
+    std::vector<std::string> texts;
+    for (std::size_t at = 0; at < array.values.size(); at += array.type.bytes) {
+      texts.emplace_back(array.values.text().substr(at, array.type.bytes));
+    }
+    std::vector<const char*> pointers(texts.size());
+    std::ranges::transform(texts, pointers.begin(), &std::string::c_str);
+    check(nc_put_var_string(file_, variable, pointers.data()));
+  }
+
+  void check(int status) const {
+    if (status != NC_NOERR) destination_.fail(nc_strerror(status));
+  }
+
+  const Destination& destination_;
+  int file_ = -1;
+  std::map<std::string, int> dimensions_;
+};
+
+class NetcdfDraft final : public ArrayDraft {
+ public:
+  NetcdfDraft(const Destination& destination, DatasetDescription description)
+      : destination_(destination),
+        description_(std::move(description)),
+        draft_(destination.path(), destination.draft_tag()),
+        handle_(destination, draft_.name(), O_WRONLY) {}
+
+  ~NetcdfDraft() override {
+    const std::lock_guard lock(libraries_mutex);
+    close();
+  }
+
+  void begin() {
+    const std::lock_guard lock(libraries_mutex);
+    std::uint64_t bytes = 0;
+    for (const ArrayDescription& array : description_.arrays) bytes += array.values.size();
+    reserve(bytes);
+    Layout(destination_, draft_.name()).write(description_);
+    H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
+    file_ = checked(H5Fopen(draft_.name().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    for (const ArrayDescription& array : description_.arrays) {
+      arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
+    }
+    lengths_.resize(arrays_.size());
+  }
+
+  void write_chunk(std::size_t array, const Shape& position, const Bytes& encoded) override {
+    const Shape& chunk = description_.arrays[array].chunk;
+    std::vector<hsize_t> first;
+    for (std::size_t axis = 0; axis < chunk.size(); ++axis) {
+      first.push_back(position[axis] * chunk[axis]);
+    }
+    {
+      const std::lock_guard lock(libraries_mutex);
+      H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+      reserve(encoded.size());
+      if (description_.is_table && lengths_[array] < first[0] + chunk[0]) {
+        lengths_[array] = first[0] + chunk[0];
+        checked(H5Dset_extent(arrays_[array], &lengths_[array]));
+      }
+      checked(H5Dwrite_chunk(arrays_[array], H5P_DEFAULT, 0, first.data(), encoded.size(),
+                             encoded.data()));
+    }
+    ::sync_file_range(handle_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    handle_.keep_disk_near(size());
+  }
+
+  void adopt_chunk(std::size_t /*array*/, const Shape& /*position*/,
+                   const fs::path& /*staged*/) override {
+    destination_.fail("only Zarr chunks are staged");
+  }
+
+  void publish(std::int64_t rows) override {
+    const std::lock_guard lock(libraries_mutex);
+    const hsize_t length = rows;
+    for (std::size_t i = 0; description_.is_table && i < arrays_.size(); ++i) {
+      checked(H5Dset_extent(arrays_[i], &length));
+    }
+    if (!close()) destination_.fail("HDF5 could not close it");
+    destination_.check(::ftruncate(handle_.fd(), size()) == 0);  // frees what was reserved
+    handle_.sync();
+    draft_.publish();
+  }
+
+ private:
+  // After a failed write HDF5 cannot close the file, and crashes when the program ends. So room is
+  // claimed ahead of it, also for the index that it writes last.
+  void reserve(std::uint64_t bytes) {
+    constexpr std::uint64_t header_bytes = 256 << 10;
+    constexpr std::uint64_t index_bytes_per_chunk = 256;
+    slack_bytes_ += index_bytes_per_chunk;
+    const std::uint64_t start = size();
+    const std::uint64_t end = start + bytes + header_bytes + slack_bytes_;
+    rlimit limit{};
+    if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && end > limit.rlim_cur) {
+      destination_.fail("it would pass the limit on the size of a file (ulimit -f)");
+    }
+    const int result = ::fallocate(handle_.fd(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(start),
+                                   static_cast<off_t>(end - start));
+    destination_.check(result == 0 || (errno != ENOSPC && errno != EDQUOT));
+  }
+
+  off_t size() const {
+    struct stat about {};
+    destination_.check(::fstat(handle_.fd(), &about) == 0);
+    return about.st_size;
+  }
+
+  bool close() {
+    bool is_sound = true;
+    for (const hid_t array : std::exchange(arrays_, {})) is_sound &= H5Dclose(array) >= 0;
+    if (file_ >= 0) is_sound &= H5Fclose(std::exchange(file_, -1)) >= 0;
+    return is_sound;
+  }
+
+  hid_t checked(hid_t result) const {
+    if (result < 0) destination_.fail("HDF5 reports an error; is the disk full?");
+    return result;
+  }
+
+  const Destination& destination_;
+  const DatasetDescription description_;
+  const DraftFile draft_;
+  const OpenFile handle_;
+  hid_t file_ = -1;
+  std::vector<hid_t> arrays_;
+  std::vector<hsize_t> lengths_;  // of a table's columns
+  std::uint64_t slack_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ArrayDraft> open_netcdf_draft(const Destination& destination,
+                                              DatasetDescription description) {
+  auto draft = std::make_unique<NetcdfDraft>(destination, std::move(description));
+  draft->begin();
+  return draft;
+}
+
+}  // namespace bw::io

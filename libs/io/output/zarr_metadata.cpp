@@ -1,0 +1,128 @@
+#include "io/output/zarr_metadata.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "io/output/compression.hpp"
+
+namespace bw::io {
+namespace {
+
+using nlohmann::json;
+using Kind = ElementType::Kind;
+
+std::string type_name(ElementType type) {
+  if (type.kind == Kind::boolean) return "bool";
+  if (type.kind == Kind::text) return "string";
+  const char* const family = type.kind == Kind::real      ? "float"
+                             : type.kind == Kind::complex ? "complex"
+                             : type.kind == Kind::integer ? "int"
+                                                          : "uint";
+  return fmt::format("{}{}", family, 8 * type.bytes);
+}
+
+// JSON has no numbers for these, and Zarr spells them so.
+json real_value(double number) {
+  if (std::isfinite(number)) return number;
+  return std::isnan(number) ? "NaN" : number > 0 ? "Infinity" : "-Infinity";
+}
+
+json value_as(ElementType type, double number) {
+  if (type.kind == Kind::real) return real_value(number);
+  if (type.kind == Kind::complex) return {real_value(number), 0};
+  if (type.kind == Kind::boolean) return number != 0;
+  if (type.kind == Kind::text) return "";
+  if (number < 0) return static_cast<std::int64_t>(number);
+  return number < 0x1p64 ? static_cast<std::uint64_t>(number) : UINT64_MAX;
+}
+
+// xarray keeps the _FillValue of real numbers as the bytes of a double, in Base64.
+std::string in_base64(double number) {
+  constexpr std::string_view letters =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  const std::uint64_t bits = __builtin_bswap64(std::bit_cast<std::uint64_t>(number));
+  std::string text;
+  for (int shift = 58; shift > 0; shift -= 6) text += letters[bits >> shift & 63];
+  return text + letters[bits << 2 & 63] + '=';
+}
+
+json attributes_as_json(const Attributes& attributes) {
+  json all = json::object();
+  for (const auto& [name, value] : attributes) {
+    if (!is_number(value.type)) {
+      all[name] = value.text;
+      continue;
+    }
+    json numbers = json::array();
+    for (const double number : value.numbers) {
+      numbers.push_back(value_as(element_type(value.type), number));
+    }
+    all[name] = numbers.size() == 1 ? numbers[0] : numbers;
+  }
+  return all;
+}
+
+json codecs_of(ElementType type) {
+  const bool is_text = type.kind == Kind::text;
+  const json layout = is_text ? json{{"name", "vlen-utf8"}, {"configuration", json::object()}}
+                              : json{{"name", "bytes"}, {"configuration", {{"endian", "little"}}}};
+  const json blosc{{"cname", "zstd"},
+                   {"clevel", blosc_level},
+                   {"shuffle", "shuffle"},
+                   {"typesize", is_text ? 1 : type.bytes},
+                   {"blocksize", 0}};
+  return {layout, {{"name", "blosc"}, {"configuration", blosc}}};
+}
+
+}  // namespace
+
+json array_metadata(const ArrayDescription& array) {
+  static_assert(std::endian::native == std::endian::little);
+  json attributes = attributes_as_json(array.attributes);
+  double fill = array.type.kind == Kind::real ? NAN : 0;
+  if (const auto given = array.attributes.find("_FillValue");
+      given != array.attributes.end() && !given->second.numbers.empty()) {
+    fill = given->second.numbers.front();
+    json& stated = attributes["_FillValue"] = value_as(array.type, fill);
+    if (array.type.kind == Kind::real) stated = in_base64(fill);
+    if (array.type.kind == Kind::complex) stated = json::array({in_base64(fill), in_base64(0)});
+  }
+  return {{"zarr_format", 3},
+          {"node_type", "array"},
+          {"shape", array.shape},
+          {"data_type", type_name(array.type)},
+          {"chunk_grid", {{"name", "regular"}, {"configuration", {{"chunk_shape", array.chunk}}}}},
+          {"chunk_key_encoding", {{"name", "default"}, {"configuration", {{"separator", "/"}}}}},
+          {"fill_value", value_as(array.type, fill)},
+          {"codecs", codecs_of(array.type)},
+          {"attributes", std::move(attributes)},
+          {"dimension_names", array.dimensions}};
+}
+
+json group_metadata(const Attributes& attributes, const std::string& job, json arrays) {
+  json own = attributes_as_json(attributes);
+  own[job_attribute] = job;
+  return {{"zarr_format", 3},
+          {"node_type", "group"},
+          {"attributes", std::move(own)},
+          {"consolidated_metadata",
+           {{"kind", "inline"}, {"must_understand", false}, {"metadata", std::move(arrays)}}}};
+}
+
+Bytes text_chunk(const ArrayDescription& array) {
+  std::string chunk;
+  const auto add_count = [&](std::uint32_t count) {
+    chunk.append(reinterpret_cast<const char*>(&count), sizeof count);
+  };
+  add_count(array.values.size() / array.type.bytes);
+  for (std::size_t at = 0; at < array.values.size(); at += array.type.bytes) {
+    std::string_view text = array.values.text().substr(at, array.type.bytes);
+    text = text.substr(0, text.find('\0'));
+    add_count(text.size());
+    chunk += text;
+  }
+  return Bytes::copy_of(chunk);
+}
+
+}  // namespace bw::io
