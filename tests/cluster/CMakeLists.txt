@@ -19,6 +19,9 @@ target_link_libraries(saving_job PRIVATE Blockwork::blockwork)
 add_executable(sharing_job sharing_job.cpp)
 target_link_libraries(sharing_job PRIVATE Blockwork::io)
 
+add_executable(output_job output_job.cpp)
+target_link_libraries(output_job PRIVATE Blockwork::io)
+
 add_executable(reader_job reader_job.cpp)
 target_include_directories(reader_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(reader_job PRIVATE blockwork_shared)

@@ -1,0 +1,243 @@
+"""Tables and fields that a job writes while it runs: complete or absent, whatever happens."""
+
+import resource
+import shutil
+import signal
+
+import pytest
+from harness import send_signal, wait_until, words
+from outputs import OUTPUT_JOB, Writing, leftovers, read_output
+from shim import FOR_EVER, Shim
+
+FORMATS = [("table.csv", "field.nc"), ("table.nc", "field.zarr"), ("table.zarr", "field.zarr")]
+LAYOUT = "--machines 4 --processes 2"
+
+
+def run(jobs, load, *options):
+    job = jobs.start(*load.arguments, *options, program=OUTPUT_JOB)
+    assert load.check(job.outcome(), jobs.folder)
+    assert leftovers(jobs.folder) == []
+    return job
+
+
+def start_held(jobs, load, *options):
+    """On stand-in machines, whose workers send only as many letters as the shim allows."""
+    shim = Shim.create(jobs.folder / "dials")
+    dir = jobs.folder / "job"
+    return jobs.spawn([*shim.prefix, *load.command, *words(*options, "--json --dir", dir)], dir), shim
+
+
+def advance_until(shim, condition, what):
+    def met():
+        if not (value := condition()):
+            shim.allow(8)
+        return value
+
+    return wait_until(met, what)
+
+
+def drafts_in(folder):
+    return [path for path in folder.glob(".blockwork-*.part") if path.is_dir() or path.stat().st_size > 0]
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("table, field", FORMATS)
+@pytest.mark.parametrize("cells, blocks, rows", [
+    ((3, 20, 30), (2, 3), 7),  # every chunk lies in one block
+    ((2, 101, 67), (3, 7), 0),  # blocks share chunks, and the table is empty
+    ((2, 1500, 900), (2, 1), 150_000),  # a block has several chunks, and so has the table
+])
+def test_formats_and_shapes(jobs, table, field, cells, blocks, rows):
+    run(jobs, Writing(table, field, cells, blocks, rows), "--machines 2 --processes 2")
+
+
+@pytest.mark.parametrize("table, field", FORMATS)
+def test_an_earlier_output_is_replaced(jobs, table, field):
+    run(jobs, Writing(table, field, cells=(5, 40, 40)), "--processes 2")
+    run(jobs, Writing(table, field, cells=(2, 9, 8)), "--processes 2")
+
+
+def test_a_directory_that_is_not_an_earlier_output_is_left_alone(jobs):
+    (jobs.folder / "field.zarr").mkdir()
+    (jobs.folder / "field.zarr/zarr.json").write_text('{"attributes": {}}')
+    job = jobs.start(*Writing(field="field.zarr").arguments, program=OUTPUT_JOB)
+    assert job.wait() == 2 and "not an earlier job's output" in job.stderr
+
+
+@pytest.mark.parametrize("flaw, complaint", [("twice", "written twice"), ("never", "never written")])
+def test_a_field_needs_each_cell_once(jobs, flaw, complaint):
+    job = jobs.start(*Writing(field="field.zarr", flaw=flaw).arguments, "--processes 2", program=OUTPUT_JOB)
+    assert job.wait() == 1 and complaint in job.stderr
+    assert not (jobs.folder / "field.zarr").exists()
+
+
+@pytest.mark.parametrize("how", ["", "--commit 3", "--commit 3 --recovery rollback"])
+@pytest.mark.parametrize("victim", ["m0", "m1", "m3"], ids=["coordinator", "writer", "other"])
+@pytest.mark.parametrize("round, formats", list(zip([3, 14, 24], FORMATS)))
+def test_a_death_with_callbacks_that_are_not_deterministic(jobs, round, formats, victim, how):
+    job = run(jobs, Writing(*formats, flaw="dice"), LAYOUT, how, f"--kill {victim}@{round}")
+    assert job.outcome()["recoveries"] >= 1
+
+
+def test_rows_leave_while_the_job_runs_and_checkpoints_do_not_grow(jobs):
+    load = Writing(field="-", cells=(300, 6, 8), rows=200)
+    job, shim = start_held(jobs, load, "--machines 3 --processes 1 --commit 10")
+
+    def sizes_after(round):
+        """Of the draft, and of the ledger's record."""
+        advance_until(shim, lambda: drafts_in(jobs.folder) and (job.status()["committed_round"] or 0) >= round,
+                      "a commit")
+        assert job.status()["state"] == "running" and load.is_absent(jobs.folder)
+        return drafts_in(jobs.folder)[0].stat().st_size, (job.dir / "shown-record").stat().st_size
+
+    early, late = sizes_after(10), sizes_after(300)
+    wait_until(lambda: drafts_in(jobs.folder)[0].stat().st_size > 2 * early[0], "the draft to grow")
+    assert late[1] == early[1]
+    shim.allow(FOR_EVER)
+    assert load.check(job.outcome(), jobs.folder)
+
+
+@pytest.mark.parametrize("table, field", FORMATS)
+def test_a_resume_goes_on_with_the_output_though_a_store_is_lost(jobs, table, field):
+    load = Writing(table, field, cells=(40, 21, 30), flaw="dice")
+    job, shim = start_held(jobs, load, LAYOUT, "--commit 2")
+    advance_until(shim, lambda: drafts_in(jobs.folder) and (job.status()["committed_round"] or 0) >= 6,
+                  "a commit with rows")
+    job.kill()
+    assert load.is_absent(jobs.folder)
+    writer = next(log.stem for log in job.dir.glob("logs/m*.jsonl") if '"output-writer"' in log.read_text())
+    shutil.rmtree(job.dir / writer)
+    resumed = jobs.resume(job)
+    assert load.check(resumed.outcome(), jobs.folder)
+    assert leftovers(jobs.folder) == []
+    assert [note["event"] for note in resumed.events()].count("start") == 1
+
+
+def test_a_finished_job_writes_its_output_again(jobs):
+    load = Writing("table.zarr", "field.nc")
+    job = run(jobs, load, LAYOUT)
+    shutil.rmtree(jobs.folder / "table.zarr")
+    assert load.check(jobs.resume(job).outcome(), jobs.folder)
+
+
+def test_a_finished_job_whose_workers_wrote_the_chunks_keeps_its_store(jobs):
+    load = Writing(field="field.zarr")
+    job = run(jobs, load, LAYOUT)
+    assert load.check(jobs.resume(job).outcome(), jobs.folder)
+    shutil.rmtree(jobs.folder / "field.zarr")
+    again = jobs.resume(job)
+    assert again.wait() == 1 and "--from-start" in again.stderr
+    assert not (jobs.folder / "field.zarr").exists()
+
+
+@pytest.mark.parametrize("table", ["table.csv", "table.nc"])
+def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table):
+    load = Writing(table, "-", cells=(6, 6, 8), rows=20_000)
+    job, shim = start_held(jobs, load, "--processes 2")
+    job.wait_for(lambda status: status["state"] == "running")
+    resource.prlimit(job.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    shim.allow(FOR_EVER)
+    assert job.wait() == 1 and f"cannot write {table}" in job.stderr
+    assert load.is_absent(jobs.folder) and leftovers(jobs.folder) == []
+    assert load.check(jobs.resume(job).outcome(), jobs.folder)
+
+
+def test_check_finds_rows_that_are_not_deterministic_and_writes_nothing(jobs):
+    job = jobs.start(*Writing(flaw="dice").arguments, "--check", program=OUTPUT_JOB)
+    assert job.wait() == 1 and "not deterministic" in job.stderr
+    assert Writing().is_absent(jobs.folder)
+    run(jobs, Writing(), "--check")
+
+
+# ---- On separate machines. Each has its own working directory, and all see `jobs.folder`.
+
+def writer_of(cluster):
+    """The machine that is told to write the files, once one has been."""
+    def find():
+        cluster.allow(cluster.load.stride)
+        return next((machine for machine in cluster for note in machine.node.events()
+                     if note["event"] == "output-writer"), None)
+
+    return wait_until(find, "a writer")
+
+
+def givers_of(cluster):
+    cluster.finish()
+    return cluster.answers(cluster)
+
+
+@pytest.mark.parametrize("table, field", FORMATS)
+def test_without_a_shared_path_one_machine_writes_and_either_of_two_can_again(cluster, table, field):
+    load = Writing(table, field)
+    givers = givers_of(cluster.build(load).start())
+    assert len(givers) == 1
+    assert all(load.is_absent(machine.home) for machine in cluster if machine not in givers)
+    assert all(leftovers(machine.home) == [] for machine in cluster)
+    assert len(cluster.answers_again(cluster)) == 2
+
+
+def test_with_a_shared_path_every_machine_writes_its_own_chunks(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(30, 21, 30))
+    cluster.build(load).start()
+
+    def workers_that_stage():
+        cluster.allow(load.stride)
+        return len({path.parent for path in jobs.folder.glob(".blockwork-*staged/*/0")}) == 6
+
+    wait_until(workers_that_stage, "chunks from every worker")
+    assert len(givers_of(cluster)) == 1
+    assert leftovers(jobs.folder) == []
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_the_writer_dies_in_mid_job(cluster, jobs, is_shared):
+    place = jobs.folder if is_shared else ""
+    load = Writing(*(place and place / name or name for name in ["table.csv", "field.zarr"]), flaw="dice")
+    writer = writer_of(cluster.build(load, 4).start())
+    cluster.wait_for_commit()
+    writer.lose_power()
+    assert writer not in givers_of(cluster)
+    assert leftovers(jobs.folder) == []
+
+
+@pytest.mark.parametrize("table, field", FORMATS[:2])
+def test_an_evicted_writer_that_returns_after_the_rename_changes_nothing(cluster, jobs, table, field):
+    load = Writing(jobs.folder / table, jobs.folder / field, cells=(20, 21, 30), flaw="dice")
+    writer = writer_of(cluster.build(load, 4).start())
+    writer.signal(signal.SIGSTOP)
+    cluster.finish(without=[writer])
+    before = read_output(load.table), read_output(load.field)
+    writer.signal(signal.SIGCONT)
+    assert not cluster.answers([writer])
+    for path, contents in zip([load.table, load.field], before):
+        assert all((values == contents[name]).all() for name, values in read_output(path).items())
+
+
+def test_a_writer_that_pauses_as_it_publishes_is_replaced_and_spoils_nothing(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", flaw="dice")
+    writer = writer_of(cluster.build(load).start())
+    writer.shim.slow_syncs(FOR_EVER, ".part")
+    cluster.release()
+    cluster.wait_for(lambda status: status["state"] == "done")
+    send_signal([writer.node.process.pid], signal.SIGSTOP)
+    (giver,) = cluster.answers([machine for machine in cluster if machine is not writer])
+    writer.shim.slow_syncs(0)
+    send_signal([writer.node.process.pid], signal.SIGCONT)
+    assert not cluster.answers([writer])
+    assert cluster.answers([giver]) and leftovers(jobs.folder) == []
+
+
+def test_a_slow_writer_that_is_making_progress_is_not_duplicated(cluster):
+    """Its four syncs take longer in all than a stalled writer is waited for."""
+    writer = writer_of(cluster.build(Writing()).start())
+    writer.shim.slow_syncs(3000, ".part")
+    assert givers_of(cluster) == [writer]
+    assert writer.shim.syncs_delayed == 4
+
+
+def test_the_other_replica_writes_if_the_first_has_no_room(cluster):
+    load = Writing("table.nc", "-", cells=(6, 6, 8), rows=20_000)
+    writer = writer_of(cluster.build(load).start())
+    resource.prlimit(writer.node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    cluster.finish(without=[writer])
+    assert writer.node.wait() == 1 and load.is_absent(writer.home)
