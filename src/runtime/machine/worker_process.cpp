@@ -95,6 +95,7 @@ class WorkerProcess final : public WorkerHost {
     const bool is_one_of_many = std::holds_alternative<Saved>(message);
     is_saving_ |= is_one_of_many ? std::get<Saved>(message).kind == Saved::Kind::state
                                  : std::holds_alternative<AllSaved>(message);
+    is_saving_ |= std::holds_alternative<Emitted>(message);
     node_->send(make_frame(message), is_one_of_many ? Haste::batched : Haste::at_once);
   }
 
@@ -206,7 +207,7 @@ class WorkerProcess final : public WorkerHost {
   UnixTransport local_;
   std::map<std::pair<Life, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
-  bool is_saving_ = false;  // part of a checkpoint may still be queued for the node
+  bool is_saving_ = false;  // output, or part of a checkpoint, may still be queued for the node
   InputHost input_;
   Worker worker_;
 };
