@@ -127,7 +127,8 @@ class ZarrDraft final : public ArrayDraft {
     const std::lock_guard lock(mutex_);
     fs::path partial;
     for (const fs::path& name : directories_.contains(dir) ? fs::path() : dir) {
-      if (directories_.contains(partial /= name)) continue;
+      partial /= name;
+      if (directories_.contains(partial)) continue;
       destination_.check(::mkdir((root_ / partial).c_str(), 0777) == 0);
       directories_.insert(partial);
     }
