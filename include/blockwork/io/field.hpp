@@ -25,6 +25,10 @@ struct FieldCells {
   Box box;
   ElementType type;
   const void* values = nullptr;
+  // For a job that learns only as it runs which axis is which: the declared names of the
+  // dimensions, with any that are of one length in another order. Empty for the order that was
+  // declared.
+  std::vector<std::string> dimensions{};
 };
 
 // For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a

@@ -13,7 +13,7 @@ namespace {
 // A block's cells of a chunk that it shares with others, on their way to its owner.
 struct Fragment {
   std::uint32_t variable = 0;
-  ElementType type;
+  CellLayout layout;
   std::int64_t chunk = 0;
   Box box;
   Bytes values;
@@ -25,21 +25,21 @@ class ChunkEmitter {
   ChunkEmitter(FieldFile& file, const EmitPiece& emit) : file_(file), emit_(emit) {}
 
   // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has.
-  void add(std::uint32_t variable, ElementType type, std::int64_t chunk,
+  void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            const std::function<void(const Box&, std::byte*)>& fill) {
     const Box extent = file_.chunks().extent(chunk);
     thread_local std::vector<std::byte> values;
     if (extent != file_.chunks().bounds(chunk)) values.clear();  // zeros past the end
-    values.resize(extent.cells() * type.bytes);
+    values.resize(extent.cells() * layout.type.bytes);
     fill(extent, values.data());
-    add(variable, type, chunk, values);
+    add(variable, layout, chunk, values);
   }
 
-  void add(std::uint32_t variable, ElementType type, std::int64_t chunk,
+  void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            std::span<const std::byte> values) {
-    Bytes encoded = encode_chunk(file_.destination().format(), false, values, type);
+    Bytes encoded = encode_chunk(file_.destination().format(), false, values, layout.type);
     bytes_ += encoded.size();
-    piece_.push_back({variable, type, chunk, std::move(encoded), ""});
+    piece_.push_back({variable, layout, chunk, std::move(encoded), ""});
     if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
   }
 
@@ -133,6 +133,7 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
     const Box part = chunks.bounds(chunk).intersect(bounds);
     for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
       const FieldCells& array = cells[variable];
+      const io::CellLayout layout{array.type, array.dimensions};
       const auto* values = static_cast<const std::byte*>(array.values);
       const std::size_t bytes = part.cells() * array.type.bytes;
       const auto copy = [&](const Box& to_box, std::byte* to) {
@@ -140,13 +141,13 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
       };
       const std::optional<std::int64_t> offset = io::offset_if_adjacent(part, array.box);
       if (part != chunks.bounds(chunk)) {
-        const io::Fragment fragment{variable, array.type, chunk, part, Bytes(bytes)};
+        const io::Fragment fragment{variable, layout, chunk, part, Bytes(bytes)};
         copy(part, fragment.values.data());
         outbox->send(chunks.owner(chunk), to_bytes(fragment));
       } else if (offset && part == chunks.extent(chunk)) {
-        emitter.add(variable, array.type, chunk, {values + *offset * array.type.bytes, bytes});
+        emitter.add(variable, layout, chunk, {values + *offset * array.type.bytes, bytes});
       } else {
-        emitter.add(variable, array.type, chunk, copy);
+        emitter.add(variable, layout, chunk, copy);
       }
     }
   });
@@ -163,14 +164,14 @@ void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
   for (const auto& entry : chunks) {
     const std::vector<io::Fragment>& fragments = entry.second;
     const io::Fragment& first = fragments.front();
-    emitter.add(first.variable, first.type, first.chunk, [&](const Box& extent, std::byte* to) {
+    emitter.add(first.variable, first.layout, first.chunk, [&](const Box& extent, std::byte* to) {
       for (const io::Fragment& fragment : fragments) {
-        if (fragment.type != first.type) {
-          throw std::logic_error(fmt::format("blocks give cells of different types for {}",
+        if (fragment.layout != first.layout) {
+          throw std::logic_error(fmt::format("blocks give cells of different types or axes for {}",
                                              file_->variables()[first.variable].name));
         }
         io::copy_cells(fragment.box, fragment.box, fragment.values.data(), extent, to,
-                       first.type.bytes);
+                       first.layout.type.bytes);
       }
     });
   }

@@ -92,7 +92,7 @@ Shape FieldFile::on_named_axes(const Coords& coords) const {
   return named;
 }
 
-DatasetDescription FieldFile::describe(std::span<const ElementType> types) const {
+DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) const {
   std::vector<std::string> dimensions = dimensions_;
   std::erase(dimensions, "");
   std::vector<std::string> auxiliary;
@@ -106,8 +106,10 @@ DatasetDescription FieldFile::describe(std::span<const ElementType> types) const
       attributes.try_emplace("coordinates",
                              text_attribute(fmt::format("{}", fmt::join(auxiliary, " "))));
     }
-    dataset.arrays.push_back({variables_[i].name, dimensions, on_named_axes(cells_), types[i],
-                              std::move(attributes), on_named_axes(chunks_.chunk_shape())});
+    dataset.arrays.push_back({variables_[i].name,
+                              layouts[i].dimensions.empty() ? dimensions : layouts[i].dimensions,
+                              on_named_axes(cells_), layouts[i].type, std::move(attributes),
+                              on_named_axes(chunks_.chunk_shape())});
   }
   dataset.arrays.insert(dataset.arrays.end(), coordinates_.begin(), coordinates_.end());
   return dataset;

@@ -11,9 +11,17 @@
 
 namespace bw::io {
 
+// What the blocks must agree on about a variable.
+struct CellLayout {
+  ElementType type;
+  std::vector<std::string> dimensions;  // see FieldCells
+
+  friend bool operator==(const CellLayout&, const CellLayout&) = default;
+};
+
 struct FieldChunk {
   std::uint32_t variable = 0;
-  ElementType type;
+  CellLayout layout;
   std::int64_t number = 0;
   Bytes encoded;
   std::string staged;  // in place of `encoded`: its name in the staging directory
@@ -45,8 +53,8 @@ class FieldFile final : public Output {
   Staging& staging() { return staging_; }
   const std::vector<Variable>& variables() const { return variables_; }
 
-  // The variables come first, with these types, and then the coordinates.
-  DatasetDescription describe(std::span<const ElementType> types) const;
+  // The variables come first, with these layouts, and then the coordinates.
+  DatasetDescription describe(std::span<const CellLayout> layouts) const;
   Shape on_named_axes(const Coords& coords) const;
 
  private:

@@ -13,9 +13,8 @@ class FieldWriter final : public OutputWriter {
  public:
   explicit FieldWriter(FieldFile& file)
       : file_(file),
-        is_written_(file.variables().size(), std::vector<bool>(file.chunks().chunk_count())) {
-    for (const FieldFile::Variable& variable : file.variables()) types_.push_back(variable.type);
-  }
+        layouts_(file.variables().size()),
+        is_written_(file.variables().size(), std::vector<bool>(file.chunks().chunk_count())) {}
 
   void write(const Bytes& piece) override {
     for (FieldChunk& chunk : from_bytes<FieldPiece>(piece)) {
@@ -41,11 +40,11 @@ class FieldWriter final : public OutputWriter {
 
  private:
   void note(const FieldChunk& chunk) {
-    std::optional<ElementType>& type = types_.at(chunk.variable);
-    if (type.value_or(chunk.type) != chunk.type) {
-      fail(chunk.variable, chunk.number, "are of another type than the first block's");
+    std::optional<CellLayout>& layout = layouts_.at(chunk.variable);
+    if (!layout) layout = chunk.layout;
+    if (layout != chunk.layout) {
+      fail(chunk.variable, chunk.number, "have another type or other axes than the first block's");
     }
-    type = chunk.type;
     if (is_written_[chunk.variable].at(chunk.number)) {
       fail(chunk.variable, chunk.number,
            "were written twice: write_field may stand in no loop but that over windows");
@@ -53,14 +52,14 @@ class FieldWriter final : public OutputWriter {
     is_written_[chunk.variable][chunk.number] = true;
   }
 
-  // False until the type of every variable is known, which it is after the first block's chunks.
+  // False until the layout of every variable is known, which it is after the first block's chunks.
   bool begin() {
-    std::vector<ElementType> types;
-    for (const std::optional<ElementType>& type : types_) {
-      if (!type) return false;
-      types.push_back(*type);
+    std::vector<CellLayout> layouts;
+    for (const std::optional<CellLayout>& layout : layouts_) {
+      if (!layout) return false;
+      layouts.push_back(*layout);
     }
-    draft_ = open_draft(file_.destination(), file_.describe(types));
+    draft_ = open_draft(file_.destination(), file_.describe(layouts));
     return true;
   }
 
@@ -77,9 +76,9 @@ class FieldWriter final : public OutputWriter {
   }
 
   FieldFile& file_;
-  std::vector<std::optional<ElementType>> types_;  // by variable
-  std::vector<std::vector<bool>> is_written_;      // by variable, and then by chunk
-  std::vector<FieldChunk> waiting_;                // for the draft to begin
+  std::vector<std::optional<CellLayout>> layouts_;  // by variable
+  std::vector<std::vector<bool>> is_written_;       // by variable, and then by chunk
+  std::vector<FieldChunk> waiting_;                 // for the draft to begin
   std::unique_ptr<ArrayDraft> draft_;
   TaskPool pool_;
 };

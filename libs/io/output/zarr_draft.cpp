@@ -67,7 +67,7 @@ class ZarrDraft final : public ArrayDraft {
     }
     if (job_of_store(destination_.path()) != destination_.context().job) {
       destination_.fail(fmt::format(
-          "{} is gone; to compute it again: blockwork resume --from-start", staged.string()));
+          "{} is missing; to compute it again: blockwork resume --from-start", staged.string()));
     }
     is_published_already_ = true;
   }
