@@ -53,7 +53,7 @@ def test_a_lazy_variable_is_read_again_after_a_kill(run, tmp_path, ocean, kind, 
                      machines=3, kill="m1@2")
         assert result.recoveries >= 1 and not heat.variable._in_memory
         check(tmp_path / "out.zarr", heat)
-    assert [entry.name for entry in tmp_path.glob("out*")] == ["out.zarr"]
+    assert [entry.name for entry in [*tmp_path.glob("out*"), *tmp_path.glob(".block*")]] == ["out.zarr"]
 
 
 @pytest.mark.parametrize("grid", [
@@ -74,9 +74,9 @@ def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_
     with pytest.raises(bw.JobFailed):
         run(failing)
     check(output, ocean)
-    [drafts] = tmp_path.glob("out.zarr.partial*")
-    with pytest.raises(FileNotFoundError):
-        xr.open_zarr(drafts, consolidated=False)
+    for drafts in tmp_path.glob(".blockwork-*"):
+        with pytest.raises(FileNotFoundError):
+            xr.open_zarr(drafts, consolidated=False)
 
     run(doubling(ocean + 1, output, blocks=(3, 1, 2)))
     check(output, ocean + 1)
@@ -85,11 +85,11 @@ def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_
 def test_a_lost_chunk_fails_the_job(run, tmp_path, ocean):
     def lose_a_chunk(tile, block):
         if block.id == 0:
-            next(tmp_path.glob("out.zarr.partial*/warm/c/0/1/1")).unlink()
+            next(tmp_path.glob(".blockwork-*staged/*/1")).unlink()
 
     job = doubling(ocean, tmp_path / "out.zarr", blocks=(1, 2, 2))
     job.each(lose_a_chunk)
-    with pytest.raises(bw.JobFailed, match="warm/c/0/1/1 is missing"):
+    with pytest.raises(bw.JobFailed, match="/1 is missing"):
         run(job)
     assert not (tmp_path / "out.zarr").exists()
 
@@ -120,7 +120,7 @@ def test_fields_that_could_not_all_be_written_are_refused_before_the_run(tmp_pat
 
 def test_the_output_of_other_input_is_not_taken_for_this_jobs(run, tmp_path):
     def lose_the_drafts(tile):
-        for drafts in tmp_path.glob("out.zarr.partial*"):
+        for drafts in tmp_path.glob(".blockwork-*"):
             shutil.rmtree(drafts)
 
     def copying(cells):
