@@ -8,9 +8,10 @@ from ._grid import Grid, Windows
 from ._job import Job, Result
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
+from ._outputs import Table
 
 __all__ = [
     "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
-    "Postbox", "Result", "Windows", "arguments", "census",
+    "Postbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
 ]

@@ -30,6 +30,7 @@ class Dimensions:
             raise BadInput(f"dims needs a different name for each of the {len(cells)} axes, and "
                            f"not {tuple(names)}")
         self._cells = cells
+        self.declared = tuple(names)
         self.axis_of: dict[Hashable, int] = {name: axis for axis, name in enumerate(names)}
         self._labels: dict[Hashable, Any] = {}  # the first coordinate that was seen with each name
 
@@ -58,9 +59,10 @@ class Dimensions:
         if names:
             self._learn(source)
             self._check_labels(source)
-        return self._order(source)
+        return self.order(source)
 
-    def _order(self, source: Any) -> list[int]:
+    def order(self, source: Any) -> list[int]:
+        """As `match`, by what is known so far, and without learning or checking."""
         known: dict[int, int] = {}
         for position, name in enumerate(names_of(source) or ()):
             if name in self.axis_of:
@@ -73,11 +75,11 @@ class Dimensions:
         """Whether `source` has the shape of the grid, once its dimensions are matched."""
         axes = len(self._cells)
         return len(source.shape) >= axes and self._cells == tuple(
-            source.shape[position] for position in self._order(source)[:axes])
+            source.shape[position] for position in self.order(source)[:axes])
 
     def _names_on_grid(self, source: Any) -> tuple[Hashable, ...]:
         names = names_of(source) or ()
-        return tuple(names[position] for position in self._order(source)[:len(self._cells)])
+        return tuple(names[position] for position in self.order(source)[:len(self._cells)])
 
     def _learn(self, source: Any) -> None:
         for axis, name in enumerate(self._names_on_grid(source)):

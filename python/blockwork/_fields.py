@@ -1,4 +1,4 @@
-"""Arrays within a block's state, as `swap_ghosts` and `write_zarr` name them."""
+"""Arrays within a block's state, as `swap_ghosts` and `write_field` name them."""
 
 import functools
 import zlib

@@ -110,9 +110,3 @@ def checksum_in_memory(source: Any) -> int | None:
                           order="C"):
         checksum = zlib.crc32(part.tobytes(), checksum)
     return checksum
-
-
-def stamps_of(files: Iterable[str]) -> list[tuple[int, int]]:
-    """The size and time of each file. The engine says what is wrong with any that is absent."""
-    found = map(os.stat, filter(os.path.exists, files))
-    return [(status.st_size, status.st_mtime_ns) for status in found]

@@ -2,12 +2,11 @@ import contextlib
 import operator
 import os
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import _engine, _fields, _forking, _identity, _merging, _node, _options, _pickling, _state
+from . import _engine, _fields, _forking, _identity, _merging, _node, _options, _outputs, _pickling, _state
 from ._block import Merged, Moment, Outbox, Postbox, finder_of, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -59,8 +58,7 @@ class Job:
         self._generators = Generators()
         self._identity: list[str] = []
         self._inputs: Sequence[Any] = []  # those that are re-readable
-        self._input_files: list[str] = []
-        self._outputs: list[Any] = []
+        self._field_paths: set[str] = set()
         self._open_scopes = 0
         self._unused_scopes = 0
 
@@ -104,12 +102,12 @@ class Job:
         else:
             several = isinstance(rereadable, (list, tuple))
             self._inputs, is_rereadable = rereadable if several else [rereadable], True
-        self._input_files = _identity.input_files(self._inputs)
+        input_files = _identity.input_files(self._inputs)
         for variable in self._inputs if callable(source) else [source, *self._inputs]:
             self.grid._dimensions.declare(variable)
         # A state that is a view of the script's own array would change the input of a replay.
         self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)),
-                        self._input_files if is_rereadable else None)
+                        input_files if is_rereadable else None)
         return source
 
     def each(self, work: Callback) -> Callback:
@@ -288,26 +286,44 @@ class Job:
         period = operator.index(period)
         return self._scope(lambda: self._plan.open_every(period), self._plan.close_when)
 
-    def write_zarr(self, path: str | os.PathLike, like: Any = None,
-                   **fields: _fields.Field) -> None:
-        """Writes fields block by block to a Zarr store, which appears when the job is complete.
+    def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
+        """Adds `rows_of(state)` of every block to a table. It may stand in a loop, and takes no round.
+
+        The rows are a DataFrame, a dict of arrays, a structured array, or None. They are in the order
+        in which such steps are reached, and within a step in the declared order of the blocks. They
+        leave the worker at once, and the file appears, complete, before `run` returns.
+        """
+        call = self._callback(rows_of, 1)
+        self._plan.write_table(table._file, lambda state, lent: table._arrays(call(lent, state)))
+        return rows_of
+
+    def write_field(self, path: str | os.PathLike, like: Any = None, attrs: Mapping[str, Any] | None = None,
+                    **fields: _fields.Field | tuple[_fields.Field, Mapping[str, Any]]) -> None:
+        """Has every block write its cells, compressed. The file appears when the job is complete.
+
+        Each cell is written once, so the only loop that this may stand in is that over windows.
 
         Args:
-            path: on a file system that all machines share.
+            path: ends in .zarr or .nc. The machines need not share it.
             like: an xarray variable on the same grid, whose dimensions and coordinates to use.
+            attrs: the attributes of the whole file.
             fields: for each variable to write, its array as `swap_ghosts` names one, with or
-                without the ghost layer. Masked cells become NaN.
+                without the ghost layer; or a pair of that and its attributes. Masked cells become NaN.
         """
-        from ._zarr import ZarrOutput
+        def finder(field: _fields.Field) -> Callable:
+            self._variables.check(field)
+            return finder_of(field, self.grid)
 
-        if self.grid.windows:
-            raise BadInput("write_zarr writes each block once, so it cannot go by windows")
-        if self._open_scopes > 0:
-            raise BadInput("write_zarr runs once: declare it outside loops and conditions")
-        if any(output.path == Path(path).absolute() for output in self._outputs):
+        if self.grid.windows and self._open_scopes == 0:
+            raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
+        if self._open_scopes > (1 if self.grid.windows else 0):
+            raise BadInput("write_field writes each cell once: declare it outside loops and conditions")
+        if _outputs.absolute(path) in self._field_paths:
             raise BadInput(f"{path} is written twice: give all of its fields in one call")
-        self._variables.check(*fields.values())
-        self._outputs.append(ZarrOutput(self, path, like, fields))
+        self._plan.write_field(*_outputs.declare_field(self.grid, path, like, attrs, fields, finder))
+        self._field_paths.add(_outputs.absolute(path))
+
+    write_zarr = write_field  # its earlier name
 
     def run(self, finish: Callable[[Result], None] | None = None, **options: Any) -> Result:
         """Runs the job, and returns only a complete answer; otherwise BadInput or JobFailed.
@@ -330,15 +346,10 @@ class Job:
         self._generators.find(named)
         identity = repr((_identity.hash_of_code(), checksums, self._identity,
                          _identity.seed_of_hash(named)))
-        for output in self._outputs:
-            stamps = _identity.stamps_of(self._input_files)
-            output.prepare(repr((identity, run_options.arguments, stamps)))
         results = []
 
         def deliver(raw: Any) -> dict[str, Any]:
             results.append(result := Result(self.grid, raw))
-            for output in self._outputs:
-                output.publish(result)
             if finish is not None:
                 finish(result)
             _forking.flush_streams()

@@ -19,6 +19,7 @@ void bind_grid(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);
+void bind_outputs(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 

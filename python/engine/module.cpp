@@ -43,5 +43,6 @@ NB_MODULE(_engine, module) {
   engine::bind_model_grids(module);
   auto job = engine::bind_plan(module);
   engine::bind_merges(module, job);
+  engine::bind_outputs(module, job);
   engine::bind_launch(module, job);
 }

@@ -1,0 +1,183 @@
+"""Tables and fields that a job writes while it runs. The engine does the writing; this module turns
+what callbacks return, and xarray's coordinates, into plain arrays for it."""
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import _engine, _fields
+from ._errors import BadInput
+from ._grid import Grid
+
+Attributes = Mapping[str, Any]
+
+
+def _type_of(dtype: np.dtype) -> tuple[str, int]:
+    return dtype.kind, dtype.itemsize
+
+
+def _attributes(attrs: Attributes | None) -> dict[str, tuple]:
+    """Numbers keep their type. Anything else becomes text."""
+    converted: dict[str, tuple] = {}
+    for name, value in (attrs or {}).items():
+        numbers = np.ravel(value) if not isinstance(value, (str, Mapping)) else np.array([""])
+        if numbers.dtype.kind in "iuf" and numbers.size > 0:
+            dtype = np.promote_types(numbers.dtype, "f4") if numbers.dtype.kind == "f" else numbers.dtype
+            converted[str(name)] = ("", _type_of(dtype), numbers.astype(float).tolist())
+        else:
+            converted[str(name)] = (str(value), ("S", 1), [])
+    return converted
+
+
+def _plain(array: np.ndarray, dtype: np.dtype | None = None) -> np.ndarray:
+    """In C order, aligned, and in this processor's byte order."""
+    return np.require(array, (dtype or array.dtype).newbyteorder("="), "CA")
+
+
+def _with_attributes(given: Any) -> tuple[Any, Attributes]:
+    is_pair = isinstance(given, tuple) and len(given) == 2 and isinstance(given[1], Mapping)
+    return given if is_pair else (given, {})
+
+
+def absolute(path: str | os.PathLike) -> str:
+    return str(Path(path).absolute())
+
+
+class _Column:
+    def __init__(self, name: str, kind: Any, attrs: Attributes) -> None:
+        self.name, self.attrs = name, dict(attrs)
+        self.labels: list[str] = []
+        self.categories: Sequence[Any] = list(getattr(kind, "categories", kind if isinstance(kind, list) else []))
+        if self.categories:
+            self.dtype = np.min_scalar_type(-len(self.categories))
+            self.labels = [str(category) for category in self.categories]
+            self.attrs |= {"flag_values": np.arange(len(self.labels), dtype=self.dtype),
+                           "flag_meanings": " ".join("_".join(label.split()) for label in self.labels)}
+            return
+        try:
+            self.dtype = np.dtype(kind).newbyteorder("=")
+        except TypeError:
+            self.dtype = np.dtype(object)
+        if self.dtype.kind == "b":  # xarray reads such bytes back as booleans
+            self.labels, self.attrs["dtype"] = ["False", "True"], "bool"
+        elif self.dtype.kind not in "iu" and self.dtype not in (np.float32, np.float64):
+            raise BadInput(f"the column {name} cannot hold {kind}: give a type of number, bool, or a list "
+                           "of the words that it may hold")
+
+    def stored_type(self) -> tuple[str, int]:
+        return ("i", 1) if self.dtype.kind == "b" else _type_of(self.dtype)
+
+    def values(self, given: Any) -> np.ndarray:
+        values = _fields.unmasked(given)
+        if values.ndim != 1:
+            raise ValueError(f"the column {self.name} has shape {values.shape}, and must have one axis")
+        if self.categories:
+            import pandas
+
+            codes = pandas.Index(self.categories).get_indexer(values)
+            if (codes < 0).any():
+                raise ValueError(f"the column {self.name} holds {values[codes < 0][0]!r}, which is not in its list")
+            values = codes
+        if values.size and (values.dtype.kind not in "biuf" or not _fields.can_hold(self.dtype, values)):
+            raise ValueError(f"the column {self.name} holds {self.dtype}, which would change its values")
+        return _plain(values, self.dtype)
+
+
+class Table:
+    """A table for `Job.write_table`, which appears under its name once the job is complete.
+
+    Args:
+        path: ends in .csv, .nc or .zarr. The last two hold a variable for each column.
+        columns: for each name, a NumPy type of number, `bool`, or a list of the words that the
+            column may hold. A pair such as `("f4", {"units": "m"})` gives it attributes as well.
+        dimension: the name of the variables' one dimension.
+        attrs: the attributes of the whole file. A CSV has no place for any.
+    """
+
+    def __init__(self, path: str | os.PathLike, columns: Mapping[str, Any], dimension: str = "row",
+                 attrs: Attributes | None = None) -> None:
+        self._file = _engine.Table(absolute(path), dimension, _attributes(attrs))
+        self._columns = [_Column(name, *_with_attributes(kind)) for name, kind in columns.items()]
+        for column in self._columns:
+            self._file.column(column.name, column.stored_type(), _attributes(column.attrs),
+                              dict(enumerate(column.labels)))
+
+    @property
+    def row_count(self) -> int:
+        """How many rows the file has, once the job has written it."""
+        return self._file.row_count()
+
+    def _arrays(self, rows: Any) -> tuple[int, list[np.ndarray]]:
+        if rows is None or (hasattr(rows, "__len__") and len(rows) == 0):
+            return 0, []
+        names = getattr(getattr(rows, "dtype", None), "names", None) or (
+            list(rows.keys()) if hasattr(rows, "keys") else None)
+        if names is None:
+            raise TypeError("rows are a DataFrame, a dict of arrays, a structured array or None, and not a "
+                            f"{type(rows).__name__}")
+        if set(names) != {column.name for column in self._columns}:
+            raise ValueError(f"the rows have the columns {list(names)}, but the table has "
+                             f"{[column.name for column in self._columns]}")
+        arrays = [column.values(rows[column.name]) for column in self._columns]
+        if len(set(map(len, arrays))) > 1:
+            raise ValueError(f"the columns differ in length: {list(map(len, arrays))}")
+        return len(arrays[0]), arrays
+
+
+def _add_coordinates(file: Any, like: Any) -> None:
+    """As xarray would store them: times become numbers with units."""
+    import xarray
+
+    for name, coordinate in like.coords.items():
+        stored = xarray.conventions.encode_cf_variable(coordinate.variable.to_base_variable().drop_encoding(),
+                                                       name=name)
+        values = np.asarray(stored.values)
+        if values.dtype.kind not in "biufc":
+            values = np.char.encode(values.astype(str), "utf-8")
+        file.coordinate(str(name), list(map(str, stored.dims)), _type_of(values.dtype),
+                        _plain(values).tobytes(), _attributes(stored.attrs))
+
+
+def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attributes | None,
+                  fields: Mapping[str, Any], finder_of: Callable) -> tuple[Any, Callable]:
+    """The engine's field, and the callback that gives a block's arrays for it."""
+    if not fields:
+        raise BadInput("name a field to write, as in write_field(path, heat='heat')")
+    if like is not None and not (like.ndim == len(grid.cells) and grid._dimensions.spans(like)):
+        raise BadInput(f"`like` has shape {like.shape}, but the grid {grid.cells}")
+
+    def dimensions(order_of: Callable) -> list[str]:
+        if like is not None:
+            return [str(like.dims[axis]) for axis in order_of(like)]
+        return [str(name) for name in grid._dimensions.declared] or [
+            f"axis_{axis}" for axis in range(len(grid.cells))]
+
+    file = _engine.Field(absolute(path), grid._decomposition, dimensions(grid._dimensions.order),
+                         _attributes(attrs))
+    finders = {}
+    for name, given in fields.items():
+        if like is not None and name in like.coords:
+            raise BadInput(f"{name} is a coordinate of `like`: give the field another name")
+        field, field_attrs = _with_attributes(given)
+        file.variable(name, _attributes(field_attrs))
+        finders[name] = finder_of(field)
+    if like is not None:
+        _add_coordinates(file, like)
+
+    def arrays_of(state: Any, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
+        arrays = []
+        for name, finder in finders.items():
+            array = _fields.unmasked(finder(lent, state))
+            if list(array.shape) not in (shape, ghost_shape):
+                raise ValueError(f"the field {name} has shape {array.shape}, but its block {tuple(shape)}, "
+                                 f"or {tuple(ghost_shape)} with ghosts")
+            if array.dtype.kind not in "biufc":
+                raise ValueError(f"the field {name} holds {array.dtype}, not numbers")
+            arrays.append((_plain(array), _type_of(array.dtype), list(array.shape) != shape))
+        # The job may have learned the order of its dimensions only by reading.
+        return dimensions(grid._dimensions.match), arrays
+
+    return file, arrays_of

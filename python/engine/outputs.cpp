@@ -1,0 +1,136 @@
+// Tables and fields. blockwork/_outputs.py makes their values into contiguous arrays.
+
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/shared_ptr.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include <blockwork/io/field.hpp>
+#include <blockwork/io/table.hpp>
+
+#include "loan.hpp"
+
+namespace engine {
+namespace {
+
+using Names = std::vector<std::string>;
+using Dtype = std::pair<std::string, std::uint32_t>;  // NumPy's kind and itemsize
+// Text; or numbers, with their type.
+using Attributes = std::map<std::string, std::tuple<std::string, Dtype, std::vector<double>>>;
+
+bw::ElementType element_type(const Dtype& dtype) {
+  return {static_cast<bw::ElementType::Kind>(dtype.first.at(0)), dtype.second};
+}
+
+bw::DataType data_type(const Dtype& dtype) {
+  for (std::uint8_t index = 0; is_number(bw::DataType{index}); ++index) {
+    if (bw::element_type(bw::DataType{index}) == element_type(dtype)) return bw::DataType{index};
+  }
+  return bw::DataType::text;
+}
+
+bw::Attributes converted(const Attributes& given) {
+  bw::Attributes attributes;
+  for (const auto& [name, value] : given) {
+    const auto& [text, dtype, numbers] = value;
+    attributes[name] = {data_type(dtype), text, numbers};
+  }
+  return attributes;
+}
+
+// What Job::write_table asks of a table. Its rows are a count, and an array for each column.
+struct Table {
+  std::shared_ptr<bw::TableFile> file;
+
+  std::shared_ptr<bw::Output> output() const { return file; }
+  void encode(const nb::object& rows, const bw::EmitPiece& emit) const {
+    const Parts parts = parts_from(rows[1]);
+    std::vector<const void*> columns;
+    for (const Part& part : parts) columns.push_back(part.data());
+    if (!parts.empty()) file->encode(columns, nb::cast<std::size_t>(rows[0]), emit);
+  }
+};
+
+struct Arrays {
+  Parts parts;
+  std::vector<bw::FieldCells> cells;
+};
+
+struct Field : bw::FieldOutput {
+  using FieldOutput::FieldOutput;
+  static const std::vector<bw::FieldCells>& cells_of(const Arrays& arrays) { return arrays.cells; }
+};
+
+// `arrays_of` is given the shapes without and with ghosts. It returns the names of the axes, and
+// for each variable its bytes, its type, and whether it has ghosts.
+void write_field(Job& job, const Field& field, Callback arrays_of) {
+  job.write_field(field, [arrays_of](State& state, const bw::Block& block) {
+    const auto shape_of = [](const bw::Box& box) {
+      const bw::Coords shape = box.shape();
+      return std::vector(shape.begin(), shape.end());
+    };
+    const nb::object found = call_for(block, arrays_of, state.object(), shape_of(block.bounds()),
+                                      shape_of(block.ghost_bounds()));
+    Arrays arrays;
+    for (const nb::handle array : found[1]) {
+      arrays.cells.push_back({nb::cast<bool>(array[2]) ? block.ghost_bounds() : block.bounds(),
+                              element_type(nb::cast<Dtype>(array[1])),
+                              arrays.parts.emplace_back(array[0]).data(),
+                              nb::cast<Names>(found[0])});
+    }
+    return arrays;
+  });
+}
+
+void bind_table(nb::module_& module) {
+  nb::class_<Table>(module, "Table")
+      .def("__init__",
+           [](Table* self, const std::string& path, const std::string& dimension,
+              const Attributes& attributes) {
+             new (self) Table{bw::TableFile::make(path, dimension, converted(attributes))};
+           })
+      .def("column",
+           [](Table& table, const std::string& name, const Dtype& dtype,
+              const Attributes& attributes, const std::map<std::int64_t, std::string>& labels) {
+             table.file->add_column({name, data_type(dtype), {converted(attributes), labels}});
+           })
+      .def("row_count", [](const Table& table) { return table.file->row_count(); });
+}
+
+void bind_field(nb::module_& module) {
+  nb::class_<Field>(module, "Field")
+      .def("__init__",
+           [](Field* self, const std::string& path, const bw::Decomposition& decomposition,
+              const Names& dimensions, const Attributes& attributes) {
+             new (self) Field(path, decomposition, dimensions, converted(attributes));
+           })
+      .def("variable",
+           [](Field& field, const std::string& name, const Attributes& attributes) {
+             field.variable(name, std::nullopt, converted(attributes));
+           })
+      .def("coordinate",
+           [](Field& field, const std::string& name, const Names& dimensions, const Dtype& dtype,
+              const nb::bytes& values, const Attributes& attributes) {
+             field.coordinate(name, dimensions, element_type(dtype),
+                              bw::Bytes::copy_of({values.c_str(), values.size()}),
+                              converted(attributes));
+           });
+}
+
+}  // namespace
+
+void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
+  bind_table(module);
+  bind_field(module);
+  job_class.def("write_field", write_field)
+      .def("write_table", [](Job& job, const Table& table, Callback rows_of) {
+        job.write_table(table, [rows_of](State& state, const bw::Block& block) {
+          return call_for(block, rows_of, state.object());
+        });
+      });
+}
+
+}  // namespace engine

@@ -1,0 +1,138 @@
+"""Tables and fields from Python, as pandas and xarray read them with no special argument."""
+
+import warnings
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import blockwork as bw
+
+COLUMNS = {"lap": "i2", "id": np.uint64, "speed": ("f4", {"units": "m/s"}), "mass": float, "odd": bool,
+           "kind": ["warm", "cold, deep"]}
+
+
+def opened(path):
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        with xr.open_dataset(path) as dataset:
+            return dataset.load()
+
+
+def rows_of(lap, block):
+    """Most blocks have none."""
+    ids = np.arange(block * 7 if (block + lap) % 3 == 0 else 0, dtype=np.uint64) + np.uint64(2**63)
+    return pd.DataFrame({"lap": np.int16(lap), "id": ids, "speed": np.float32(np.arange(len(ids)) / 7),
+                         "mass": np.where(ids % 5 == 0, np.nan, -1e-300 / 3), "odd": ids % 2 == 1,
+                         "kind": np.where(ids % 3 == 0, "warm", "cold, deep")})
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.nc", "out.zarr"])
+def test_a_table_is_in_the_order_of_iterations_and_then_of_blocks(run, tmp_path, name):
+    order = [3, 1, 4, 0, 5, 2]
+    table = bw.Table(tmp_path / name, COLUMNS, "peak", attrs={"title": "peaks", "version": 3})
+    job = bw.Job(blocks=6)
+    job.order(order)
+    job.load(lambda block: block.id, rereadable=True)
+    with job.repeat(5):
+        job.write_table(table, lambda id, block: rows_of(block.iteration, id))
+        job.merge(lambda id: id, max)
+    assert run(job, machines=3, kill="m1@5").recoveries >= 1
+
+    expected = pd.concat([rows_of(lap, id) for lap in range(5) for id in order], ignore_index=True)
+    assert table.row_count == len(expected)
+    if name == "out.csv":
+        written = pd.read_csv(tmp_path / name, float_precision="round_trip", dtype={"lap": "i2", "speed": "f4"})
+    else:
+        dataset = opened(tmp_path / name)
+        assert dataset.attrs["title"] == "peaks" and dataset.attrs["version"] == 3
+        assert dataset["speed"].attrs == {"units": "m/s"} and dataset["kind"].flag_meanings == "warm cold,_deep"
+        written = dataset.to_dataframe().reset_index(drop=True)[list(COLUMNS)]
+        written["kind"] = np.array(COLUMNS["kind"])[written["kind"]]
+    pd.testing.assert_frame_equal(written, expected, check_exact=True, check_dtype=False)
+    assert list(written.dtypes)[:5] == list(expected.dtypes)[:5]
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+def test_a_table_may_be_empty(run, tmp_path, name):
+    job = bw.Job(blocks=2)
+    job.load(lambda block: 0)
+    job.write_table(bw.Table(tmp_path / name, COLUMNS), lambda state: None)
+    run(job)
+    assert opened(tmp_path / name).sizes == {"row": 0}
+
+
+@pytest.mark.parametrize("rows, complaint", [
+    ({"a": [1]}, "but the table has"),
+    ({"a": [1, 2], "b": ["x"]}, "differ in length"),
+    ({"a": [0.5], "b": ["x"]}, "would change its values"),
+    ({"a": [300], "b": ["x"]}, "would change its values"),
+    ({"a": [1], "b": ["z"]}, "not in its list"),
+    ([(1, "x")], "not a list"),
+])
+def test_rows_that_do_not_fit_fail_the_job(run, tmp_path, rows, complaint):
+    job = bw.Job(blocks=1)
+    job.load(lambda block: 0)
+    job.write_table(bw.Table(tmp_path / "out.csv", {"a": "i1", "b": ["x", "y"]}), lambda state: rows)
+    with pytest.raises(bw.JobFailed, match=complaint):
+        run(job, machines=1)
+    assert not (tmp_path / "out.csv").exists()
+
+
+def test_mistakes_in_a_table_are_refused_before_the_run(tmp_path):
+    with pytest.raises(bw.BadInput, match="must end in"):
+        bw.Table(tmp_path / "out.txt", {"a": int})
+    with pytest.raises(bw.BadInput, match="cannot write"):
+        bw.Table(tmp_path / "absent/out.zarr", {"a": int})
+    with pytest.raises(bw.BadInput, match="cannot hold"):
+        bw.Table(tmp_path / "out.csv", {"a": str})
+    with pytest.raises(bw.BadInput, match="cannot name"):
+        bw.Table(tmp_path / "out.nc", {"a/b": int})
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_a_field_has_its_coordinates_and_attributes(run, tmp_path, name, calendar):
+    values = np.random.default_rng(1).integers(-1, 9, (3, 2, 37, 53))
+    like = xr.DataArray(values, dims=("time", "run", "j", "i"), coords={
+        "time": xr.date_range("2001-02-27", periods=3, calendar=calendar), "run": ["a", "bé"], "depth": 5.5,
+        "lon": (("i", "j"), np.arange(53.0 * 37).reshape(53, 37), {"units": "degrees_east"})})
+    job = bw.Job(like.shape, (2, 1, 4, 5))
+    job.load(like)
+    job.write_field(tmp_path / name, like=like, attrs={"title": "t"}, big=lambda tile: tile.astype(">f4"),
+                    label=(np.asarray, {"_FillValue": -1, "long_name": "label"}), positive=lambda tile: tile > 0,
+                    real=(lambda tile: tile * 1.0, {"_FillValue": 8.0}))
+    run(job)
+    written = opened(tmp_path / name)
+    assert written.attrs["title"] == "t" and written["lon"].units == "degrees_east"
+    xr.testing.assert_equal(written["big"], like)
+    xr.testing.assert_equal(written["positive"], like > 0)
+    xr.testing.assert_equal(written["real"], like.where(like != 8))
+    xr.testing.assert_equal(written["label"], like.where(like >= 0))
+    assert written["label"].attrs == {"long_name": "label"} and written["label"].encoding["dtype"] == np.int64
+    assert written["positive"].dtype == bool and written["big"].dtype == np.float32
+
+
+def test_zarr_holds_types_that_netcdf_refuses(run, tmp_path):
+    def writing(name):
+        job = bw.Job(cells=6, blocks=2, dims=["x"])
+        job.load(np.arange(6))
+        job.write_field(tmp_path / name, half=np.float16, wave=lambda tile: tile * 1j)
+        return job
+
+    run(writing("out.zarr"))
+    written = opened(tmp_path / "out.zarr")
+    assert written["half"].dtype == np.float16 and written["wave"].dims == ("x",)
+    np.testing.assert_array_equal(written["wave"], np.arange(6) * 1j)
+    with pytest.raises(bw.BadInput, match="write Zarr"):
+        run(writing("out.nc"))
+
+
+def test_blocks_must_agree_about_a_fields_type(run, tmp_path):
+    job = bw.Job(cells=6, blocks=2)
+    job.load(lambda block: np.zeros(3, ["f4", "i4"][block.id]))
+    job.write_field(tmp_path / "out.zarr", heat=np.asarray)
+    with pytest.raises(bw.JobFailed, match="another type"):
+        run(job)
+    assert not (tmp_path / "out.zarr").exists()
