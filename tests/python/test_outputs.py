@@ -136,3 +136,17 @@ def test_blocks_must_agree_about_a_fields_type(run, tmp_path):
     with pytest.raises(bw.JobFailed, match="another type"):
         run(job)
     assert not (tmp_path / "out.zarr").exists()
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+def test_a_field_is_written_window_by_window(run, tmp_path, name):
+    sst = xr.DataArray(np.random.default_rng(1).random((23, 41, 12)), dims=("time", "lat", "lon"))
+    job = bw.Job(sst.sizes, blocks=(7, 3, 3), windows=bw.Windows("time", 3, max_block_cells=3))
+    job.load(lambda: {}, rereadable=sst)
+    with pytest.raises(bw.BadInput, match="each_window"):
+        job.write_field(tmp_path / name, sst="cells")
+    with job.each_window():
+        job.read(lambda state, block: state.update(cells=block.read(sst)))
+        job.write_field(tmp_path / name, sst="cells")
+    assert run(job, machines=3, kill="m1@2").recoveries >= 1
+    xr.testing.assert_equal(opened(tmp_path / name)["sst"], sst)
