@@ -12,6 +12,7 @@
 #include "arguments/arguments.hpp"
 #include "census/input/input.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/output/catalog_table.hpp"
 #include "census/output/map.hpp"
 #include "census/output/writers.hpp"
 #include "census/plan.hpp"
@@ -98,7 +99,7 @@ struct Request {
     app.footer(bw::RunOptions::help());
     app.add_option("FILE", files,
                    "NetCDF files or Zarr stores, in order of time; and any grid file");
-    app.add_option("-o,--output", catalog, "the catalog to write: .csv or .nc")->required();
+    app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
     app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
@@ -126,9 +127,6 @@ struct Request {
             "give either input files or --synthetic T,Z,Y,X");
     require(!synthetic || !input.describes_grid(),
             "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
-    require(catalog.ends_with(".csv") || catalog.ends_with(".nc"),
-            fmt::format("the catalog's name must end in .csv or .nc, and '{}' does not", catalog));
-    bw::check_writable(catalog);
     if (map) {
       require(map->ends_with(".png"), "the name of the --map must end in .png");
       bw::check_writable(*map);
@@ -168,16 +166,14 @@ int main(bw::RunOptions options) {
       *source, request.criteria,
       choose_layout(*source, request.criteria, request.layout, options.resources())};
 
-  run_survey(survey, std::move(options), [&](const Catalog& catalog, bw::Result& result) {
-    const auto write = request.catalog.ends_with(".nc") ? write_netcdf : write_csv;
-    bw::write_by_rename(request.catalog,
-                        [&](const std::string& path) { write(catalog, source->axes(), path); });
+  const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
+  run_survey(survey, catalog, std::move(options), [&](bw::Result& result) {
     if (request.map && python) {
       bw::write_by_rename(*request.map, [&](const std::string& path) {
         write_map(*python, request.catalog, *source, request.criteria.zero_is_land, path);
       });
     }
-    result.notes["eddies"] = catalog.size();
+    result.notes["eddies"] = catalog.row_count();
     result.notes["blocks"] = fmt::format("{}", fmt::join(survey.layout.grid.blocks, ","));
     result.notes["windows"] = bw::Decomposition(survey.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;

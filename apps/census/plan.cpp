@@ -46,7 +46,6 @@ struct Tile {
   std::optional<Predecessor> predecessor;
 
   std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
-  std::vector<Page> pages;
 };
 
 // The runs on one side of a block, for the block beyond it.
@@ -85,7 +84,7 @@ class Plan {
         geometry_(survey.source.axes()),
         job_(std::move(options), survey.layout.grid) {}
 
-  void run(const std::function<void(const Catalog&, bw::Result&)>& finish) {
+  void run(const bw::TableOutput<Row>& catalog, const std::function<void(bw::Result&)>& finish) {
     load();
     job_.each_window([&] {
       job_.repeat(layout_.batches, [&] {
@@ -97,14 +96,13 @@ class Plan {
       collect();
       link();
       follow_tracks();
-      list_eddies();
+      list_eddies(catalog);
     });
     const bw::Merged<std::int64_t> count =
         job_.merge([](const Tile& tile) { return tile.eddies; }, std::plus());
-    const bw::Gathered<Page> pages =
-        job_.gather([](Tile& tile) { return std::exchange(tile.pages, {}); });
     job_.run([&](bw::Result& result) {
-      finish(Catalog(result.get(pages), geometry_.axes.snapshots, result.get(count)), result);
+      if (catalog.row_count() != result.get(count)) throw bw::JobFailed("the catalog is not whole");
+      finish(result);
     });
   }
 
@@ -345,16 +343,20 @@ class Plan {
     job_.exchange<Predecessor>(routes_.to_next_window(), send, receive);
   }
 
-  void list_eddies() {
-    job_.each([](Tile& tile) {
-      for (auto& [t, snapshot] : std::exchange(tile.snapshots, {})) {
-        std::vector<Eddy>& eddies = snapshot.collected.eddies;
+  // Collectors are in the order of their snapshots, and so the rows are in the order of their ids.
+  void list_eddies(const bw::TableOutput<Row>& catalog) {
+    job_.write_table(catalog, [this](Tile& tile) {
+      std::vector<Row> rows;
+      for (const auto& [t, snapshot] : std::exchange(tile.snapshots, {})) {
+        const std::vector<Eddy>& eddies = snapshot.collected.eddies;
+        if (rows.empty()) rows.reserve(eddies.size());
         for (std::size_t i = 0; i < eddies.size(); ++i) {
-          eddies[i].track = snapshot.tracks.track_of(i);
+          const std::int64_t id = t * snapshot_cells_ + eddies[i].first_cell;
+          rows.push_back({id, snapshot.tracks.track_of(i), t, eddies[i]});
         }
-        tile.eddies += std::ssize(eddies);
-        add_pages(t, eddies, tile.pages);
       }
+      tile.eddies += std::ssize(rows);
+      return rows;
     });
   }
 
@@ -371,11 +373,11 @@ class Plan {
 
 }  // namespace
 
-void run_survey(const Survey& survey, bw::RunOptions options,
-                const std::function<void(const Catalog&, bw::Result&)>& finish) {
+void run_survey(const Survey& survey, const bw::TableOutput<Row>& catalog, bw::RunOptions options,
+                const std::function<void(bw::Result&)>& finish) {
   // With no limit on the log, a death can be replayed however much a window sends.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
-  Plan(survey, std::move(options)).run(finish);
+  Plan(survey, std::move(options)).run(catalog, finish);
 }
 
 }  // namespace census

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <blockwork/io/table.hpp>
 #include <blockwork/options.hpp>
 #include <blockwork/result.hpp>
 #include <functional>
@@ -16,8 +17,8 @@ struct Survey {
   Layout layout;
 };
 
-// Runs the census, and calls `finish` with the complete catalog.
-void run_survey(const Survey& survey, bw::RunOptions options,
-                const std::function<void(const Catalog&, bw::Result&)>& finish);
+// Runs the census, and calls `finish` once the catalog has been written.
+void run_survey(const Survey& survey, const bw::TableOutput<Row>& catalog, bw::RunOptions options,
+                const std::function<void(bw::Result&)>& finish);
 
 }  // namespace census

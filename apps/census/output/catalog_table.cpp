@@ -1,0 +1,88 @@
+#include "census/output/catalog_table.hpp"
+
+#include "census/output/cf_attributes.hpp"
+
+namespace census {
+namespace {
+
+// Without those that are empty.
+bw::Attributes as_text(const Attributes& texts) {
+  bw::Attributes attributes;
+  for (const auto& [name, text] : texts) {
+    if (!text.empty()) attributes[name] = bw::text_attribute(text);
+  }
+  return attributes;
+}
+
+auto real(auto Eddy::*member) {
+  return [member](const Row& row) -> double { return row.eddy.*member; };
+}
+
+auto depth_of(std::uint32_t Eddy::*level, const Axes& axes) {
+  return [level, depths = axes.depth.values](const Row& row) { return depths[row.eddy.*level]; };
+}
+
+// A CSV has dates, if they are known. The other formats have times as the input gives them.
+void add_time(bw::TableOutput<Row>& table, const Axes& axes, bool is_csv) {
+  if (is_csv && !axes.dates.empty()) {
+    bw::ColumnOptions options;
+    for (const std::string& date : axes.dates) options.labels.emplace(options.labels.size(), date);
+    table.column("date", &Row::snapshot, options);
+  } else if (!is_csv && !axes.time.values.empty()) {
+    const auto time = [times = axes.time.values](const Row& row) { return times[row.snapshot]; };
+    table.column("time", time, {as_text(time_attributes(axes))});
+  }
+}
+
+}  // namespace
+
+bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes) {
+  bw::TableOutput<Row> table(path, "eddy",
+                             as_text({{"Conventions", "CF-1.9"},
+                                      {"featureType", "point"},
+                                      {"title", "Eddy cores by the Okubo-Weiss criterion"},
+                                      {"source", "blockwork census"}}));
+  const auto coordinate = [](const Attributes& attributes) {
+    return bw::ColumnOptions{.attributes = as_text(attributes), .nine_digits = true};
+  };
+  const auto measure = [&](const char* meaning, const std::string& units) {
+    const char* const coordinates = axes.time.values.empty() ? "depth y x" : "time depth y x";
+    return coordinate({{"long_name", meaning}, {"units", units}, {"coordinates", coordinates}});
+  };
+  bw::ColumnOptions polarity = measure("polarity", "");
+  polarity.attributes["flag_values"] = bw::number_attribute<std::int8_t>({-1, 0, 1});
+  polarity.attributes["flag_meanings"] = bw::text_attribute("anticyclonic undefined cyclonic");
+  polarity.labels = {{-1, "anticyclonic"}, {0, ""}, {1, "cyclonic"}};
+  const auto polarity_of = [spherical = axes.spherical](const Row& row) {
+    return static_cast<std::int8_t>(!spherical ? 0 : row.cyclonic() ? 1 : -1);
+  };
+  const auto rotation_of = [](const Row& row) {
+    return static_cast<std::int8_t>(row.eddy.rotation);
+  };
+  const auto cells_of = [](const Row& row) { return row.eddy.cells; };
+
+  table.column("id", &Row::id, measure("lowest C-order index into (time, depth, y, x)", ""));
+  table.column("track", &Row::track, measure("id of the first eddy of the track", ""));
+  table.column("snapshot", &Row::snapshot, measure("index along time", ""));
+  table.column("rotation", rotation_of, measure("sign of the vorticity", "1"));
+  table.column("polarity", polarity_of, polarity);
+  table.column("cells", cells_of, measure("number of cells", "1"));
+  table.column("x", real(&Eddy::x), coordinate(horizontal_attributes(axes, x_axis)));
+  table.column("y", real(&Eddy::y), coordinate(horizontal_attributes(axes, y_axis)));
+  table.column("depth", real(&Eddy::depth), coordinate(depth_attributes(axes)));
+  table.column("top", depth_of(&Eddy::top_level, axes),
+               measure("least depth coordinate", axes.depth.units));
+  table.column("bottom", depth_of(&Eddy::bottom_level, axes),
+               measure("greatest depth coordinate", axes.depth.units));
+  table.column("area", real(&Eddy::area), measure("area of the widest level", "m2"));
+  table.column(
+      "radius", [](const Row& row) { return row.radius(); },
+      measure("radius of a circle of the same area", "m"));
+  table.column("min_w", real(&Eddy::min_w), measure("least Okubo-Weiss parameter", "s-2"));
+  table.column("mean_vorticity", real(&Eddy::mean_vorticity),
+               measure("weighted mean of the relative vorticity", "s-1"));
+  add_time(table, axes, path.ends_with(".csv"));
+  return table;
+}
+
+}  // namespace census

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <blockwork/io/table.hpp>
+
+#include "census/catalog.hpp"
+
+namespace census {
+
+// The catalog's columns, for the format that `path` ends in: a CSV as census.md defines it, or CF
+// point data. Throws bw::BadInput.
+bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes);
+
+}  // namespace census
