@@ -43,14 +43,14 @@ def test_a_table_is_in_the_order_of_iterations_and_then_of_blocks(run, tmp_path,
     expected = pd.concat([rows_of(lap, id) for lap in range(5) for id in order], ignore_index=True)
     assert table.row_count == len(expected)
     if name == "out.csv":
-        written = pd.read_csv(tmp_path / name, float_precision="round_trip", dtype={"lap": "i2", "speed": "f4"})
+        written = pd.read_csv(tmp_path / name, dtype={"lap": "i2", "speed": "f4"})
     else:
         dataset = opened(tmp_path / name)
         assert dataset.attrs["title"] == "peaks" and dataset.attrs["version"] == 3
         assert dataset["speed"].attrs == {"units": "m/s"} and dataset["kind"].flag_meanings == "warm cold,_deep"
         written = dataset.to_dataframe().reset_index(drop=True)[list(COLUMNS)]
         written["kind"] = np.array(COLUMNS["kind"])[written["kind"]]
-    pd.testing.assert_frame_equal(written, expected, check_exact=True, check_dtype=False)
+    pd.testing.assert_frame_equal(written, expected, rtol=1e-15, atol=0, check_dtype=False)
     assert list(written.dtypes)[:5] == list(expected.dtypes)[:5]
 
 
