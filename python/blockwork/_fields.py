@@ -74,11 +74,11 @@ def ghost_arrays(finders: Sequence[Callable], grid: Grid) -> Callable[[Any, Any]
             if objection := _objection(array, shape):
                 raise ValueError(f"swap_ghosts needs {objection}")
         if block not in blocks_seen:
-            blocks_seen.add(block)
             for finder, array in zip(finders, arrays):
                 if array.size and not np.may_share_memory(array, finder(lent, state)):
                     raise ValueError("swap_ghosts needs an array that is in the state: this field "
                                      "gives a new copy each time, whose ghosts would be lost")
+            blocks_seen.add(block)  # only now, since a block that fails is tried again
         return arrays, _hash_of(tuple([(a.dtype, a.shape[len(shape):]) for a in arrays]))
 
     return arrays_of

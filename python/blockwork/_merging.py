@@ -53,7 +53,6 @@ class _Watched:
     def __call__(self, earlier: Any, later: Any) -> Any:
         if self._calls_left == 0:
             return self._combine(earlier, later)
-        self._calls_left -= 1
         result, is_suspect = self._watch(earlier, later)
         # A sound one may use up a `later` that adds nothing, but not in both orders.
         if is_suspect and _digest(earlier) != _digest(later):
@@ -64,6 +63,7 @@ class _Watched:
             if is_wrong:
                 raise TypeError("combine changes `later` but returns `earlier`, so its work is "
                                 "lost: return the one that it changes")
+        self._calls_left = max(self._calls_left - 1, 0)  # only now, since a failure is tried again
         return result
 
     def _watch(self, earlier: Any, later: Any) -> tuple[Any, bool]:
