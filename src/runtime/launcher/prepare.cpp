@@ -21,9 +21,9 @@ std::uint64_t workers_on_host(const JobFile& file) {
 }
 
 // It is a limit, of which a job that releases its chunks touches little.
-std::uint64_t read_cache_bytes(const RunOptions& options) {
+std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
   if (options.read_cache_mb) return std::uint64_t{*options.read_cache_mb} << 20;
-  return options.resources().memory_bytes / 3;
+  return own_resources(options, file.node).memory_bytes / 3;
 }
 
 JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
@@ -246,7 +246,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
           .setup = {plan, settings, secret, file.ledger, input,
                     static_cast<std::uint16_t>(file.processes),
                     static_cast<double>(workers_on_host(file)) / usable_cores(),
-                    read_cache_bytes(options)},
+                    read_cache_bytes(options, file)},
           .etcd = std::move(etcd),
           .dir_is_new = !resumed && !file.node && options.dir.empty(),
           .resumed = resumed.has_value(),

@@ -14,14 +14,6 @@ namespace {
 
 std::optional<Resources> given_out;
 
-Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node) {
-  const int on_this_host = node ? 1 : std::max(options.machines, 1);
-  const int asked = node && node->processes > 0 ? node->processes : options.processes;
-  return {.machines = node ? node->machines : on_this_host,
-          .workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host),
-          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host)};
-}
-
 // Those with which this machine took part in the job before. Of the jobs of a resumed program, each
 // that has a --dir is resumed from it.
 std::optional<Resources> recorded_resources(const RunOptions& options, const Handover& handover) {
@@ -54,6 +46,14 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
 }
 
 }  // namespace
+
+Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node) {
+  const int on_this_host = node ? 1 : std::max(options.machines, 1);
+  const int asked = node && node->processes > 0 ? node->processes : options.processes;
+  return {.machines = node ? node->machines : on_this_host,
+          .workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host),
+          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host)};
+}
 
 // A job that was refused for want of memory may be launched again with more, on the same ledger. So
 // until the job has begun, a machine that comes back changed moves on to the next generation.
