@@ -10,6 +10,7 @@
 
 #include <blockwork/array.hpp>
 #include <blockwork/io/attributes.hpp>
+#include <blockwork/io/sparse_array.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 #include <blockwork/output.hpp>
@@ -29,6 +30,9 @@ struct FieldCells {
   // dimensions, with any that are of one length in another order. Empty for the order that was
   // declared.
   std::vector<std::string> dimensions{};
+  // Set only for a SparseArray. `values` then has a value for each run.
+  const void* background = nullptr;
+  std::span<const CellRun> runs{};
 };
 
 // For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a
@@ -61,6 +65,11 @@ class FieldOutput {
   }
   void coordinate(const std::string& name, std::vector<std::string> dimensions, ElementType type,
                   Bytes values, Attributes attributes);
+  // For values that are costly to make. Only the machine that writes the file calls `values_of`, on
+  // a thread of its own. Its throwing, or its giving the wrong number of values, fails the job.
+  void deferred_coordinate(const std::string& name, std::vector<std::string> dimensions,
+                           ElementType type, std::function<Bytes()> values_of,
+                           Attributes attributes);
 
   // The rest is for Job::write_field. Chunks are all of one shape and blocks need not be, so a
   // chunk that several blocks share is put together by one of them, after an exchange.
@@ -74,6 +83,18 @@ class FieldOutput {
   template <class T>
   static std::vector<FieldCells> cells_of(const Array<T>& array) {
     return {{array.box(), element_type(data_type_of<T>()), array.values().data()}};
+  }
+  template <class T>
+  static std::vector<FieldCells> cells_of(const SparseArray<T>& array) {
+    if (array.values.size() != array.runs.size()) {
+      throw std::logic_error("a SparseArray needs one value for each run");
+    }
+    return {{array.box,
+             element_type(data_type_of<T>()),
+             array.values.data(),
+             {},
+             &array.background,
+             array.runs}};
   }
   template <class... Arrays>
   static std::vector<FieldCells> cells_of(const std::tuple<Arrays...>& arrays) {

@@ -16,8 +16,9 @@ struct ArrayDescription {
   Shape shape;
   ElementType type;
   Attributes attributes;
-  Shape chunk{};   // for an array that is written in chunks
-  Bytes values{};  // else all of them, as for a coordinate
+  Shape chunk{};           // for an array that is written in chunks
+  Bytes values{};          // else all of them, as for a coordinate
+  bool is_sparse = false;  // its values repeat in long runs
 };
 
 struct DatasetDescription {

@@ -15,6 +15,7 @@ class ChunkGrid {
   ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells);
 
   const Coords& chunk_shape() const { return chunk_; }
+  const Coords& counts() const { return counts_; }  // along each axis
   std::int64_t chunk_count() const { return counts_.product(); }
 
   // Chunks are numbered in C order.

@@ -47,6 +47,17 @@ BW_IO_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_
   }
 }
 
+// Blosc chooses the size of its blocks if `block_bytes` is 0.
+Bytes blosc(std::span<const std::byte> values, std::size_t value_bytes, int shuffling,
+            std::size_t block_bytes) {
+  const std::size_t room = values.size() + BLOSC_MAX_OVERHEAD;
+  char* const out = scratch(room);
+  const int size = blosc_compress_ctx(blosc_level, shuffling, value_bytes, values.size(),
+                                      values.data(), out, room, "zstd", block_bytes, 1);
+  if (size <= 0) throw JobFailed("Blosc cannot compress a chunk of the output");
+  return Bytes::copy_of({out, static_cast<std::size_t>(size)});
+}
+
 }  // namespace
 
 Bytes compress_text(std::string_view text) {
@@ -67,12 +78,12 @@ void decompress_text(const Bytes& compressed, std::span<char> out) {
 }
 
 Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes) {
-  const std::size_t room = values.size() + BLOSC_MAX_OVERHEAD;
-  char* const out = scratch(room);
-  const int size = blosc_compress_ctx(blosc_level, BLOSC_SHUFFLE, value_bytes, values.size(),
-                                      values.data(), out, room, "zstd", 0, 1);
-  if (size <= 0) throw JobFailed("Blosc cannot compress a chunk of the output");
-  return Bytes::copy_of({out, static_cast<std::size_t>(size)});
+  return blosc(values, value_bytes, BLOSC_SHUFFLE, 0);
+}
+
+// Blosc's own blocks are too short to hold a row and the one before it, which it mostly repeats.
+Bytes blosc_encode_runs(std::span<const std::byte> values, std::size_t value_bytes) {
+  return blosc(values, value_bytes, BLOSC_NOSHUFFLE, values.size());
 }
 
 void blosc_decode(const Bytes& encoded, std::span<std::byte> out) {

@@ -13,6 +13,8 @@ void decompress_text(const Bytes& compressed, std::span<char> out);
 // Blosc, with a byte shuffle and Zstandard: a chunk of a Zarr store.
 inline constexpr int blosc_level = 1;
 Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes);
+// The same for values that repeat in long runs, each of which a shuffle would cut into several.
+Bytes blosc_encode_runs(std::span<const std::byte> values, std::size_t value_bytes);
 void blosc_decode(const Bytes& encoded, std::span<std::byte> out);
 
 // HDF5's shuffle and deflate filters: a chunk of a NetCDF file. Every reader has these.

@@ -4,7 +4,9 @@
 
 #include <map>
 
+#include "io/output/compression.hpp"
 #include "io/output/field_file.hpp"
+#include "io/output/sparse_chunk.hpp"
 
 namespace bw {
 namespace io {
@@ -17,27 +19,43 @@ struct Fragment {
   std::int64_t chunk = 0;
   Box box;
   Bytes values;
+  SparseChunk runs{};  // in place of `values`, if the layout has a background
 };
+
+CellLayout layout_of(const FieldCells& array) {
+  CellLayout layout{array.type, array.dimensions};
+  if (array.background != nullptr) {
+    layout.background.assign(static_cast<const char*>(array.background), array.type.bytes);
+  }
+  return layout;
+}
 
 // Gathers the chunks of one callback into pieces.
 class ChunkEmitter {
  public:
   ChunkEmitter(FieldFile& file, const EmitPiece& emit) : file_(file), emit_(emit) {}
 
-  // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has.
+  // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has; or,
+  // if the layout has a background, those that differ from it.
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            const std::function<void(const Box&, std::byte*)>& fill) {
     const Box extent = file_.chunks().extent(chunk);
     thread_local std::vector<std::byte> values;
     if (extent != file_.chunks().bounds(chunk)) values.clear();  // zeros past the end
     values.resize(extent.cells() * layout.type.bytes);
+    if (!layout.background.empty()) {
+      fill_cells(values.data(), extent.cells(), layout.background.data(), layout.type.bytes);
+    }
     fill(extent, values.data());
     add(variable, layout, chunk, values);
   }
 
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            std::span<const std::byte> values) {
-    Bytes encoded = encode_chunk(file_.destination().format(), false, values, layout.type);
+    const Format format = file_.destination().format();
+    Bytes encoded = format == Format::zarr && !layout.background.empty()
+                        ? blosc_encode_runs(values, layout.type.bytes)
+                        : encode_chunk(format, false, values, layout.type);
     bytes_ += encoded.size();
     piece_.push_back({variable, layout, chunk, std::move(encoded), ""});
     if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
@@ -100,6 +118,23 @@ std::optional<std::int64_t> offset_if_adjacent(const Box& part, const Box& box) 
   return offset;
 }
 
+void send_sparse(std::uint32_t variable, const FieldCells& array, const Box& bounds,
+                 const ChunkGrid& chunks, Outbox<Bytes>* outbox, ChunkEmitter& emitter) {
+  const CellLayout layout = layout_of(array);
+  std::map<std::int64_t, SparseChunk> parts = SparseChunk::split(array, bounds, chunks);
+  chunks.for_each_chunk_in(bounds, [&](std::int64_t chunk) {
+    const Box part = chunks.bounds(chunk).intersect(bounds);
+    SparseChunk runs = std::move(parts[chunk]);
+    if (part != chunks.bounds(chunk)) {
+      outbox->send(chunks.owner(chunk),
+                   to_bytes(Fragment{variable, layout, chunk, part, {}, std::move(runs)}));
+    } else {
+      emitter.add(variable, layout, chunk,
+                  [&](const Box&, std::byte* to) { runs.paint(to, layout.type.bytes); });
+    }
+  });
+}
+
 }  // namespace
 }  // namespace io
 
@@ -119,6 +154,13 @@ void FieldOutput::coordinate(const std::string& name, std::vector<std::string> d
       {name, std::move(dimensions), {}, type, std::move(attributes), {}, std::move(values)});
 }
 
+void FieldOutput::deferred_coordinate(const std::string& name, std::vector<std::string> dimensions,
+                                      ElementType type, std::function<Bytes()> values_of,
+                                      Attributes attributes) {
+  file_->add_coordinate({name, std::move(dimensions), {}, type, std::move(attributes)},
+                        std::move(values_of));
+}
+
 std::shared_ptr<Output> FieldOutput::output() const { return file_; }
 
 std::optional<Links> FieldOutput::links() const { return file_->chunks().links(); }
@@ -133,7 +175,8 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
     const Box part = chunks.bounds(chunk).intersect(bounds);
     for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
       const FieldCells& array = cells[variable];
-      const io::CellLayout layout{array.type, array.dimensions};
+      if (array.background != nullptr) continue;
+      const io::CellLayout layout = io::layout_of(array);
       const auto* values = static_cast<const std::byte*>(array.values);
       const std::size_t bytes = part.cells() * array.type.bytes;
       const auto copy = [&](const Box& to_box, std::byte* to) {
@@ -151,6 +194,10 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
       }
     }
   });
+  for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
+    if (cells[variable].background == nullptr) continue;
+    io::send_sparse(variable, cells[variable], bounds, chunks, outbox, emitter);
+  }
   emitter.flush();
 }
 
@@ -167,9 +214,12 @@ void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
     emitter.add(first.variable, first.layout, first.chunk, [&](const Box& extent, std::byte* to) {
       for (const io::Fragment& fragment : fragments) {
         if (fragment.layout != first.layout) {
-          throw std::logic_error(fmt::format("blocks give cells of different types or axes for {}",
-                                             file_->variables()[first.variable].name));
+          throw std::logic_error(
+              fmt::format("blocks give cells of different types, axes or backgrounds for {}",
+                          file_->variables()[first.variable].name));
         }
+        fragment.runs.paint(to, first.layout.type.bytes);
+        if (!first.layout.background.empty()) continue;
         io::copy_cells(fragment.box, fragment.box, fragment.values.data(), extent, to,
                        first.layout.type.bytes);
       }

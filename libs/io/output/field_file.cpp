@@ -52,23 +52,29 @@ void FieldFile::add_variable(Variable variable) {
   variables_.push_back(std::move(variable));
 }
 
-void FieldFile::add_coordinate(ArrayDescription coordinate) {
+void FieldFile::add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of) {
   check_new_name(coordinate.name);
   check_type(destination_, coordinate.name, coordinate.type);
-  std::size_t count = 1;
   for (const std::string& name : coordinate.dimensions) {
     const auto axis = std::ranges::find(dimensions_, name);
     if (axis == dimensions_.end() || name.empty()) {
       throw BadInput(fmt::format("the coordinate {} lies along '{}', which is no dimension of {}",
                                  coordinate.name, name, path()));
     }
-    count *= coordinate.shape.emplace_back(cells_[static_cast<int>(axis - dimensions_.begin())]);
+    coordinate.shape.push_back(cells_[static_cast<int>(axis - dimensions_.begin())]);
   }
+  if (!values_of) check_size(coordinate);
+  coordinates_.push_back(std::move(coordinate));
+  deferred_values_.push_back(std::move(values_of));
+}
+
+void FieldFile::check_size(const ArrayDescription& coordinate) const {
+  std::size_t count = 1;
+  for (const std::int64_t length : coordinate.shape) count *= length;
   if (coordinate.values.size() != count * coordinate.type.bytes) {
     throw BadInput(
         fmt::format("the coordinate {} of {} needs {} values", coordinate.name, path(), count));
   }
-  coordinates_.push_back(std::move(coordinate));
 }
 
 void FieldFile::prepare(const OutputContext& context) {
@@ -110,8 +116,13 @@ DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) cons
                               layouts[i].dimensions.empty() ? dimensions : layouts[i].dimensions,
                               on_named_axes(cells_), layouts[i].type, std::move(attributes),
                               on_named_axes(chunks_.chunk_shape())});
+    dataset.arrays.back().is_sparse = !layouts[i].background.empty();
   }
-  dataset.arrays.insert(dataset.arrays.end(), coordinates_.begin(), coordinates_.end());
+  for (std::size_t i = 0; i < coordinates_.size(); ++i) {
+    ArrayDescription& coordinate = dataset.arrays.emplace_back(coordinates_[i]);
+    if (deferred_values_[i]) coordinate.values = deferred_values_[i]();
+    check_size(coordinate);
+  }
   return dataset;
 }
 

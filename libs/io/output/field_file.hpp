@@ -15,6 +15,7 @@ namespace bw::io {
 struct CellLayout {
   ElementType type;
   std::vector<std::string> dimensions;  // see FieldCells
+  std::string background{};             // its bytes, if the cells are a SparseArray
 
   friend bool operator==(const CellLayout&, const CellLayout&) = default;
 };
@@ -40,7 +41,8 @@ class FieldFile final : public Output {
             std::vector<std::string> dimensions, Attributes attributes);
 
   void add_variable(Variable variable);
-  void add_coordinate(ArrayDescription coordinate);  // whose shape it fills in
+  // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
+  void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
 
   const std::string& path() const override { return destination_.path(); }
   void prepare(const OutputContext& context) override;
@@ -59,6 +61,7 @@ class FieldFile final : public Output {
 
  private:
   void check_new_name(const std::string& name) const;
+  void check_size(const ArrayDescription& coordinate) const;
 
   Destination destination_;
   Staging staging_{destination_};
@@ -68,6 +71,7 @@ class FieldFile final : public Output {
   Attributes attributes_;
   std::vector<Variable> variables_;
   std::vector<ArrayDescription> coordinates_;
+  std::vector<std::function<Bytes()>> deferred_values_;  // for each coordinate; most are empty
 };
 
 std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file);

@@ -63,13 +63,13 @@ json attributes_as_json(const Attributes& attributes) {
   return all;
 }
 
-json codecs_of(ElementType type) {
+json codecs_of(ElementType type, bool is_sparse) {
   const bool is_text = type.kind == Kind::text;
   const json layout = is_text ? json{{"name", "vlen-utf8"}, {"configuration", json::object()}}
                               : json{{"name", "bytes"}, {"configuration", {{"endian", "little"}}}};
   const json blosc{{"cname", "zstd"},
                    {"clevel", blosc_level},
-                   {"shuffle", "shuffle"},
+                   {"shuffle", is_sparse ? "noshuffle" : "shuffle"},
                    {"typesize", is_text ? 1 : type.bytes},
                    {"blocksize", 0}};
   return {layout, {{"name", "blosc"}, {"configuration", blosc}}};
@@ -95,7 +95,7 @@ json array_metadata(const ArrayDescription& array) {
           {"chunk_grid", {{"name", "regular"}, {"configuration", {{"chunk_shape", array.chunk}}}}},
           {"chunk_key_encoding", {{"name", "default"}, {"configuration", {{"separator", "/"}}}}},
           {"fill_value", value_as(array.type, fill)},
-          {"codecs", codecs_of(array.type)},
+          {"codecs", codecs_of(array.type, array.is_sparse)},
           {"attributes", std::move(attributes)},
           {"dimension_names", array.dimensions}};
 }
