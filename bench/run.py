@@ -22,7 +22,7 @@ def script(name):
 
 BENCHMARKS = {
     "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
-    "curvilinear": grids.curvilinear,
+    "curvilinear": grids.curvilinear, "labels": grids.labels,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,

@@ -92,6 +92,7 @@ struct Request {
   std::optional<std::string> blocks;
   LayoutRequest layout;
   std::string catalog;
+  std::optional<std::string> labels;
   std::optional<std::string> map;
   Criteria criteria;
 
@@ -100,6 +101,7 @@ struct Request {
     app.add_option("FILE", files,
                    "NetCDF files or Zarr stores, in order of time; and any grid file");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
+    app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
     app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
@@ -131,10 +133,17 @@ struct Request {
       require(map->ends_with(".png"), "the name of the --map must end in .png");
       bw::check_writable(*map);
     }
+    const auto normal = [](const std::string& path) {
+      return std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "";
+    };
+    require(!labels || normal(*labels) != normal(catalog),
+            "--labels and the catalog need different paths");
     for (const std::string& file : files) {
       std::error_code absent;
       require(!std::filesystem::equivalent(file, catalog, absent),
               fmt::format("the catalog would replace the input {}; choose another path", file));
+      require(!labels || !std::filesystem::equivalent(file, *labels, absent),
+              fmt::format("the labels would replace the input {}; choose another path", file));
       require(!map || !std::filesystem::equivalent(file, *map, absent),
               fmt::format("the map would replace the input {}; choose another path", file));
     }
@@ -162,9 +171,9 @@ int main(bw::RunOptions options) {
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   options.announcement = input.summary;
-  const Survey survey{
-      *source, request.criteria,
-      choose_layout(*source, request.criteria, request.layout, options.resources())};
+  const Survey survey{*source, request.criteria,
+                      choose_layout(*source, request.criteria, request.layout, options.resources()),
+                      request.labels};
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
   run_survey(survey, catalog, std::move(options), [&](bw::Result& result) {
@@ -177,6 +186,7 @@ int main(bw::RunOptions options) {
     result.notes["blocks"] = fmt::format("{}", fmt::join(survey.layout.grid.blocks, ","));
     result.notes["windows"] = bw::Decomposition(survey.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;
+    if (request.labels) result.notes["labels"] = *request.labels;
   });
   return 0;
 }

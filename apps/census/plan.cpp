@@ -10,6 +10,7 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/analysis/tracks.hpp"
+#include "census/output/labels.hpp"
 #include "census/routes.hpp"
 #include "census/weights.hpp"
 
@@ -40,6 +41,9 @@ struct Tile {
   std::vector<Cores> cores;
   std::vector<Labelled> labelled;
   std::map<std::int64_t, Snapshot> snapshots;  // of which it is the collector
+  // These two are only for --labels.
+  std::vector<std::vector<Run>> runs;  // of each snapshot
+  Labels labels;
 
   // Only these are kept between windows, and only by blocks that begin one.
   bw::Bytes runs_before;
@@ -94,6 +98,7 @@ class Plan {
       label();
       compare_sides();
       collect();
+      if (survey_.labels) write_labels(*survey_.labels);
       link();
       follow_tracks();
       list_eddies(catalog);
@@ -240,7 +245,7 @@ class Plan {
         }
       }
     };
-    const auto receive = [](Tile& tile, bw::Inbox<Side>& inbox, const bw::Block& block) {
+    const auto receive = [this](Tile& tile, bw::Inbox<Side>& inbox, const bw::Block& block) {
       if (const bw::Bytes runs = std::exchange(tile.runs_before, {}); !runs.empty()) {
         Labelled& first = tile.labelled.at(0);
         first.findings.overlaps = overlaps_with(runs, first, time_axis);
@@ -261,7 +266,10 @@ class Plan {
           ours.findings.joins.push_back({from, met.theirs, met.ours});
         }
       }
-      for (Labelled& snapshot : tile.labelled) snapshot.outline = {};
+      for (Labelled& snapshot : tile.labelled) {
+        if (survey_.labels) tile.runs.push_back(std::move(snapshot.outline.lower[time_axis]));
+        snapshot.outline = {};
+      }
     };
     job_.exchange<Side>(routes_.to_blocks_after(), send, receive);
   }
@@ -283,6 +291,30 @@ class Plan {
       }
     };
     job_.exchange<Findings>(routes_.to_collectors(), send, receive);
+  }
+
+  // Each block learns which eddy each of its fragments became.
+  void write_labels(const std::string& path) {
+    const auto send = [this](Tile& tile, bw::Outbox<FragmentLabels>& outbox) {
+      for (const auto& [t, snapshot] : tile.snapshots) {
+        const std::size_t blocks = snapshot.collected.lookup.block_starts.size() - 1;
+        for (std::uint32_t block = 0; block < blocks; ++block) {
+          outbox.send(routes_.first_block_of(t) + block,
+                      label_fragments(snapshot.collected, block, snapshot_cells_));
+        }
+      }
+    };
+    const auto receive = [](Tile& tile, bw::Inbox<FragmentLabels>& inbox, const bw::Block& block) {
+      const std::vector<std::vector<Run>> runs = std::exchange(tile.runs, {});
+      tile.labels = {block.bounds(), no_label};
+      for (const auto [from, fragments] : inbox) {
+        const std::int64_t index = fragments.snapshot - block.bounds().lower[time_axis];
+        add_labelled_runs(runs.at(index), fragments, tile.labels);
+      }
+    };
+    job_.exchange<FragmentLabels>(routes_.from_collectors(), send, receive);
+    job_.write_field(declare_labels(path, job_.decomposition(), geometry_.axes),
+                     [](Tile& tile) { return std::exchange(tile.labels, {}); });
   }
 
   // Each eddy learns the one before it on its track.

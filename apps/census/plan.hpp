@@ -15,6 +15,7 @@ struct Survey {
   Source& source;
   Criteria criteria;
   Layout layout;
+  std::optional<std::string> labels{};  // the path of --labels
 };
 
 // Runs the census, and calls `finish` once the catalog has been written.

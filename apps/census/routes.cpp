@@ -95,6 +95,18 @@ bw::Links Routes::to_collectors() const {
           }};
 }
 
+bw::Links Routes::from_collectors() const {
+  const std::int64_t holders = per_snapshot(decomposition_.blocks());
+  const std::set<bw::BlockId> collectors(collectors_.begin(), collectors_.end());
+  return {decomposition_.block_count(), [&](bw::BlockId block) {
+            std::vector<bw::BlockId> targets;
+            for (std::int64_t i = 0; collectors.contains(block) && i < holders; ++i) {
+              targets.emplace_back(block.value / holders * holders + i);
+            }
+            return targets;
+          }};
+}
+
 bw::Links Routes::to_later_collectors(std::int64_t distance) const {
   return between_collectors([&](std::int64_t t) { return later_in_window(t, distance); });
 }

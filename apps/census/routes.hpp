@@ -35,6 +35,7 @@ class Routes {
 
   bw::Links to_blocks_after() const;
   bw::Links to_collectors() const;
+  bw::Links from_collectors() const;
   bw::Links to_later_collectors(std::int64_t distance) const;
   bw::Links to_next_window() const;
 

@@ -5,15 +5,6 @@
 namespace census {
 namespace {
 
-// Without those that are empty.
-bw::Attributes as_text(const Attributes& texts) {
-  bw::Attributes attributes;
-  for (const auto& [name, text] : texts) {
-    if (!text.empty()) attributes[name] = bw::text_attribute(text);
-  }
-  return attributes;
-}
-
 auto real(auto Eddy::*member) {
   return [member](const Row& row) -> double { return row.eddy.*member; };
 }

@@ -2,12 +2,23 @@
 
 // How the CF conventions describe each axis.
 
+#include <blockwork/io/attributes.hpp>
+
 #include "census/geometry.hpp"
 #include "census/input/netcdf_file.hpp"
 
 namespace census {
 
 using Attributes = NetcdfFile::Attributes;
+
+// Without those that are empty.
+inline bw::Attributes as_text(const Attributes& texts) {
+  bw::Attributes attributes;
+  for (const auto& [name, text] : texts) {
+    if (!text.empty()) attributes[name] = bw::text_attribute(text);
+  }
+  return attributes;
+}
 
 inline Attributes time_attributes(const Axes& axes) {
   return {{"standard_name", "time"}, {"units", axes.time.units}, {"calendar", axes.calendar}};

@@ -1,0 +1,103 @@
+#include "census/output/labels.hpp"
+
+#include <future>
+#include <numeric>
+
+#include "census/kernel.hpp"
+#include "census/output/cf_attributes.hpp"
+
+namespace census {
+namespace {
+
+std::vector<std::int64_t> indices(std::int64_t first, std::int64_t count) {
+  std::vector<std::int64_t> values(count);
+  std::iota(values.begin(), values.end(), first);
+  return values;
+}
+
+// The x and y of all cells. Nothing else is written until they are known, so threads share them.
+Components<bw::Bytes> compute_coordinates(const bw::CurvilinearGrid& grid) {
+  constexpr std::int64_t threads = 8;
+  constexpr std::int64_t band_rows = 32;
+  const std::size_t row_bytes = grid.columns() * sizeof(double);
+  Components<bw::Bytes> both{bw::Bytes(grid.rows() * row_bytes),
+                             bw::Bytes(grid.rows() * row_bytes)};
+  const auto compute = [&](std::int64_t thread) {
+    for (std::int64_t j = thread * band_rows; j < grid.rows(); j += threads * band_rows) {
+      const std::int64_t rows = std::min(band_rows, grid.rows() - j);
+      const auto band = grid.coordinates({{j, 0}, {j + rows, grid.columns()}});
+      for (const int c : {0, 1}) {
+        std::memcpy(both[c].data() + j * row_bytes, band[c].values().data(), rows * row_bytes);
+      }
+    }
+  };
+  std::vector<std::future<void>> tasks;
+  tasks.reserve(threads);
+  for (std::int64_t i = 0; i < threads; ++i)
+    tasks.push_back(std::async(std::launch::async, compute, i));
+  for (std::future<void>& task : tasks) task.get();
+  return both;
+}
+
+void add_horizontal_coordinates(bw::FieldOutput& field, const Axes& axes) {
+  const bw::Attributes about_x = as_text(horizontal_attributes(axes, x_axis));
+  const bw::Attributes about_y = as_text(horizontal_attributes(axes, y_axis));
+  if (!axes.curvilinear) {
+    field.coordinate("y", {"j"}, axes.y.values, about_y);
+    field.coordinate("x", {"i"}, axes.x.values, about_x);
+    return;
+  }
+  const std::shared_future<Components<bw::Bytes>> both =
+      std::async(std::launch::deferred, compute_coordinates, *axes.curvilinear);
+  const bw::ElementType type = bw::element_type(bw::DataType::float64);
+  field.deferred_coordinate(
+      "y", {"j", "i"}, type, [both] { return both.get()[1]; }, about_y);
+  field.deferred_coordinate(
+      "x", {"j", "i"}, type, [both] { return both.get()[0]; }, about_x);
+}
+
+}  // namespace
+
+bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition& decomposition,
+                               const Axes& axes) {
+  bw::FieldOutput field(path, decomposition, {"time", "depth", "j", "i"},
+                        as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}}));
+  field.variable<std::int64_t>(
+      "eddy", {{"long_name", bw::text_attribute("id of the cell's eddy in the catalog")},
+               {"_FillValue", bw::number_attribute<std::int64_t>({no_label})}});
+  if (!axes.time.values.empty()) {
+    field.coordinate("time", {"time"}, axes.time.values, as_text(time_attributes(axes)));
+  }
+  field.coordinate("depth", {"depth"}, axes.depth.values, as_text(depth_attributes(axes)));
+  const std::int64_t first_column = axes.curvilinear ? axes.curvilinear->first_column() : 0;
+  field.coordinate("j", {"j"}, indices(0, axes.shape()[y_axis]),
+                   as_text({{"long_name", "row of the input's arrays"}}));
+  field.coordinate("i", {"i"}, indices(first_column, axes.shape()[x_axis]),
+                   as_text({{"long_name", "column of the input's arrays"}}));
+  add_horizontal_coordinates(field, axes);
+  return field;
+}
+
+FragmentLabels label_fragments(const Collected& collected, std::size_t block,
+                               std::int64_t snapshot_cells) {
+  const EddyLookup& lookup = collected.lookup;
+  FragmentLabels result{lookup.snapshot};
+  for (std::uint32_t i = lookup.block_starts[block]; i < lookup.block_starts[block + 1]; ++i) {
+    const std::uint32_t eddy = lookup.eddy_of[i];
+    result.labels.push_back(eddy == no_eddy ? no_label
+                                            : lookup.snapshot * snapshot_cells +
+                                                  collected.eddies[eddy].first_cell);
+  }
+  return result;
+}
+
+void add_labelled_runs(std::span<const Run> runs, const FragmentLabels& fragments, Labels& labels) {
+  const std::int64_t before =
+      (fragments.snapshot - labels.box.lower[time_axis]) * per_snapshot(labels.box.shape());
+  for (const Run& run : runs) {
+    const std::int64_t label = fragments.labels.at(run.fragment());
+    if (label != no_label) labels.add({before + run.begin, before + run.end}, label);
+  }
+}
+
+}  // namespace census
