@@ -24,7 +24,8 @@ constexpr Clock::duration slice = 400us;
 
 // How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
 // more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
-// so a busy worker spins longer and an idle one wastes little.
+// so a busy worker spins longer and an idle one wastes little. Beside a callback that takes longer
+// than a slice, waking up costs nothing to speak of, so such work earns no spin.
 constexpr Clock::duration least_spin = 100us;
 constexpr Clock::duration most_spin = 3ms;
 
@@ -58,7 +59,10 @@ class WorkerProcess final : public WorkerHost {
 
   void run() {
     while (!io_.stopped()) {
+      const Clock::time_point start = Clock::now();
       const bool more = input_.run_blocks([this] { return worker_.step(slice); });
+      const bool had_long_callback = Clock::now() - start > 2 * slice;
+      if (had_long_callback) earned_spin_ = {};
       meter_.read(worker_);
       heap_.on_round(worker_.slowest().value_or(Round()));
       std::optional<Time> wake = worker_.flush();
@@ -66,7 +70,7 @@ class WorkerProcess final : public WorkerHost {
         wake = std::min(wake.value_or(Time::max()), now() + *delay);
       }
       if (finish_saving() || more) {
-        earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
+        if (!had_long_callback) earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
       } else {
         await_event(wake);
       }
