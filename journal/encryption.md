@@ -53,6 +53,7 @@ Seconds, median (worst). Every answer and catalog was the same under both commit
 | census of 4.3 GB, cut along time | 8 | 0.82 (0.88) | 0.84 (0.89) | 1% |
 | the same, cut so that ghosts cross machines | 4 | 2.33 (2.39) | 2.24 (2.51) | none seen |
 | cut along time, with a machine killed | 4 | 1.08 (1.21) | 1.18 (1.27) | 10%, with ranges that overlap |
+| the same again, on new data, since four runs did not settle it | 16 | 1.00 (1.07) | 1.04 (1.11) | 4% |
 | FINE | 4 | 5.74 (5.83) | 6.03 (6.07) | 5% |
 | HEAVY | 4 | 7.73 (8.02) | 8.01 (8.35) | 4% |
 | hot fixed | 4 | 4.02 (4.11) | 4.39 (4.58); with ChaCha20 4.62 (5.01) | 9% |

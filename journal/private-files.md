@@ -32,5 +32,6 @@ let the folder say it: a shared one has mode 3750, which nobody sets by accident
 Status tells that a launcher is running by its lock, but whoever can open a file can lock it. So the lock stays private, and the launcher of a shared job also holds a *read* lock on a second file.
 A colleague can take that lock too, which blocks nobody, and can mislead only the group's own status.
 
-**What failed.** The first version reserved the name of that second file, and then refused every shared job for finding it there. The group also
+**What failed.** The ledger's directory was at first checked only when the job was launched. But a program reads and writes the ledger's registers before that,
+so `blockwork node` now checks it before it starts the program. The first version reserved the name of that second file, and then refused every shared job for finding it there. The group also
 cannot be given the key to etcd, which would let it write, so there its status is only the launcher's last copy of the record.
