@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,13 +31,13 @@ struct Rereadable {
   // it has loaded its blocks and when they have finished, and it throws BadInput if a file that
   // this process has read has changed.
   std::vector<std::pair<std::string, FileStamp>> inspected{};
-  std::vector<std::function<void()>> check_reads{};
+  std::set<void (*)()> check_reads{};
 
   // For a job with several inputs: `u.rereadable() + v.rereadable()`.
   friend Rereadable operator+(Rereadable all, const Rereadable& more) {
     all.files.insert(all.files.end(), more.files.begin(), more.files.end());
     all.inspected.insert(all.inspected.end(), more.inspected.begin(), more.inspected.end());
-    all.check_reads.insert(all.check_reads.end(), more.check_reads.begin(), more.check_reads.end());
+    all.check_reads.insert(more.check_reads.begin(), more.check_reads.end());
     return all;
   }
 };

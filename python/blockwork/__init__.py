@@ -2,6 +2,7 @@
 
 from ._block import Block, Merged, Moment, Outbox, Postbox
 from ._census import census
+from ._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Windows
@@ -14,4 +15,5 @@ __all__ = [
     "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "Moment", "Outbox",
     "Postbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
+    "Dataset", "Variable", "open",
 ]

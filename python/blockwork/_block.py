@@ -119,23 +119,16 @@ class Block(Moment):
     def read(self, source: Any, fill: Any = 0) -> np.ndarray:
         """This block's own cells of `source`, inside a ghost layer of `fill`.
 
-        `source` spans the whole grid: an array of NumPy, xarray, netCDF4 or Zarr. Only this
-        block's part of it is read. Masked cells become NaN, as in xarray. Dimensions that have
-        names are matched to the grid's by name, and any others come last in the result.
+        `source` spans the whole grid: a variable from `bw.open`, or an array of NumPy, xarray,
+        netCDF4 or Zarr. Only this block's part of it is read. Masked cells become NaN, as in
+        xarray. Dimensions that have names are matched to the grid's by name, and any others come
+        last in the result.
         """
         if self.window is None:
             raise BadInput("the grid has windows, so read a block's cells in a step inside "
                            "`with job.each_window():`")
-        axes, order = len(self.grid.cells), self.grid._dimensions.match(source)
-        along = dict(zip(order, self.bounds))
-        index = tuple(along.get(position, slice(None)) for position in range(len(order)))
-        own = _fields.unmasked(source[index]).transpose(order)
-        if not _fields.can_hold(own.dtype, np.asarray(fill)):
-            name = "NaN" if np.isnan(fill).any() else fill
-            raise ValueError(f"an array of {own.dtype} cannot hold {name}: give another fill")
-        array = np.full(self.ghost_shape + own.shape[axes:], fill, own.dtype.newbyteorder("="))
-        array[self.interior] = own
-        return array
+        order = self.grid._dimensions.match(source)
+        return self.grid._input.read(source, order, self.bounds, self.grid.ghost, fill)
 
 
 class Postbox:

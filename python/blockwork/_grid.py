@@ -8,6 +8,7 @@ from typing import Any, Literal
 from . import _engine
 from ._dimensions import Dimensions
 from ._errors import BadInput
+from ._input import Input
 
 Neighbors = Literal["all", "faces"]
 Slices = tuple[slice, ...]
@@ -83,6 +84,7 @@ class Grid:
         self.blocks: tuple[int, ...] = self._decomposition.blocks()
         self.ghost: tuple[int, ...] = self._decomposition.ghost()
         self._dimensions = Dimensions(self.cells, dims)
+        self._input = Input()
         self.block_count: int = math.prod(self.blocks)
         self.interior: Slices = tuple(slice(width, -width or None) for width in self.ghost)
         """Picks a block's own cells out of an array that has the ghost layer."""

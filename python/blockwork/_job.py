@@ -6,7 +6,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import _engine, _fields, _forking, _identity, _merging, _node, _options, _outputs, _pickling, _state
+from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _options, _outputs, _pickling,
+               _state)
 from ._block import Merged, Moment, Outbox, Postbox, finder_of, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -57,10 +58,34 @@ class Job:
         self._variables = Variables(self.grid)
         self._generators = Generators()
         self._identity: list[str] = []
+        self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._field_paths: set[str] = set()
         self._open_scopes = 0
         self._unused_scopes = 0
+
+    @classmethod
+    def like(cls, source: Any, blocks: Mapping[str, int] | None = None,
+             ghost: int | Mapping[str, int] = 0, periodic: str | Iterable[str] = (),
+             **options: Any) -> "Job":
+        """A job on the grid of a variable, with its dimensions.
+
+            job = bw.Job.like(sst, ghost={"lat": 2, "lon": 2}, periodic="lon")
+
+        Args:
+            source: a variable from `bw.open` or of xarray; or a dataset, for its largest variable.
+            blocks: how many along some dimensions; the others get one. By default the blocks follow
+                the chunks, the number of workers and their memory.
+            ghost: the width of the ghost layer along some dimensions, or one for all.
+            periodic: the dimensions that wrap around.
+            options: run options, such as `machines=3`. They bear on the choice of blocks, and are
+                the defaults of `run`.
+        """
+        reader = _input.Input()
+        job = cls(**_input.grid_like(reader, source, blocks, ghost, periodic,
+                                     _options.run_options(options)))
+        job.grid._input, job._options = reader, options
+        return job
 
     def order(self, blocks: Sequence[int] | Literal["morton"]) -> None:
         """The order in which merges see the blocks: a permutation of their ids. C by default."""
@@ -102,12 +127,11 @@ class Job:
         else:
             several = isinstance(rereadable, (list, tuple))
             self._inputs, is_rereadable = rereadable if several else [rereadable], True
-        input_files = _identity.input_files(self._inputs)
+        _input.files_to_watch(self._inputs)  # refuses what is neither a path nor an array
         for variable in self._inputs if callable(source) else [source, *self._inputs]:
             self.grid._dimensions.declare(variable)
         # A state that is a view of the script's own array would change the input of a replay.
-        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)),
-                        input_files if is_rereadable else None)
+        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), is_rereadable)
         return source
 
     def each(self, work: Callback) -> Callback:
@@ -339,11 +363,12 @@ class Job:
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
-        run_options = _options.run_options(options)
+        run_options = _options.run_options(self._options | options)
         _node.claim()
         checksums = list(map(_identity.checksum_in_memory, self._inputs))
         named = self._variables.values()
         self._generators.find(named)
+        rereadable = self.grid._input.prepare(self._inputs, named)
         identity = repr((_identity.hash_of_code(), checksums, self._identity,
                          _identity.seed_of_hash(named)))
         results = []
@@ -360,7 +385,7 @@ class Job:
             _state.save_with_states(self.grid._dimensions.axis_of)
 
         _forking.flush_streams()
-        self._plan.run(run_options, identity, start_worker, deliver)
+        self._plan.run(run_options, identity, rereadable, start_worker, deliver)
         return results[0]
 
     def _callback(self, callback: Callable, others: int) -> Callable:

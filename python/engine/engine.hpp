@@ -15,6 +15,7 @@ using Value = Pickled<Views::copied>;
 using Job = bw::Job<State>;
 using Callback = const nb::callable&;
 
+void bind_datasets(nb::module_& module);
 void bind_grid(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);

@@ -34,9 +34,10 @@ struct ReadyToFork {
 // `finish` returns the notes for --json. It keeps the result that it is given, so that whatever
 // Python decodes from it is freed under the GIL.
 void run(Job& job, const bw::RunOptions& options, const std::string& identity,
-         nb::handle start_worker, nb::handle finish) {
+         const bw::Rereadable& input, nb::handle start_worker, nb::handle finish) {
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;
+  if (plan.rereadable) plan.rereadable = input;
   plan.around_forks = [](const std::function<void()>& fork_nodes) {
     const nb::gil_scoped_acquire gil;
     const ReadyToFork ready;

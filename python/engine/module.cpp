@@ -39,6 +39,7 @@ NB_MODULE(_engine, module) {
   nanobind::register_exception_translator(engine::translate);
   module.def("report_failed_start",
              [](const std::string& reason) { bw::detail::report_failed_start(reason); });
+  engine::bind_datasets(module);
   engine::bind_grid(module);
   engine::bind_model_grids(module);
   auto job = engine::bind_plan(module);

@@ -51,9 +51,9 @@ void bind_loans(nb::module_& module) {
   });
 }
 
-void load(Job& job, Callback make, const std::optional<std::vector<std::string>>& files) {
+void load(Job& job, Callback make, bool is_rereadable) {
   job.load([make](const bw::Block& block) { return State(call_for(block, make)); },
-           files ? std::optional(bw::Rereadable{*files}) : std::nullopt);
+           is_rereadable ? std::optional(bw::Rereadable()) : std::nullopt);
 }
 
 auto worker(Callback work) {

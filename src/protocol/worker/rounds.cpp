@@ -27,7 +27,7 @@ std::string abridged(std::string_view text) {
 
 void check_reads(const detail::Plan& plan) {
   if (!plan.rereadable) return;
-  for (const std::function<void()>& check : plan.rereadable->check_reads) check();
+  for (const auto check : plan.rereadable->check_reads) check();
 }
 
 }  // namespace

@@ -1,0 +1,209 @@
+"""NetCDF files and Zarr stores, opened by the library's own reader."""
+
+import functools
+import glob
+import operator
+import os
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, overload
+
+import numpy as np
+
+from . import _engine
+from ._errors import BadInput
+
+Paths = str | os.PathLike | Iterable[str | os.PathLike]
+Selection = Sequence[int | range | None]
+"""For each axis, an index, which drops it, or a range with a step of 1. None inserts a new axis."""
+
+
+def selection_of(key: Any, shape: Sequence[int]) -> Selection:
+    """What an index in NumPy's style picks. Raises IndexError unless that is a box."""
+    items = list(key) if isinstance(key, tuple) else [key]
+    whole = [slice(None)] * (len(shape) - sum(item is not None and item is not ... for item in items))
+    rest = next((i for i, item in enumerate(items) if item is ...), len(items))
+    items[rest:rest + 1] = whole
+    if sum(item is not None for item in items) != len(shape):
+        raise IndexError(f"too many indices for a variable of shape {tuple(shape)}")
+    lengths = iter(shape)
+    selection = []
+    for item in items:
+        if isinstance(item, (bool, np.bool_)) or not (
+                item is None or isinstance(item, (slice, int, np.integer))):
+            raise IndexError(f"a variable takes integers and slices, not {type(item).__name__}")
+        picked = None if item is None else range(next(lengths))[item]
+        if isinstance(picked, range) and picked.step != 1 and len(picked) > 1:
+            raise IndexError("a variable takes no steps: read it first, or open it with xarray")
+        selection.append(range(picked.start, picked.start + len(picked))
+                         if isinstance(picked, range) and picked else
+                         range(0) if isinstance(picked, range) else picked)
+    return selection
+
+
+def selected(raw: Any, selection: Selection) -> Any:
+    """A view of one of the engine's variables. It keeps one axis if all are dropped."""
+    old = [item for item in selection if item is not None]
+    ranges = [item if isinstance(item, range) else range(item, item + 1) for item in old]
+    view = raw.slice([along.start for along in ranges], [along.stop for along in ranges])
+    positions = iter(range(len(old)))
+    axes = [(-1 if item is None else next(positions), item) for item in selection]
+    return view.with_axes([axis for axis, item in axes if not isinstance(item, int)] or [-1])
+
+
+def _attributes(raw: Any) -> dict[str, Any]:
+    def value_of(kind: str, value: Any) -> Any:
+        if kind == "text":
+            return value
+        numbers = np.array(value).astype(kind)
+        return numbers[0] if len(numbers) == 1 else numbers
+
+    return {name: value_of(*found) for name, found in raw.attributes().items() if found[0] != "other"}
+
+
+class Variable:
+    """An array of numbers in files, which is read only when it is asked for. See `open`.
+
+    Its values are unpacked by `scale_factor` and `add_offset`, and are NaN where they are missing.
+    Indexing with integers and slices gives another such view. `block.read(variable)` reads a block's
+    part, and `variable.values` all of it.
+    """
+
+    def __init__(self, raw: Any, dims: Sequence[str], dtype: Any = None) -> None:
+        self._raw = raw
+        self.name: str = raw.name()
+        self.dims: tuple[str, ...] = tuple(dims)
+        self.shape: tuple[int, ...] = tuple(raw.shape()[:len(dims)])
+        self.dtype = np.dtype(dtype or np.result_type(raw.type(), np.float32))
+        """By default float32 where that holds the stored type, and else float64."""
+        if self.dtype not in (np.float32, np.float64, raw.type()):
+            raise BadInput(f"{self.name} can be read as float32, float64 or its stored {raw.type()}, "
+                           f"and not as {self.dtype}")
+
+    def __repr__(self) -> str:
+        return f"<blockwork.Variable {self.name} {self.sizes} {self.dtype}>"
+
+    @property
+    def ndim(self) -> int:
+        return len(self.dims)
+
+    @property
+    def sizes(self) -> dict[str, int]:
+        return dict(zip(self.dims, self.shape))
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """As the first of its files has them."""
+        return _attributes(self._raw)
+
+    @property
+    def values(self) -> np.ndarray:
+        """Reads all of it."""
+        array = np.empty(self._raw.shape(), self.dtype)
+        self._read_into(array, [0] * array.ndim, [0] * array.ndim, array.shape)
+        return array.reshape(self.shape)
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
+        return np.asarray(self.values, dtype)
+
+    def astype(self, dtype: Any) -> "Variable":
+        """A view as float32 or float64; or as the stored type of integers, which is not unpacked."""
+        return Variable(self._raw, self.dims, dtype)
+
+    def __getitem__(self, key: Any) -> "Variable":
+        selection = selection_of(key, self.shape)
+        names = iter(self.dims)
+        dims = [("" if item is None else next(names), item) for item in selection]
+        raw = selected(self._raw, selection if self.dims else [0, *selection])
+        return Variable(raw, [name for name, item in dims if not isinstance(item, int)], self.dtype)
+
+    def isel(self, **indices: int | slice) -> "Variable":
+        """Indexes by the names of dimensions, as in `sst.isel(depth=0, time=slice(0, 30))`."""
+        if unknown := indices.keys() - set(self.dims):
+            raise BadInput(f"{self.name} has no dimension {unknown.pop()!r}; it has {self.dims}")
+        return self[tuple(indices.get(name, slice(None)) for name in self.dims)]
+
+    def _transposed(self, order: Sequence[int]) -> "Variable":
+        if list(order) == sorted(order):
+            return self
+        return Variable(self._raw.with_axes(order), [self.dims[axis] for axis in order], self.dtype)
+
+    def _read_into(self, array: np.ndarray, first: Sequence[int], lower: Sequence[int],
+                   upper: Sequence[int]) -> None:
+        read = self._raw.read_unpacked if self.dtype.kind == "f" else self._raw.read_stored
+        read(array, first, lower, upper)
+
+
+class Dataset(Mapping[str, Variable]):
+    """The variables of some files, by name. See `open`."""
+
+    def __init__(self, paths: Paths) -> None:
+        self.paths: list[str] = _expanded(paths)
+        self._raw = _engine.Dataset(self.paths)
+        self._variable = functools.cache(self._raw.variable)
+
+    def __repr__(self) -> str:
+        return f"<blockwork.Dataset of {len(self.paths)} files: {', '.join(self)}>"
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """Those of the first file."""
+        return _attributes(self._raw.files()[0])
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._raw.variable_names())
+
+    def __len__(self) -> int:
+        return len(self._raw.variable_names())
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._raw.variable_names()
+
+    def __getitem__(self, name: str) -> Variable:
+        """Joined along time over the files that have it. Raises BadInput if there is none."""
+        return _whole(self._variable(name))
+
+    def get(self, name: str, default: Any = None) -> Any:
+        return self[name] if name in self else default
+
+    def in_file(self, name: str, file: int = 0) -> Variable:
+        """As one of the files has it: for a mask or a coordinate, which every file repeats."""
+        return _whole(self._raw.files()[operator.index(file)].variable(name))
+
+
+def _whole(raw: Any) -> Variable:
+    dims = raw.dimensions()
+    return Variable(raw, [] if dims == [""] else dims)
+
+
+def _expanded(paths: Paths) -> list[str]:
+    """A lone string may be a pattern."""
+    if isinstance(paths, str) and glob.has_magic(paths) and not os.path.exists(paths):
+        if not (found := sorted(glob.glob(paths))):
+            raise BadInput(f"no file matches {paths}")
+        paths = found
+    listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
+    return [os.path.abspath(path) for path in listed]
+
+
+@overload
+def open(paths: Paths) -> Dataset: ...
+@overload
+def open(paths: Paths, name: str) -> Variable: ...
+
+
+def open(paths: Paths, name: str | None = None) -> Dataset | Variable:
+    """Opens NetCDF files or Zarr stores, and reads only their headers.
+
+        sst = bw.open("sst-*.nc", "sst")
+        job = bw.Job.like(sst, ghost={"lat": 1, "lon": 1}, periodic="lon")
+        job.load(sst)
+
+    Args:
+        paths: a path, a pattern, or several paths. Files are joined along time in this order, and
+            one without a time axis is one snapshot.
+        name: the variable to return. Without it, the result is the whole `Dataset`.
+
+    Raises BadInput, which names the file, for one that is absent or damaged or does not fit.
+    """
+    dataset = Dataset(paths)
+    return dataset if name is None else dataset[name]

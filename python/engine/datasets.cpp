@@ -1,0 +1,132 @@
+// Datasets, variables and the choice of blocks. A box is two lists: its lower and upper corner.
+
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include <blockwork/io/dataset.hpp>
+#include <blockwork/io/grid_like.hpp>
+
+#include "engine.hpp"
+
+namespace engine {
+namespace {
+
+using Numbers = std::vector<std::int64_t>;
+using Names = std::vector<std::string>;
+using Counts = std::map<std::string, std::int64_t>;
+using Target = nb::ndarray<nb::c_contig, nb::device::cpu>;
+
+Numbers numbers_of(const bw::Coords& coords) { return {coords.begin(), coords.end()}; }
+
+bw::Box box_of(const Numbers& lower, const Numbers& upper) {
+  return {bw::Coords(lower), bw::Coords(upper)};
+}
+
+// NumPy's names, in the order of bw::DataType.
+const Names type_names{"float32", "float64", "int8",  "uint8",  "int16", "uint16",
+                       "int32",   "uint32",  "int64", "uint64", "text",  "other"};
+
+nb::str text_of(const std::string& text) {
+  return nb::steal<nb::str>(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "replace"));
+}
+
+// For each name, its type and then its text or its numbers.
+nb::dict to_python(const bw::Attributes& attributes) {
+  nb::dict all;
+  for (const auto& [name, attribute] : attributes) {
+    const nb::object value = attribute.type == bw::DataType::text ? text_of(attribute.text)
+                             : attribute.integers.empty()         ? nb::cast(attribute.numbers)
+                                                                  : nb::cast(attribute.integers);
+    all[text_of(name)] = nb::make_tuple(type_names[static_cast<int>(attribute.type)], value);
+  }
+  return all;
+}
+
+// `first` is the variable's cell at which the array begins. It may lie outside the variable.
+bw::detail::Cells cells_of(const Target& array, const Numbers& first) {
+  if (array.ndim() != first.size()) throw std::invalid_argument("the array has other axes");
+  Numbers end = first;
+  for (std::size_t axis = 0; axis < end.size(); ++axis) end[axis] += array.shape_ptr()[axis];
+  return {box_of(first, end), array.itemsize(), static_cast<std::byte*>(array.data())};
+}
+
+void bind_variable(nb::module_& module) {
+  using Self = bw::Variable;
+  const auto without_gil = nb::call_guard<nb::gil_scoped_release>();
+  nb::class_<Self>(module, "Variable")
+      .def("name", [](const Self& self) { return self.info().name; })
+      .def("type", [](const Self& self) { return type_names[static_cast<int>(self.info().type)]; })
+      .def("attributes", [](const Self& self) { return to_python(self.info().attributes); })
+      .def("dimensions", &Self::dimensions)
+      .def("shape", [](const Self& self) { return numbers_of(self.shape()); })
+      .def("chunk_boundaries", &Self::chunk_boundaries)
+      .def("is_compressed", &Self::is_compressed)
+      .def("with_axes", &Self::with_axes)
+      .def("slice", [](const Self& self, const Numbers& lower,
+                       const Numbers& upper) { return self.slice(box_of(lower, upper)); })
+      .def_static("join", &Self::join)
+      .def("rereadable", &Self::rereadable, without_gil)
+      .def("read_unpacked",
+           [](const Self& self, const Target& array, const Numbers& first, const Numbers& lower,
+              const Numbers& upper) {
+             const nb::gil_scoped_release reading;
+             self.read_unpacked(cells_of(array, first), box_of(lower, upper));
+           })
+      .def("read_stored", [](const Self& self, const Target& array, const Numbers& first,
+                             const Numbers& lower, const Numbers& upper) {
+        const nb::gil_scoped_release reading;
+        self.read_stored(cells_of(array, first), box_of(lower, upper), self.info().type);
+      });
+}
+
+void bind_dataset(nb::module_& module) {
+  nb::class_<bw::DataFile>(module, "DataFile")
+      .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })
+      .def("first_name", [](const bw::DataFile& self) { return self.variables().at(0).name; })
+      .def("variable", &bw::DataFile::variable);
+  nb::class_<bw::Dataset>(module, "Dataset")
+      .def(nb::init<const Names&>())
+      .def("files", [](const bw::Dataset& self) { return self.files(); })
+      .def("variable_names", &bw::Dataset::variable_names)
+      .def("variable", &bw::Dataset::variable)
+      .def("shape_in_first_file",
+           [](const bw::Dataset& self, const std::string& name) {
+             return self.files_with(name).at(0).find(name)->shape;
+           })
+      .def("rereadable", &bw::Dataset::rereadable);
+  nb::class_<bw::Rereadable>(module, "Rereadable")
+      .def("__init__",
+           [](bw::Rereadable* self, const Names& files, const std::vector<bw::Rereadable>& parts) {
+             bw::Rereadable all{files};
+             for (const bw::Rereadable& part : parts) all = std::move(all) + part;
+             new (self) bw::Rereadable(std::move(all));
+           })
+      .def("stamps", [](const bw::Rereadable& self) {
+        Numbers stamps;
+        for (const auto& [path, stamp] : self.inspected) {
+          stamps.insert(stamps.end(), {stamp.bytes, stamp.modified_ns});
+        }
+        return stamps;
+      });
+}
+
+nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
+                    const std::vector<Numbers>& boundaries, const bw::RunOptions& options,
+                    const Counts& blocks, const Counts& ghost, const Names& periodic) {
+  const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries,
+                                      blocks.empty() ? options.resources() : bw::Resources(),
+                                      {blocks, ghost, periodic});
+  return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic, grid.cuts);
+}
+
+}  // namespace
+
+void bind_datasets(nb::module_& module) {
+  bind_variable(module);
+  bind_dataset(module);
+  module.def("grid_like", grid_like);
+}
+
+}  // namespace engine
