@@ -15,6 +15,7 @@ class DirectoryRegisters final : public Registers {
   explicit DirectoryRegisters(const Path& ledger) : dir_(ledger / "registers") {}
 
   std::optional<Bytes> read(const std::string& name) override {
+    if (!make_private_directory(dir_)) return std::nullopt;
     // Opening the directory makes an NFS client doubt the names that it remembers as absent.
     const File dir(dir_, O_RDONLY | O_DIRECTORY);
     const File file(dir_ / name, O_RDONLY);
@@ -28,7 +29,6 @@ class DirectoryRegisters final : public Registers {
     const bool must_sync = durable == Durable::yes;
     std::optional<Bytes> found = read(name);
     if (found && found->empty()) {
-      make_private_directory(dir_);  // if this fails, so does the next step
       const Path scratch = scratch_name(dir_ / name);
       const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
       // Reading it back tells who won, also where NFS repeats a link whose reply was lost.
@@ -49,8 +49,9 @@ class DirectoryRegisters final : public Registers {
 
 }  // namespace
 
-std::unique_ptr<Registers> open_registers(const LedgerPlace& place) {
+std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group) {
   if (!place.endpoints.empty()) return etcd_registers(place);
+  claim_directory(place.dir, group);
   return std::make_unique<DirectoryRegisters>(place.dir);
 }
 

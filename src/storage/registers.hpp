@@ -25,7 +25,9 @@ class Registers {
                                        Durable durable) = 0;
 };
 
-std::unique_ptr<Registers> open_registers(const LedgerPlace& place);
+// Claims a ledger's directory as claim_directory does, while it is still empty, and throws BadInput
+// if it cannot be trusted.
+std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group = "");
 std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place);
 
 }  // namespace bw::storage

@@ -30,8 +30,8 @@ std::optional<Resources> recorded_resources(const RunOptions& options, const Han
 
 // A job cannot begin without its ledger either, so this waits for it.
 Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
+  const auto registers = storage::open_registers(node.ledger, node.share_with);
   check_ledger(node.ledger);
-  const auto registers = storage::open_registers(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
     const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
                                                       : storage::etcd_ledger(node.ledger);

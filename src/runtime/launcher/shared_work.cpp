@@ -123,7 +123,7 @@ std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const Compu
     return results;
   }
   const NodeOptions node = *Handover::from_environment().node;
-  return SharedWork(*storage::open_registers(node.ledger), node.name, compute, {})
+  return SharedWork(*storage::open_registers(node.ledger, node.share_with), node.name, compute, {})
       .run(to_bytes(topic, parts, program_contents()), parts);
 }
 
