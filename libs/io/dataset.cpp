@@ -90,7 +90,10 @@ Dataset::Dataset(const std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     if (indexes.emplace(path, nullptr).second) distinct.push_back(path);
   }
+  static std::atomic<std::uint64_t> openings = 0;
+  const std::uint64_t opening = ++openings;  // the same on all machines, as they run one program
   for (io::FileIndex& index : io::inspect_files(distinct)) {
+    index.opening = opening;
     std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
     shared = std::make_shared<const io::FileIndex>(std::move(index));
   }

@@ -70,6 +70,9 @@ struct Storage {
 struct FileIndex {
   std::string path;
   FileStamp stamp;  // of a Zarr store: that of its root's metadata
+  // A store's chunks can be written again without a change to its stamp. So that a notebook which
+  // then opens it again gets nothing from a cache, this counts the times that it opened a dataset.
+  std::uint64_t opening = 0;
   Attributes attributes;
   std::vector<std::string> unlimited_dimensions;
   std::vector<VariableInfo> variables;

@@ -18,6 +18,16 @@ constexpr std::int64_t max_block_cells = 1 << 24;
 // A callback needs room for temporary arrays: this allows for sixteen of float64.
 constexpr std::int64_t memory_bytes_for_each_cell = 128;
 
+// A window's blocks wait for their turn with their input, and the chunks that it came from.
+constexpr std::int64_t window_bytes_for_each_cell = 32;
+constexpr std::int64_t min_windows = 4;
+
+std::int64_t max_window_cells(const Resources& resources) {
+  return static_cast<std::int64_t>(resources.memory_bytes / window_bytes_for_each_cell) *
+         std::max(resources.machines, 1);
+}
+
+// `cells` are those that the workers hold at one time.
 std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) {
   const std::int64_t workers = std::max(resources.workers, 1);
   const std::int64_t even =
@@ -100,7 +110,20 @@ void choose_blocks(Grid& grid, const Boundaries& boundaries, const Resources& re
     for (const AxisCuts& cuts : axes) cells *= cuts.longest();
     return cells;
   };
-  const std::int64_t wanted = wanted_block_cells(grid.cells.product(), resources);
+  std::int64_t held = grid.cells.product();
+  if (grid.windows) {
+    const std::int64_t across = held / grid.cells[grid.windows->axis];
+    AxisCuts& along = axes[grid.windows->axis];
+    held = std::min(held / min_windows, max_window_cells(resources));
+    while (along.longest() > 1 && along.longest() * across > max_window_cells(resources)) {
+      along = along.finer();
+    }
+    while (along.longest() * across > held && along.longest() > 1 &&
+           !along.finer().splits_chunks()) {
+      along = along.finer();
+    }
+  }
+  const std::int64_t wanted = wanted_block_cells(held, resources);
   while (largest_block() > wanted) {
     std::pair<double, int> cheapest{std::numeric_limits<double>::infinity(), 0};
     for (int axis = 0; axis < rank; ++axis) {
@@ -114,6 +137,30 @@ void choose_blocks(Grid& grid, const Boundaries& boundaries, const Resources& re
     grid.blocks[axis] = axes[axis].blocks();
     grid.cuts.push_back(axes[axis].cuts());
   }
+}
+
+// The number of blocks along the axis of the windows that each of them gets.
+std::int64_t window_length(const Grid& grid, const Boundaries& boundaries,
+                           const Resources& resources) {
+  const int axis = grid.windows->axis;
+  const std::int64_t count = grid.blocks[axis];
+  if (count < 1 || grid.blocks.product() < 1) return 1;  // Decomposition refuses it
+  const std::int64_t slab_cells =
+      grid.cells.product() / grid.cells[axis] * io::divide_up(grid.cells[axis], count);
+  const std::int64_t longest = std::max<std::int64_t>(max_window_cells(resources) / slab_cells, 1);
+  const std::int64_t wanted =
+      io::divide_up(blocks_for_each_worker * resources.machines * resources.workers,
+                    grid.blocks.product() / count);
+  const std::int64_t length = std::min({wanted, longest, count});
+  if (boundaries.empty() || grid.cuts.empty()) return length;
+  // A chunk that reaches into two windows may be inflated twice.
+  for (std::int64_t blocks = length; blocks <= std::min(longest, count); ++blocks) {
+    if (blocks == count ||
+        std::ranges::binary_search(boundaries[axis], grid.cuts[axis][blocks - 1])) {
+      return blocks;
+    }
+  }
+  return length;
 }
 
 }  // namespace
@@ -140,7 +187,9 @@ Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
   for (const auto& [name, width] : choices.ghost) grid.ghost[axis_of(name)] = width;
   for (const std::string& name : choices.periodic) grid.periodic[axis_of(name)] = true;
   for (const auto& [name, count] : choices.blocks) grid.blocks[axis_of(name)] = count;
+  if (!choices.windows.empty()) grid.windows = Windows{axis_of(choices.windows)};
   if (choices.blocks.empty()) choose_blocks(grid, chunk_boundaries, resources);
+  if (grid.windows) grid.windows->blocks = window_length(grid, chunk_boundaries, resources);
   return grid;
 }
 

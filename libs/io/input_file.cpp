@@ -88,7 +88,7 @@ struct OpenFiles {
     const auto closed = entries.trim(max_open_files() - 1);
     auto added = entries.insert(path, std::make_shared<Entry>());
     lock.unlock();
-    check(closed);
+    if (detail::WorkerContext::current() != nullptr) check(closed);
     return added;
   }
 
@@ -125,10 +125,13 @@ std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path,
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
   if (entry->file && entry->file->stamp() == stamp) return entry->file;
-  if (entry->file) entry->file->check_if_read();
   const int descriptor = open_descriptor(path);
   if (descriptor < 0) cannot_read(path, ENOENT);
   return entry->file = std::make_shared<InputFile>(path, descriptor, stamp);
+}
+
+void InputFile::check_reads_of(const std::string& path) {
+  OpenFiles::check({OpenFiles::of_process().entry(path)});
 }
 
 void InputFile::check_reads() {

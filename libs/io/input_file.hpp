@@ -26,6 +26,7 @@ class InputFile {
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
   // Throws if a file from open_cached() has changed that was read since the last call.
   static void check_reads();
+  static void check_reads_of(const std::string& path);
 
   InputFile(std::string path, int descriptor, std::optional<FileStamp> trusted = std::nullopt);
   InputFile(const InputFile&) = delete;

@@ -69,7 +69,7 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
   if (!storage_.unreadable.empty()) {
     refuse(file_->path, fmt::format("'{}' {}", name_, storage_.unreadable));
   }
-  const Bytes identity = to_bytes(file_->path, file_->stamp, name_);
+  const Bytes identity = to_bytes(file_->path, file_->stamp, file_->opening, name_);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
   chunk_shape_ = unit_of_reading(storage_);

@@ -29,7 +29,7 @@ class StoredArray {
  public:
   StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable);
 
-  // A hash of the path, the stamp and the variable's name, so it is the same on every machine.
+  // Identifies the variable and the opening of its file. It is the same on every machine of a job.
   std::uint64_t id() const { return id_; }
   const FileIndex& file() const { return *file_; }
   std::size_t variable() const { return variable_; }  // its place in the file

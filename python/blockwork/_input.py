@@ -101,8 +101,8 @@ def _template(source: Any) -> Any:
 
 def grid_like(reader: Input, source: Any, blocks: Mapping[str, int] | None,
               ghost: int | Mapping[str, int], periodic: str | Iterable[str],
-              run_options: Any) -> dict[str, Any]:
-    """The arguments of `Grid` for `Job.like`."""
+              windows: str | None, run_options: Any) -> dict[str, Any]:
+    """The arguments of `Grid` for `Job.like`, except that "windows" is the number of blocks in one."""
     variable = _template(source)
     if not hasattr(variable, "shape") or not (dims := names_of(variable)):
         raise BadInput("Job.like takes a variable or a dataset with named dimensions; for other "
@@ -117,5 +117,6 @@ def grid_like(reader: Input, source: Any, blocks: Mapping[str, int] | None,
         list(map(str, dims)), variable.shape, [] if blocks else reader.chunk_boundaries(variable),
         run_options, by_name(blocks or {}),
         by_name(ghost if isinstance(ghost, Mapping) else dict.fromkeys(dims, ghost)),
-        [periodic] if isinstance(periodic, str) else list(map(str, periodic)))
-    return dict(zip(["blocks", "ghost", "periodic", "cuts"], chosen), cells=variable.shape, dims=dims)
+        [periodic] if isinstance(periodic, str) else list(map(str, periodic)), windows or "")
+    return dict(zip(["blocks", "ghost", "periodic", "cuts", "windows"], chosen),
+                cells=variable.shape, dims=dims)

@@ -67,7 +67,7 @@ class Job:
     @classmethod
     def like(cls, source: Any, blocks: Mapping[str, int] | None = None,
              ghost: int | Mapping[str, int] = 0, periodic: str | Iterable[str] = (),
-             **options: Any) -> "Job":
+             windows: str | None = None, **options: Any) -> "Job":
         """A job on the grid of a variable, with its dimensions.
 
             job = bw.Job.like(sst, ghost={"lat": 2, "lon": 2}, periodic="lon")
@@ -78,12 +78,16 @@ class Job:
                 the chunks, the number of workers and their memory.
             ghost: the width of the ghost layer along some dimensions, or one for all.
             periodic: the dimensions that wrap around.
+            windows: a dimension to go along in windows, which are sized to fit the memory; see
+                `each_window`.
             options: run options, such as `machines=3`. They bear on the choice of blocks, and are
                 the defaults of `run`.
         """
         reader = _input.Input()
-        job = cls(**_input.grid_like(reader, source, blocks, ghost, periodic,
-                                     _options.run_options(options)))
+        grid = _input.grid_like(reader, source, blocks, ghost, periodic, windows,
+                                _options.run_options(options))
+        grid["windows"] = Windows(windows, grid["windows"]) if windows else None
+        job = cls(**grid)
         job.grid._input, job._options = reader, options
         return job
 

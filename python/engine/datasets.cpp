@@ -114,11 +114,14 @@ void bind_dataset(nb::module_& module) {
 
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
                     const std::vector<Numbers>& boundaries, const bw::RunOptions& options,
-                    const Counts& blocks, const Counts& ghost, const Names& periodic) {
-  const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries,
-                                      blocks.empty() ? options.resources() : bw::Resources(),
-                                      {blocks, ghost, periodic});
-  return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic, grid.cuts);
+                    const Counts& blocks, const Counts& ghost, const Names& periodic,
+                    const std::string& windows) {
+  const bw::Resources resources =
+      blocks.empty() || !windows.empty() ? options.resources() : bw::Resources();
+  const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries, resources,
+                                      {blocks, ghost, periodic, windows});
+  return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic, grid.cuts,
+                        grid.windows ? grid.windows->blocks : 0);
 }
 
 }  // namespace

@@ -341,7 +341,8 @@ def openings(folder):
     (lambda data: data["v"][2:].transpose("lon", "time", "lat"), True),
     (lambda data: data["v"][::2, ::-1], False),
     (lambda data: data["v"].isel(time=[0, 1, 7, 6, 5]), False),
-    (lambda data: (0.5 * np.fmax(data["v"][:, 1:], 3 - data["v"][:, :-1] ** 2))[2:, 1:].T, True),
+    (lambda data: (0.5 * np.fmax(data["v"], 3 - data["v"] ** 2))[2:, 1:].T, True),
+    (lambda data: data["v"][:, 1:] - data["v"][:, :-1], True),
     (lambda data: data["v"] > 0, True),
     (lambda data: data["v"] - data["v"][:, 0], False),
     (lambda data: data["v"].cumsum("lon"), False),
@@ -393,3 +394,32 @@ def test_a_variable_is_matched_to_the_grid_by_name_and_gets_its_ghosts(run, tmp_
     array = run(job).get(first)
     np.testing.assert_array_equal(array[1:-1], numbers().transpose(2, 0, 1)[:len(array) - 2])
     assert (array[[0, -1]] == -1).all()
+
+
+def test_a_job_like_a_variable_can_go_in_windows(run, tmp_path):
+    values = numbers(shape=(23, 300, 400))
+    variable = bw.open(write_netcdf(tmp_path / "a.nc", values, zlib=True, chunksizes=(2, 70, 400)), "v")
+    job = bw.Job.like(variable, windows="time", machines=2, processes=2)
+    assert job.grid.window_count > 2
+    job.load(lambda block: 0.0, rereadable=variable)
+    with job.each_window():
+        job.read(lambda total, block: total + block.read(variable).sum(dtype="f8"))
+    total = job.merge(lambda total: total, lambda a, b: a + b)
+    assert run(job).get(total) == values.sum(dtype="f8")
+
+
+def test_a_notebook_can_write_its_files_again_and_is_told_if_it_reads_the_old_ones(tmp_path):
+    for seed in 1, 2:
+        write_netcdf(tmp_path / "new.nc", numbers(seed=seed), format="NETCDF3_CLASSIC")
+        shutil.copy(tmp_path / "new.nc", tmp_path / "a.nc")
+        variable = bw.open(tmp_path / "a.nc", "v")
+        assert_reads(variable, numbers(seed=seed))
+    variable = bw.open(tmp_path / "a.nc", "v")
+    os.utime(tmp_path / "a.nc", (0, 0))
+    with pytest.raises(bw.BadInput, match="a.nc: changed"):
+        variable.values
+
+    array = write_zarr(tmp_path / "a.zarr", STORES["3 shards"])
+    for seed in 1, 2:
+        array[:] = numbers(seed=seed)
+        assert_reads(bw.open(tmp_path / "a.zarr", "v"), numbers(seed=seed))

@@ -157,7 +157,7 @@ TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
   const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
   write_field(*make_synthetic({1, 1, 8, 8}, 1), SynthGrid::rectilinear, 0, 1, path);
   const std::unique_ptr<Source> source = open_input({path}, {}).source;
-  const std::function<void()> check = source->rereadable().check_reads.back();
+  const auto check = *source->rereadable().check_reads.begin();
   source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0)->read(0, {0, 0, 8, 8});
   std::ofstream(path, std::ios::app).put(0);
   EXPECT_THROW(check(), bw::BadInput);

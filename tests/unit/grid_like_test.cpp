@@ -58,6 +58,21 @@ TEST(GridLike, KeepsBlocksThatAreGiven) {
               testing::ThrowsMessage<BadInput>(testing::HasSubstr("time, depth, lat, lon")));
 }
 
+TEST(GridLike, WindowsFitInMemoryOccupyTheWorkersAndEndWhereChunksDoIfTheyCan) {
+  const Coords shape{1024, 42, 2400, 3600};
+  for (const Coords chunk : {Coords{1, 1, 2400, 3600}, {57, 1, 134, 200}, {4, 42, 2400, 3600}}) {
+    for (const Resources resources : {Resources{256, 16, 64 * gigabyte}, {1, 16, 32 * gigabyte}}) {
+      const Decomposition first(
+          grid_like(names, shape, boundaries_of(shape, chunk), resources, {.windows = "time"}));
+      const Box window = first.window_bounds();
+      EXPECT_LE(32 * window.cells(), resources.machines * resources.memory_bytes);
+      EXPECT_GE(first.block_count(), 2 * resources.machines * resources.workers);
+      EXPECT_GE(first.window_count(), 4);
+      EXPECT_TRUE(resources.machines == 1 || window.upper[0] % chunk[0] == 0);
+    }
+  }
+}
+
 TEST(GridLike, AnyInputGivesBlocksThatOccupyTheWorkersAndFitTheirMemory) {
   std::mt19937 random(1);
   const auto up_to = [&](std::int64_t most) {

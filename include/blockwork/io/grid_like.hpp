@@ -14,6 +14,9 @@ struct GridChoices {
   std::map<std::string, std::int64_t> blocks{};
   std::map<std::string, std::int64_t> ghost{};
   std::vector<std::string> periodic{};
+  // The dimension along which the job goes in windows (Job::each_window), if any. Each window gets
+  // a few blocks for each worker, as far as they fit in memory.
+  std::string windows{};
 };
 
 // A grid with the variable's shape. Unless they are given, the blocks follow its chunks as far as
