@@ -34,19 +34,18 @@ class Input:
     def __init__(self) -> None:
         self._files = Files()
 
-    def prepare(self, declared: Sequence[Any], named: Iterable[Any]) -> tuple[Any, list]:
+    def prepare(self, declared: Sequence[Any], named: Iterable[Any]) -> Any:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
 
-        Returns the engine's Rereadable, and the stamps of all its files.
+        Returns the engine's Rereadable.
         """
         self._files.add([*declared, *_flattened(named)])
         stored = {path: variable for source in declared
                   for path, variable in self._files.stored_under(source).items()}
         own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
         paths = files_to_watch(declared, without=stored)
-        rereadable = _engine.Rereadable(
+        return _engine.Rereadable(
             paths, [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]])
-        return rereadable, [*_identity.stamps_of(paths), *rereadable.stamps()]
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be cut anywhere at no cost."""

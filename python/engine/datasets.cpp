@@ -102,14 +102,7 @@ void bind_dataset(nb::module_& module) {
              bw::Rereadable all{files};
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
-           })
-      .def("stamps", [](const bw::Rereadable& self) {
-        Numbers stamps;
-        for (const auto& [path, stamp] : self.inspected) {
-          stamps.insert(stamps.end(), {stamp.bytes, stamp.modified_ns});
-        }
-        return stamps;
-      });
+           });
 }
 
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
