@@ -12,6 +12,7 @@ import baseline
 import drill
 import eddies
 import grids
+import output
 import reading
 from harness import ROOT, SCRATCH
 
@@ -26,7 +27,7 @@ BENCHMARKS = {
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
-    "late-death": reading.late_death, "baseline": baseline.compare}
+    "late-death": reading.late_death, "output": output.tail, "baseline": baseline.compare}
 
 if __name__ == "__main__":
     names = sys.argv[1:] or BENCHMARKS

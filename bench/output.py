@@ -1,0 +1,137 @@
+"""The tail of a census with a catalog of 30 million rows, beside the time that the disk needs for it.
+
+The input is noise, in which nearly every tenth cell begins an eddy. So rows are made about as fast as
+a cluster makes them, and far faster than one host makes them from an ocean.
+"""
+import functools
+import hashlib
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import netCDF4
+import numpy
+
+from harness import BLOCKWORK, REPEATS, ROOT, SCRATCH, Figures, expect, row, timed
+
+sys.path.append(str(ROOT / "tests/cluster"))
+from zarr_reader import read_zarr_array  # noqa: E402
+
+ROWS = int(os.environ.get("BENCH_ROWS", 30_000_000))
+CRITERIA = ["--smooth", "0", "--min-cells", "1"]
+SHAPE = (512, 1024)
+FOLDER = SCRATCH / "output"
+
+
+@functools.cache
+def noise():
+    """Two snapshots, each a file, and how many rows they give."""
+    files = [SCRATCH / f"noise{index}.nc" for index in range(2)]
+    for file in files:
+        with netCDF4.Dataset(file, "w") as out:
+            for name, length, units in zip(["lat", "lon"], SHAPE, ["degrees_north", "degrees_east"]):
+                out.createDimension(name, length)
+                out.createVariable(name, "f8", [name])[:] = numpy.linspace(10, 60, length)
+                out[name].units = units
+            for name in "uv":
+                out.createVariable(name, "f4", ["lat", "lon"])[:] = numpy.random.normal(size=SHAPE)
+    timed([BLOCKWORK, "census", *files, *CRITERIA, "-o", SCRATCH / "noise.csv"])
+    timed([sys.executable, ROOT / "reference/census.py", *files, *CRITERIA, "--check", SCRATCH / "noise.csv"])
+    return files, (SCRATCH / "noise.csv").read_bytes()
+
+
+@dataclass
+class Run:
+    """Seconds, from the logs and the clock."""
+    analysis: float  # from the launch until the last row has been made
+    tail: float  # from then until the catalog has its name
+    exit: float  # from then until the last machine has ended
+    floor: float  # to write and sync as many bytes, once
+
+
+def disk_floor(size):
+    """The disk is started on each piece at once, as the writer starts it."""
+    piece, path = os.urandom(4 << 20), FOLDER / "floor"
+    start = time.monotonic()
+    with open(path, "wb", buffering=0) as file:
+        for offset in range(0, size, len(piece)):
+            file.write(piece)
+            os.posix_fadvise(file.fileno(), offset, len(piece), os.POSIX_FADV_DONTNEED)
+        os.fsync(file.fileno())
+    return time.monotonic() - start
+
+
+def check(catalog, rows, digests):
+    """The first two snapshots have passed the reference, and the whole is the same in every run."""
+    head = noise()[1]
+    if catalog.suffix == ".csv":
+        with open(catalog, "rb") as file:
+            expect(file.read(len(head)) == head, "the catalog begins wrongly")
+            digest = hashlib.file_digest(file, "sha1").digest()
+    else:
+        ids, tracks = (read_zarr_array(catalog / name) for name in ["id", "track"])
+        known = numpy.array([line.split(b",")[:2] for line in head.splitlines()[1:]], numpy.int64)
+        expect(len(ids) == rows and (numpy.diff(ids) > 0).all(), "the ids are not all there, in order")
+        expect((ids[:len(known)] == known[:, 0]).all() and (tracks[:len(known)] == known[:, 1]).all(),
+               "the catalog begins wrongly")
+        digest = hashlib.sha1(tracks).digest()
+    expect(digests.setdefault(catalog.suffix, digest) == digest, "two runs wrote different catalogs")
+
+
+def commands_for(census, machines):
+    """With several machines each is `blockwork node`, as on a cluster, but all share this host's disk."""
+    workers = max(1, os.cpu_count() // 2 // machines)
+    if machines == 1:
+        return [[*census, "--processes", workers, "--dir", FOLDER / "m0"]]
+    timed([BLOCKWORK, "secret", FOLDER / "secret"])
+    return [[BLOCKWORK, "node", "--name", f"m{index}", "--machines", machines, "--processes", workers,
+             "--listen", f"127.0.0.{2 + index}", "--secret", FOLDER / "secret", "--ledger", FOLDER / "ledger",
+             "--store", FOLDER / f"m{index}", "--", *census] for index in range(machines)]
+
+
+def run(name, machines, digests):
+    files, head = noise()
+    snapshots = 2 * -(-ROWS // (head.count(b"\n") - 1))
+    shutil.rmtree(FOLDER, ignore_errors=True)
+    FOLDER.mkdir()
+    subprocess.run(["sync", "--file-system", FOLDER], check=True)
+    catalog = FOLDER / name
+    census = [BLOCKWORK, "census", *itertools.islice(itertools.cycle(files), snapshots), *CRITERIA, "--json",
+              "-o", catalog]
+    commands = commands_for(census, machines)
+    start = time.time()
+    with ThreadPoolExecutor(machines) as pool:
+        outcomes = [json.loads(printed) for _, printed in pool.map(timed, commands)]
+    end = time.time()
+    events = {note["event"]: note["time"] for log in FOLDER.glob("m*/logs/*.jsonl")
+              for note in map(json.loads, log.read_text().splitlines())}
+    (rows,) = [outcome["eddies"] for outcome in outcomes if "eddies" in outcome]
+    check(catalog, rows, digests)
+    size = sum(path.stat().st_size for path in [catalog, *catalog.rglob("*")] if path.is_file())
+    shutil.rmtree(FOLDER)
+    FOLDER.mkdir()
+    subprocess.run(["sync", "--file-system", FOLDER], check=True)
+    result = Run(events["pieces"] - start, events["delivered"] - events["pieces"], end - events["delivered"],
+                 disk_floor(size))
+    shutil.rmtree(FOLDER)
+    print(f"{name}, {machines} machines, {rows} rows, {size} bytes: {result}", file=sys.stderr)
+    return result
+
+
+def tail():
+    cases = [("catalog.csv", 1, 2), ("catalog.csv", 4, 2), ("catalog.zarr", 1, 1), ("catalog.zarr", 4, 1)]
+    digests = {}
+    rounds = [[run(name, machines, digests) for name, machines, _ in cases] for _ in range(REPEATS)]
+    for (name, machines, target), runs in zip(cases, zip(*rounds)):
+        analysis, seconds, exits, floor = (Figures([getattr(one, what) for one in runs])
+                                           for what in ["analysis", "tail", "exit", "floor"])
+        what = f"`{name}` of {ROWS / 1e6:.0f} million rows, {machines} machine{'s' * (machines > 1)}"
+        row(f"{what}, from the end of the analysis", f"{seconds}; the disk alone {floor}; the analysis {analysis}",
+            f"{target} s", seconds.worst <= target)
+        row("the same, from the catalog to the last machine's exit", exits, "1 s", exits.worst <= 1)
