@@ -85,12 +85,16 @@ def check(catalog, rows, digests):
 
 
 def commands_for(census, machines):
-    """With several machines each is `blockwork node`, as on a cluster, but all share this host's disk."""
+    """Each of several machines is `blockwork node` on cores of its own, but all share this host's disk."""
     workers = max(1, os.cpu_count() // 2 // machines)
     if machines == 1:
         return [[*census, "--processes", workers, "--dir", FOLDER / "m0"]]
     timed([BLOCKWORK, "secret", FOLDER / "secret"])
-    return [[BLOCKWORK, "node", "--name", f"m{index}", "--machines", machines, "--processes", workers,
+    cores = sorted(os.sched_getaffinity(0))
+    own_cores = [",".join(str(cores[(index * workers + i) % len(cores)]) for i in range(workers))
+                 for index in range(machines)]
+    return [["taskset", "--cpu-list", own_cores[index],
+             BLOCKWORK, "node", "--name", f"m{index}", "--machines", machines, "--processes", workers,
              "--listen", f"127.0.0.{2 + index}", "--secret", FOLDER / "secret", "--ledger", FOLDER / "ledger",
              "--store", FOLDER / f"m{index}", "--", *census] for index in range(machines)]
 
@@ -125,7 +129,7 @@ def run(name, machines, digests):
 
 
 def tail():
-    cases = [("catalog.csv", 1, 2), ("catalog.csv", 4, 2), ("catalog.zarr", 1, 1), ("catalog.zarr", 4, 1)]
+    cases = [("catalog.csv", 1, 2), ("catalog.csv", 8, 2), ("catalog.zarr", 1, 1), ("catalog.zarr", 8, 1)]
     digests = {}
     rounds = [[run(name, machines, digests) for name, machines, _ in cases] for _ in range(REPEATS)]
     for (name, machines, target), runs in zip(cases, zip(*rounds)):

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/detail/callbacks.hpp>
+#include <blockwork/detail/output_steps.hpp>
 #include <blockwork/ghosts.hpp>
 
 namespace bw {
@@ -169,15 +170,15 @@ class Job {
     return {};
   }
 
-  // Adds `std::vector<Row> rows_of(State&)` of every block to a table (io/table.hpp). Like each(),
-  // it takes no round, and it may stand in a loop. Rows are in the order in which such steps are
-  // reached, and within a step in the declared order of the blocks. They leave the worker at once,
-  // and the file appears, complete, before run() calls `finish`.
+  // Adds `std::vector<Row> rows_of(State&)` of every block to a table (io/table.hpp). It may stand
+  // in a loop. Rows are in the order in which such steps are reached, and within a step in the
+  // declared order of the blocks. No block keeps them, and the file appears, complete, before run()
+  // calls `finish`. For CSV and NetCDF it takes no round; for Zarr, a scan and a redistribution.
   void write_table(const auto& table, auto rows_of) {
-    const std::uint32_t output = plan_.add_output(table.output());
-    plan_.add(detail::Work{[=](void* held, const Block& block) {
-      table.encode(detail::call(rows_of, block, state(held)), emitter(output, block));
-    }});
+    const auto encode = [=](void* held, const Block& block, const EmitPiece& emit) {
+      table.encode(detail::call(rows_of, block, state(held)), emit);
+    };
+    detail::add_table_steps(plan_, table.output(), encode, row_numbers);
   }
 
   // Writes `Array<T> cells_of(State&)` of every block that has cells to a field (io/field.hpp); for
@@ -190,7 +191,7 @@ class Job {
     const auto send = [=](void* held, Outbox<Bytes>* outbox, const Block& block) {
       if (block.bounds().cells() == 0) return;
       const auto& arrays = detail::call(cells_of, block, state(held));
-      field.send(field.cells_of(arrays), block, outbox, emitter(output, block));
+      field.send(field.cells_of(arrays), block, outbox, detail::emitter(output, block));
     };
     if (const std::optional<Links> links = field.links()) {
       const auto share = [=](void* held, detail::Drafts& drafts, const Block& block) {
@@ -199,7 +200,7 @@ class Job {
       };
       const auto join = [=](void*, std::span<const detail::Letter> letters, const Block& block) {
         Inbox<Bytes> inbox(letters);
-        field.receive(inbox, emitter(output, block));
+        field.receive(inbox, detail::emitter(output, block));
       };
       plan_.add(detail::Exchange{*links, share, join});
     } else {
@@ -325,8 +326,18 @@ class Job {
   struct Held {
     State state;
     bool awake = false;  // in a quiet loop
-    void serialize(auto& archive) { archive(state, awake); }
+    detail::RowNumbers rows{};
+
+    // Few jobs number rows, and the others' blocks may be tiny, so they save one byte in all.
+    void serialize(auto& archive) {
+      constexpr std::uint8_t has_rows = 2;
+      std::uint8_t flags = (awake ? 1 : 0) | (rows.is_unused() ? 0 : has_rows);
+      archive(state, flags);
+      awake = (flags & 1) != 0;
+      if ((flags & has_rows) != 0) archive(rows);
+    }
   };
+  static detail::RowNumbers& row_numbers(void* held) { return static_cast<Held*>(held)->rows; }
   static bool& awake(void* held) { return static_cast<Held*>(held)->awake; }
 
   template <class T>
@@ -342,10 +353,6 @@ class Job {
     static_assert(
         requires { array.cells(); }, "swap_ghosts takes members of type bw::Array");
     return array.cells();
-  }
-
-  static EmitPiece emitter(std::uint32_t output, const Block& block) {
-    return [output, &block](Bytes piece) { block.emit(output, std::move(piece)); };
   }
 
   template <class Message>

@@ -3,6 +3,7 @@
 // Output files that appear whole or not at all, whenever the program or its machine dies.
 
 #include <blockwork/bytes.hpp>
+#include <blockwork/messages.hpp>
 #include <functional>
 #include <memory>
 #include <string>
@@ -36,6 +37,26 @@ class OutputWriter {
   virtual void publish() = 0;
 };
 
+// For a table whose chunks the blocks make themselves. Job::write_table then keeps a block's pieces
+// until a scan has numbered the rows, and has them sent on by a redistribution.
+class RowChunker {
+ public:
+  // All count rows from the start of the table.
+  struct Place {
+    std::int64_t step_begin = 0;  // of the rows that all blocks give in this step
+    std::int64_t step_end = 0;
+    std::int64_t first = 0;  // of this block's
+  };
+
+  virtual std::int64_t count_rows(const Bytes& piece) const = 0;
+  virtual void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
+                    Postbox<Bytes>& postbox, const EmitPiece& emit) const = 0;
+  virtual void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const = 0;
+
+ protected:
+  ~RowChunker() = default;
+};
+
 // Who is running a job, as seen from one launcher.
 struct OutputContext {
   std::string job;      // a word that is the same on every machine and after a resume
@@ -51,6 +72,7 @@ class Output {
   virtual ~Output() = default;
 
   virtual const std::string& path() const = 0;
+  virtual const RowChunker* row_chunker() const { return nullptr; }  // it lives as long as this
 
   // Called in every launcher before it starts its workers. Throws BadInput.
   virtual void prepare(const OutputContext& context) = 0;

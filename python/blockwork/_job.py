@@ -315,11 +315,12 @@ class Job:
         return self._scope(lambda: self._plan.open_every(period), self._plan.close_when)
 
     def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
-        """Adds `rows_of(state)` of every block to a table. It may stand in a loop, and takes no round.
+        """Adds `rows_of(state)` of every block to a table. It may stand in a loop.
 
         The rows are a DataFrame, a dict of arrays, a structured array, or None. They are in the order
-        in which such steps are reached, and within a step in the declared order of the blocks. They
-        leave the worker at once, and the file appears, complete, before `run` returns.
+        in which such steps are reached, and within a step in the declared order of the blocks. No
+        block keeps them, and the file appears, complete, before `run` returns. For CSV and NetCDF
+        this takes no round; for Zarr, a scan and a redistribution.
         """
         call = self._callback(rows_of, 1)
         self._plan.write_table(table._file, lambda state, lent: table._arrays(call(lent, state)))

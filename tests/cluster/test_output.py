@@ -46,6 +46,7 @@ def drafts_in(folder):
     ((3, 20, 30), (2, 3), 7),  # every chunk lies in one block
     ((2, 101, 67), (3, 7), 0),  # blocks share chunks, and the table is empty
     ((2, 1500, 900), (2, 1), 150_000),  # a block has several chunks, and so has the table
+    ((3, 12, 12), (4, 4), 41_000),  # blocks share the table's chunks, and so do windows
 ])
 def test_formats_and_shapes(jobs, table, field, cells, blocks, rows):
     run(jobs, Writing(table, field, cells, blocks, rows), "--machines 2 --processes 2")
@@ -76,6 +77,14 @@ def test_a_field_needs_each_cell_once(jobs, flaw, complaint):
 @pytest.mark.parametrize("round, formats", list(zip([3, 14, 24], FORMATS)))
 def test_a_death_with_callbacks_that_are_not_deterministic(jobs, round, formats, victim, how):
     job = run(jobs, Writing(*formats, flaw="dice"), LAYOUT, how, f"--kill {victim}@{round}")
+    assert job.outcome()["recoveries"] >= 1
+
+
+@pytest.mark.parametrize("how", ["", "--commit every --recovery rollback"])
+@pytest.mark.parametrize("round", [3, 5, 7, 12])
+def test_a_death_while_the_rows_of_a_chunk_are_brought_together(jobs, round, how):
+    load = Writing("table.zarr", "field.zarr", (3, 12, 12), (4, 4), 60_000, "dice")
+    job = run(jobs, load, LAYOUT, "--schedule 4,4", how, f"--kill m2@{round}")
     assert job.outcome()["recoveries"] >= 1
 
 
@@ -187,6 +196,16 @@ def test_with_a_shared_path_every_machine_writes_its_own_chunks(cluster, jobs):
     wait_until(workers_that_stage, "chunks from every worker")
     assert len(givers_of(cluster)) == 1
     assert leftovers(jobs.folder) == []
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_the_blocks_finish_the_chunks_of_a_zarr_table(cluster, jobs, is_shared):
+    load = Writing(jobs.folder / "table.zarr" if is_shared else "table.zarr", "-", (4, 12, 12), (4, 4), 100_000)
+    cluster.build(load).start()
+    for machine in cluster:
+        machine.shim.slow_syncs(1, "staged/")
+    assert len(givers_of(cluster)) == 1
+    assert all((machine.shim.syncs_delayed > 0) == is_shared for machine in cluster)
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

@@ -1,99 +1,21 @@
-// A table as NetCDF or Zarr, with an array for each column. Chunks are all of one length, and no
-// block knows at which row its own begin. So the workers compress their columns for the way, and
-// the writer's threads cut them into chunks.
+// A table as NetCDF or Zarr, with an array for each column. Chunks are all of one length, so a
+// block can make one only if it knows where its rows begin, and has the rows of its neighbors.
+//
+// For Zarr the blocks find that out, and finish every chunk that lies within the rows of one step.
+// For NetCDF, which has one writer anyway and is not compressed, that writer makes all the chunks.
 
-#include "io/output/array_draft.hpp"
+#include <numeric>
+
+#include "io/output/array_table_writer.hpp"
 #include "io/output/compression.hpp"
-#include "io/output/table_base.hpp"
-#include "io/output/task_pool.hpp"
+#include "io/output/table_chunks.hpp"
 
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t max_chunk_rows = 1 << 18;
 constexpr std::size_t max_piece_rows = 1 << 14;
 
-struct ColumnsPiece {
-  std::int64_t rows = 0;
-  std::vector<Bytes> columns;  // by blosc_encode
-};
-
-class ArrayTableWriter final : public OutputWriter {
- public:
-  ArrayTableWriter(TableBase& table, DatasetDescription description)
-      : table_(table), description_(std::move(description)) {}
-
-  void write(const Bytes& bytes) override {
-    const auto piece = std::make_shared<const ColumnsPiece>(from_bytes<ColumnsPiece>(bytes));
-    for (std::int64_t first = 0; first < piece->rows;) {
-      const std::int64_t rows =
-          std::min(piece->rows - first, max_chunk_rows - rows_ % max_chunk_rows);
-      filling_.push_back({piece, first, rows});
-      first += rows;
-      rows_ += rows;
-      if (rows_ % max_chunk_rows == 0) write_chunks();
-    }
-  }
-
-  void publish() override {
-    if (!filling_.empty()) write_chunks();
-    if (!draft_) begin();
-    pool_.wait_for_all();
-    draft_->publish(rows_);
-    table_.on_published(rows_);
-  }
-
- private:
-  struct Slice {
-    std::shared_ptr<const ColumnsPiece> piece;
-    std::int64_t first;
-    std::int64_t rows;
-  };
-
-  // Not before the first chunk is known, so that a short table gets a short one.
-  void begin() {
-    for (ArrayDescription& column : description_.arrays) {
-      column.chunk = {std::clamp<std::int64_t>(rows_, 1, max_chunk_rows)};
-    }
-    draft_ = open_draft(table_.destination(), description_);
-  }
-
-  void write_chunks() {
-    if (!draft_) begin();
-    const auto slices = std::make_shared<const std::vector<Slice>>(std::exchange(filling_, {}));
-    const std::int64_t position = (rows_ - 1) / max_chunk_rows;
-    for (std::size_t column = 0; column < description_.arrays.size(); ++column) {
-      pool_.add([this, slices, column, position] {
-        draft_->write_chunk(column, {position}, make_chunk(*slices, column));
-      });
-    }
-  }
-
-  Bytes make_chunk(std::span<const Slice> slices, std::size_t column) const {
-    const ArrayDescription& array = description_.arrays[column];
-    const std::size_t value_bytes = array.type.bytes;
-    thread_local std::vector<std::byte> chunk;
-    thread_local std::vector<std::byte> values;
-    chunk.clear();
-    for (const auto& [piece, first, rows] : slices) {
-      values.resize(piece->rows * value_bytes);
-      blosc_decode(piece->columns.at(column), values);
-      const std::byte* const begin = values.data() + first * value_bytes;
-      chunk.insert(chunk.end(), begin, begin + rows * value_bytes);
-    }
-    chunk.resize(array.chunk[0] * value_bytes);
-    return encode_chunk(table_.destination().format(), true, chunk, array.type);
-  }
-
-  TableBase& table_;
-  DatasetDescription description_;
-  std::unique_ptr<ArrayDraft> draft_;
-  std::vector<Slice> filling_;  // the rows of the next chunk so far
-  std::int64_t rows_ = 0;
-  TaskPool pool_;
-};
-
-class ArrayTable final : public TableBase {
+class ArrayTable final : public TableBase, private RowChunker {
  public:
   ArrayTable(Destination destination, std::string dimension, Attributes attributes)
       : TableBase(std::move(destination)),
@@ -116,23 +38,91 @@ class ArrayTable final : public TableBase {
               const EmitPiece& emit) const override {
     for (std::size_t first = 0; first < count; first += max_piece_rows) {
       const std::size_t rows = std::min(max_piece_rows, count - first);
-      ColumnsPiece piece{static_cast<std::int64_t>(rows), {}};
+      PackedRows packed{static_cast<std::int64_t>(rows), {}};
       for (const void* column : from_row(values, first)) {
-        const std::size_t value_bytes = description_.arrays[piece.columns.size()].type.bytes;
-        piece.columns.push_back(
+        const std::size_t value_bytes = description_.arrays[packed.columns.size()].type.bytes;
+        packed.columns.push_back(
             blosc_encode({static_cast<const std::byte*>(column), rows * value_bytes}, value_bytes));
       }
-      emit(to_bytes(piece));
+      emit(to_bytes(TablePiece(std::move(packed))));
     }
   }
 
+  const RowChunker* row_chunker() const override {
+    if (std::getenv("TRIAL_ONE_ZARR_WRITER") != nullptr) return nullptr;
+    return destination().format() == Format::zarr ? this : nullptr;
+  }
+
+  void prepare(const OutputContext& context) override {
+    TableBase::prepare(context);
+    if (row_chunker() != nullptr) staging_.leave_marker();
+  }
+
   std::unique_ptr<OutputWriter> open() override {
-    return std::make_unique<ArrayTableWriter>(*this, description_);
+    return open_array_table_writer(*this, staging_, description_);
+  }
+
+  void clean_up(bool is_over) noexcept override {
+    staging_.remove_marker();
+    TableBase::clean_up(is_over);
   }
 
  private:
+  static PackedRows rows_in(const Bytes& piece) {
+    return std::get<PackedRows>(from_bytes<TablePiece>(piece));
+  }
+
+  std::int64_t count_rows(const Bytes& piece) const override { return rows_in(piece).count; }
+
+  void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
+            Postbox<Bytes>& postbox, const EmitPiece& emit) const override {
+    std::map<std::int64_t, std::vector<RowSlice>> chunks;
+    std::int64_t own_end = place.first;
+    for (const Bytes& piece : pieces) {
+      const PackedRows rows = rows_in(piece);
+      for (RowSlice& slice : slices_of(rows, own_end))
+        chunks[slice.chunk].push_back(std::move(slice));
+      own_end += rows.count;
+    }
+    for (const auto& [chunk, slices] : chunks) {
+      const std::int64_t begin = chunk * max_chunk_rows;
+      const std::int64_t end = begin + max_chunk_rows;
+      if (begin >= place.first && end <= own_end) {
+        finish(slices, emit);
+      } else if (begin >= place.step_begin && end <= place.step_end) {
+        // The chunks of a step are spread evenly over the blocks, and so over the machines.
+        const auto share = static_cast<double>(std::midpoint(begin, end) - place.step_begin) /
+                           static_cast<double>(place.step_end - place.step_begin);
+        const BlockId owner(static_cast<std::uint32_t>(share * block_count));
+        for (const RowSlice& slice : slices) postbox.send(owner, to_bytes(slice));
+      } else {
+        for (const RowSlice& slice : slices) emit(to_bytes(TablePiece(slice)));
+      }
+    }
+  }
+
+  void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const override {
+    std::map<std::int64_t, std::vector<RowSlice>> chunks;
+    for (const auto& [from, bytes] : inbox) {
+      auto slice = from_bytes<RowSlice>(bytes);
+      chunks[slice.chunk].push_back(std::move(slice));
+    }
+    for (const auto& [chunk, slices] : chunks) finish(slices, emit);
+  }
+
+  void finish(std::span<const RowSlice> slices, const EmitPiece& emit) const {
+    FinishedChunk chunk{slices.front().chunk, {}, {}};
+    for (const ArrayDescription& column : description_.arrays) {
+      chunk.encoded.push_back(
+          make_chunk(Format::zarr, slices, chunk.encoded.size(), column.type, max_chunk_rows));
+    }
+    if (auto names = staging_.stage(chunk.encoded)) chunk = {chunk.chunk, {}, std::move(*names)};
+    emit(to_bytes(TablePiece(std::move(chunk))));
+  }
+
   std::string dimension_;
   DatasetDescription description_;
+  mutable Staging staging_{destination()};  // it remembers only where this worker writes
 };
 
 }  // namespace

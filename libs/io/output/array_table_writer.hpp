@@ -1,0 +1,14 @@
+#pragma once
+
+#include "io/output/array_draft.hpp"
+#include "io/output/staging.hpp"
+#include "io/output/table_base.hpp"
+
+namespace bw::io {
+
+// The launcher's side of a table in NetCDF or Zarr. It puts finished chunks in their places, and
+// makes the others itself. The table and the staging directory must outlive it.
+std::unique_ptr<OutputWriter> open_array_table_writer(TableBase& table, const Staging& staging,
+                                                      DatasetDescription description);
+
+}  // namespace bw::io
