@@ -1,10 +1,25 @@
 #include <algorithm>
 #include <blockwork/bytes.hpp>
+#include <memory>
 #include <new>
 
 #include "core/buffer_cache.hpp"
 
 namespace bw {
+
+struct Bytes::Adopted : Buffer {
+  static constexpr std::uint32_t mark = UINT32_MAX;  // in place of a shelf
+
+  std::function<void()> release;
+};
+
+Bytes Bytes::adopt(std::span<std::byte> memory, std::function<void()> release) {
+  Bytes bytes;
+  bytes.buffer_ = new Adopted{{1, Adopted::mark, 0}, std::move(release)};
+  bytes.data_ = memory.data();
+  bytes.size_ = memory.size();
+  return bytes;
+}
 
 void Bytes::allocate(std::size_t size) {
   if (size == 0) return;
@@ -46,6 +61,9 @@ void Bytes::release(Buffer* buffer) {
   // A sole user has nobody to race with, and so skips the locked instruction.
   if (buffer->users.load(std::memory_order_acquire) == 1 ||
       buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+    if (buffer->shelf == Adopted::mark) [[unlikely]] {
+      return std::unique_ptr<Adopted>(static_cast<Adopted*>(buffer))->release();
+    }
     BufferCache::free(buffer, {sizeof(Buffer) + buffer->capacity, buffer->shelf});
   }
 }

@@ -118,7 +118,7 @@ std::size_t Worker::write_state(const Resident& block, std::byte* out) const {
 }
 
 Bytes Worker::encode(const Resident& block) const {
-  Bytes bytes(write_state(block, nullptr));
+  Bytes bytes = host_.buffer_to_save(write_state(block, nullptr));
   const std::size_t written = write_state(block, bytes.data());
   BW_REQUIRE(written == bytes.size());
   return bytes;

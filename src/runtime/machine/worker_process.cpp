@@ -31,6 +31,9 @@ constexpr Clock::duration most_spin = 3ms;
 
 using WorkerMessage = std::variant<PeerMessage, InputMessage>;
 
+// A smaller state would waste much of its last page, and is cheap to send through the socket.
+constexpr std::size_t min_staged_bytes = 16 << 10;
+
 class WorkerProcess final : public WorkerHost {
  public:
   WorkerProcess(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
@@ -43,6 +46,7 @@ class WorkerProcess final : public WorkerHost {
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
                   [] { return half_of_memory_is_free(); }),
         meter_(*machine.meters, machine.marks[slot]),
+        staging_(std::move(sockets.staging)),
         node_(std::make_shared<Channel>(io_)),
         remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
                 from_peer(), job.settings.timeouts),
@@ -96,11 +100,20 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void tell_node(FromWorker message) override {
-    const bool is_one_of_many = std::holds_alternative<Saved>(message);
-    is_saving_ |= is_one_of_many ? std::get<Saved>(message).kind == Saved::Kind::state
-                                 : std::holds_alternative<AllSaved>(message);
-    is_saving_ |= std::holds_alternative<Emitted>(message);
-    node_->send(make_frame(message), is_one_of_many ? Haste::batched : Haste::at_once);
+    WorkerFrame frame{std::move(message)};
+    auto* saved = std::get_if<Saved>(&frame.message);
+    if (saved != nullptr) frame.staged = staging_.publish(saved->state);
+    if (frame.staged) saved->state = {};
+    is_saving_ |= saved != nullptr ? saved->kind == Saved::Kind::state
+                                   : std::holds_alternative<AllSaved>(frame.message);
+    is_saving_ |= std::holds_alternative<Emitted>(frame.message);
+    node_->send(make_frame(frame), saved != nullptr ? Haste::batched : Haste::at_once);
+  }
+
+  Bytes buffer_to_save(std::size_t bytes) override {
+    std::optional<Bytes> shared;
+    if (bytes >= min_staged_bytes) shared = staging_.reserve(bytes);
+    return shared ? std::move(*shared) : Bytes(bytes);
   }
 
   void enter_callback(BlockId block, Round round) override {
@@ -205,6 +218,7 @@ class WorkerProcess final : public WorkerHost {
   Meter meter_;
   std::uint32_t callbacks_entered_ = 0;
   Clock::duration earned_spin_{};
+  StagingArea staging_;
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
   TcpTransport remote_;

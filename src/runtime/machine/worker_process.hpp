@@ -3,6 +3,7 @@
 #include "protocol/host.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/machine/setup.hpp"
+#include "runtime/machine/staging_area.hpp"
 #include "transport/crowding_gauge.hpp"
 
 namespace bw {
@@ -28,6 +29,7 @@ struct WorkerSockets {
   Fd node;    // one end of a pair
   Fd remote;  // listening for the workers of other machines
   Fd local;   // listening for those of its own life
+  StagingArea staging;
 };
 
 // What other workers know it by.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "runtime/memory.hpp"
 #include "transport/local/unix_transport.hpp"
 
 namespace bw {
@@ -13,6 +14,19 @@ namespace {
 // For a worker that is held by something that /proc does not show as a stop, such as a frozen
 // control group. It might also be waiting for swap.
 constexpr Duration longest_unexplained_stillness = 20s;
+
+// This is only address space. A larger state goes through the socket.
+std::size_t staging_bytes(std::uint16_t workers) {
+  return std::clamp<std::size_t>(memory_bytes() / 4 / workers, StagingArea::resident_bytes,
+                                 1 << 30);
+}
+
+FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
+  auto frame = from_bytes<WorkerFrame>(body);
+  auto* saved = std::get_if<Saved>(&frame.message);
+  if (saved != nullptr && frame.staged) saved->state = staging.take(*frame.staged);
+  return std::move(frame.message);
+}
 
 }  // namespace
 
@@ -40,26 +54,28 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory) 
   auto [ours, theirs] = socket_pair(SOCK_STREAM);
   widen_send_buffer(ours.get());
   widen_send_buffer(theirs.get());
-  WorkerSockets sockets{
-      std::move(theirs), listen_on(network.listen, {network.first_port, network.last_port}),
-      listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot)))};
+  WorkerSockets sockets{std::move(theirs),
+                        listen_on(network.listen, {network.first_port, network.last_port}),
+                        listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot))),
+                        StagingArea(staging_bytes(job_.workers))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
     run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_, memory);
   });
   machine_.pids[1 + slot] = pid;
+  sockets.staging.stop_inheriting();
 
   const auto channel = std::make_shared<Channel>(io_);
   processes_.push_back({pid, channel});
-  channel->open(adopt(io_, std::move(ours)), {[this, slot](const Bytes& body) {
-                                                handlers_.on_message(slot,
-                                                                     from_bytes<FromWorker>(body));
-                                              },
-                                              [this, slot](std::string_view) {
-                                                processes_[slot].hung_up = true;
-                                                // In case it lives. An exit keeps its own status.
-                                                kill(processes_[slot].pid, SIGKILL);
-                                                check_exit(slot);
-                                              }});
+  channel->open(adopt(io_, std::move(ours)),
+                {[this, slot, staging = sockets.staging](const Bytes& body) {
+                   handlers_.on_message(slot, open_frame(body, staging));
+                 },
+                 [this, slot](std::string_view) {
+                   processes_[slot].hung_up = true;
+                   // In case it lives. An exit keeps its own status.
+                   kill(processes_[slot].pid, SIGKILL);
+                   check_exit(slot);
+                 }});
   return bound_port(sockets.remote);
 }
 
