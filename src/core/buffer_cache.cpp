@@ -1,5 +1,11 @@
 #include "core/buffer_cache.hpp"
 
+#include <sys/mman.h>
+
+#include <memory>
+#include <system_error>
+#include <thread>
+
 #include "core/require.hpp"
 
 namespace bw {
@@ -14,6 +20,24 @@ BufferCache::~BufferCache() {
     while (top != nullptr) ::operator delete(std::exchange(top, top->below));
   }
   current_ = nullptr;
+}
+
+void BufferCache::free_in_background(void* memory, std::size_t bytes) {
+  // The pages go in steps, because other threads cannot map memory during one.
+  const auto free = [memory, bytes] {
+    constexpr std::size_t step = 16 << 20;
+    void* next = memory;
+    for (std::size_t left = bytes; std::align(step, step, next, left) != nullptr; left -= step) {
+      madvise(next, step, MADV_DONTNEED);
+      next = static_cast<std::byte*>(next) + step;
+    }
+    ::operator delete(memory);
+  };
+  try {
+    std::thread(free).detach();
+  } catch (const std::system_error&) {  // no thread is to be had
+    free();
+  }
 }
 
 }  // namespace bw

@@ -49,6 +49,7 @@ class BufferCache {
 
   static void free(void* memory, Size size) {
     BufferCache* cache = current_;
+    if (cache == nullptr && size.bytes >= huge_bytes) return free_in_background(memory, size.bytes);
     if (cache == nullptr || size.shelf == no_shelf ||
         cache->spare_bytes_ + size.bytes > most_spare_bytes) {
       return ::operator delete(memory);
@@ -63,6 +64,11 @@ class BufferCache {
     Spare* below;
   };
 
+  // Giving a gigabyte back to the kernel takes over 0.1 s, for which a node would be silent. A
+  // worker does wait for it, since it may be about to ask for as much again.
+  static void free_in_background(void* memory, std::size_t bytes);
+
+  static constexpr std::size_t huge_bytes = std::size_t{512} << 20;
   static constexpr std::size_t smallest_bytes = 128;
   static constexpr std::size_t largest_bytes = std::size_t{4} << 20;
   static constexpr std::size_t most_spare_bytes = std::size_t{32} << 20;

@@ -98,14 +98,12 @@ class WorkerHost : public Host {
 
   virtual void tell_node(FromWorker message) = 0;
 
-  // These leave a mark that the node can see while the worker hangs, and after it has crashed.
-  // Called very often.
-
   // A buffer for a state that is about to be saved. The worker fills it and gives it to tell_node()
   // before it asks for another, and keeps no copy: it may be memory that the node shares.
   virtual Bytes buffer_to_save(std::size_t bytes) { return Bytes(bytes); }
 
-  // Leaves a mark that outlives the process, so that a crash can be blamed. Called very often.
+  // These leave a mark that the node can see while the worker hangs, and after it has crashed.
+  // Called very often.
   virtual void enter_callback(BlockId block, Round round) = 0;
   virtual void enter_step(std::uint32_t step) = 0;
   virtual void leave_callback() = 0;

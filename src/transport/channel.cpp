@@ -73,9 +73,9 @@ void Channel::read() {
   if (socket_.is_open()) read_when_ready();
 }
 
-// Returns what recvmsg does. Without TLS, the rest of a large body lands straight in its place.
+// Returns what recvmsg does. Without TLS, the rest of a large body lands straight in its place. One
+// call goes on for as long as the other end keeps up, so it is given room for one turn at most.
 ssize_t Channel::read_once() {
-  // One call goes on for as long as the sender keeps up, so it is given room for only one turn.
   const std::span<std::byte> rest = tls_ ? std::span<std::byte>() : parser_.rest_of_body();
   const std::span<std::byte> body = rest.first(std::min(rest.size(), turn_bytes));
   const std::span<std::byte> buffer = read_buffer();
@@ -135,9 +135,12 @@ void Channel::write() {
 
 ssize_t Channel::write_pieces() {
   std::array<iovec, IOV_MAX> pieces;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const std::size_t count = std::min(queue_.pieces().size(), pieces.size());
-  for (std::size_t i = 0; i < count; ++i) {
-    pieces[i] = {queue_.pieces()[i].data(), queue_.pieces()[i].size()};
+  std::size_t count = 0;
+  std::size_t room = turn_bytes;  // as for reading
+  for (const Bytes& piece : queue_.pieces()) {
+    if (count == pieces.size() || room == 0) break;
+    pieces[count] = {piece.data(), std::min(piece.size(), room)};
+    room -= pieces[count++].iov_len;
   }
   const ssize_t written = send_pieces(socket_, {pieces.data(), count});
   if (written > 0) queue_.drop(written);

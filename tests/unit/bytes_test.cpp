@@ -37,6 +37,34 @@ TEST(Bytes, ExtendingKeepsTheContentAndSeldomMovesIt) {
   EXPECT_LE(moves, 15);
 }
 
+TEST(Bytes, AdoptedMemoryIsReleasedWithItsLastCopy) {
+  std::array<std::byte, 8> memory{};
+  int releases = 0;
+  Bytes tail = Bytes::adopt(memory, [&] { ++releases; }).slice(4, 4);
+  EXPECT_EQ(tail.data(), &memory[4]);
+  EXPECT_EQ(releases, 0);
+  tail = {};
+  EXPECT_EQ(releases, 1);
+}
+
+// Processor time, not wall time: the thread that drops it must not be the one to free its pages.
+TEST(Bytes, AHugeBufferIsFreedOnAnotherThread) {
+  const auto thread_time = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  };
+  const auto time_to_drop = [&](std::size_t size) {
+    Bytes bytes(size);
+    std::memset(bytes.data(), 1, size);
+    const double start = thread_time();
+    bytes = {};
+    return thread_time() - start;
+  };
+  const double for_a_large_one = time_to_drop(256 << 20);
+  EXPECT_LT(time_to_drop(512 << 20), for_a_large_one);
+}
+
 TEST(Bytes, CopiesMayBeDroppedOnOtherThreads) {
   std::vector<std::jthread> threads;
   const Bytes bytes = Bytes::copy_of("shared");
