@@ -58,6 +58,12 @@ inline constexpr Duration piece_list_timeout = 1s;
 // If the machine that writes the output files gets no further for this long, another begins to.
 inline constexpr Duration output_stall_timeout = 10s;
 
+// How long a lock is waited for, in case its holder has just been killed.
+inline constexpr Duration killed_process_exits = 1s;
+// Where a file system has no locks, a holder on another machine loses its directory once it has not
+// renewed its lease for this long. A resume may wait for two leases before its node starts.
+inline constexpr Duration lease_expiry = 4s;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 

@@ -1,6 +1,9 @@
 // Version n of the record is the file record-n. A writer syncs it under a scratch name, then links
 // it to that name: link(2) fails if the name is taken, and that is the compare-and-swap. No lock
 // is held, so a paused writer delays nobody. Names are never freed, so it cannot win late either.
+//
+// On a shared file system, a client may remember that a name was absent after another has made it.
+// That can never let a swap win, but it must not hide a record for long, or pass for a lost one.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -28,7 +31,7 @@ class DirectoryLedger final : public BlockingLedger {
   explicit DirectoryLedger(Path dir) : dir_(std::move(dir)) {}
 
   std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
-    for (auto version = find_newest(); version;) {
+    for (auto version = find_newest(known_version); version;) {
       const bool wanted = *version != known_version && *version != 0;
       const auto record = wanted ? read_file(path_of(*version), *version) : Bytes();
       if (record) {
@@ -37,7 +40,8 @@ class DirectoryLedger final : public BlockingLedger {
         return Ledger::Entry{*version, *record, pulse.value_or(Bytes())};
       }
       // Either it was emptied while we looked, or the newest record is damaged.
-      if (const auto tried = std::exchange(version, find_newest()); tried == version) break;
+      refresh_directory(dir_);
+      if (const auto tried = std::exchange(version, find_newest(*version)); tried == version) break;
     }
     return std::nullopt;
   }
@@ -73,19 +77,21 @@ class DirectoryLedger final : public BlockingLedger {
 
   // Nothing if the file system does not say.
   std::optional<bool> exists(std::uint64_t version) const {
-    if (status_of(path_of(version))) return true;
-    return errno == ENOENT ? std::optional(false) : std::nullopt;
+    return is_name_taken(path_of(version));
   }
 
-  // Lists the directory only at first, or when it has lost what we saw. In that case the answer is
-  // an older version, by which the protocol knows to refuse the ledger.
-  std::optional<std::uint64_t> find_newest() const {
-    // Opening the directory makes an NFS client doubt the names that it remembers as absent.
+  // Lists the directory only at first, or when it seems to lack a version that is known to have
+  // been made. If it does lack it, the answer is an older one, by which the protocol refuses the
+  // ledger.
+  std::optional<std::uint64_t> find_newest(std::uint64_t known_version) const {
+    // Opening the directory makes an NFS client doubt what it remembers, unless mounted `nocto`.
     if (!File(dir_, O_RDONLY | O_DIRECTORY)) {
-      return errno == ENOENT ? std::optional<std::uint64_t>(0) : std::nullopt;
+      const bool is_absent = errno == ENOENT && is_name_taken(dir_) == false;
+      return is_absent ? std::optional<std::uint64_t>(0) : std::nullopt;
     }
-    std::uint64_t newest = durable_version_;
+    std::uint64_t newest = std::max<std::uint64_t>(durable_version_, known_version);
     if (newest == 0 || exists(newest) == false) {
+      refresh_directory(dir_);
       const auto names = names_in(dir_);
       if (!names) return std::nullopt;
       newest = 0;
@@ -113,9 +119,8 @@ class DirectoryLedger final : public BlockingLedger {
     const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, Readers::as_directory);
     if (!file.write(0, seal(version, record).text()) || !file.sync()) return Ledger::Swap::unknown;
     // Versions have no gaps, even if the caller expects one that this directory never had.
-    if (version > 1 && !File(path_of(version - 1), O_RDONLY)) {
-      return errno == ENOENT ? Ledger::Swap::lost : Ledger::Swap::unknown;
-    }
+    const std::optional<bool> follows = version > 1 ? exists(version - 1) : true;
+    if (follows != true) return follows.has_value() ? Ledger::Swap::lost : Ledger::Swap::unknown;
     if (::link(scratch.c_str(), path_of(version).c_str()) == 0) return Ledger::Swap::won;
     // NFS may repeat a link whose reply was lost, and report that its own first try is in the way.
     const auto ours = file.status();

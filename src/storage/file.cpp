@@ -7,8 +7,6 @@
 #include <unistd.h>
 
 #include <charconv>
-#include <chrono>
-#include <thread>
 
 #include "core/require.hpp"
 #include "storage/permissions.hpp"
@@ -40,6 +38,21 @@ std::optional<FileStatus> status_of(const Path& path) {
   struct stat found {};
   if (::stat(path.c_str(), &found) != 0) return std::nullopt;
   return status_from(found);
+}
+
+// A client looks a name up afresh before it makes it. No directory can be linked, so this makes
+// nothing, but it fails in another way if the name is taken.
+std::optional<bool> is_name_taken(const Path& path) {
+  if (status_of(path)) return true;
+  if (errno != ENOENT) return std::nullopt;
+  const Path parent = path.has_parent_path() ? path.parent_path() : ".";
+  return ::link((parent / ".").c_str(), path.c_str()) != 0 && errno == EEXIST;
+}
+
+// The reply to a change of our own tells the client that others have changed the directory too.
+void refresh_directory(const Path& dir) {
+  const Path scratch = scratch_name(dir / "refresh");
+  if (File(scratch, O_WRONLY | O_CREAT | O_EXCL)) ::unlink(scratch.c_str());
 }
 
 Fd::~Fd() {
@@ -144,24 +157,6 @@ bool sync_ancestors(const Path& dir) {
     if (!sync_directory(path)) return false;
   }
   return !error;
-}
-
-File lock_file(const Path& path) {
-  using namespace std::chrono_literals;
-  File file(path, O_RDWR | O_CREAT);
-  if (!file) return file;
-  // Not flock(2): that would pass to forked children, and outlive a killed parent.
-  const struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  const auto deadline = std::chrono::steady_clock::now() + 1s;
-  while (::fcntl(file.fd(), F_SETLK, &whole) != 0) {
-    if (errno != EAGAIN && errno != EACCES) break;  // this file system has no locks
-    if (std::chrono::steady_clock::now() > deadline) {
-      errno = EBUSY;
-      return {};
-    }
-    std::this_thread::sleep_for(2ms);
-  }
-  return file;
 }
 
 }  // namespace bw::storage

@@ -29,6 +29,13 @@ struct FileStatus {
 // On failure, errno says why.
 std::optional<FileStatus> status_of(const Path& path);
 
+// Whether `path` exists, even where a shared file system remembers it as absent. Nothing if the
+// file system does not say.
+std::optional<bool> is_name_taken(const Path& path);
+
+// Makes an NFS client forget what it remembers of `dir`, if it may write there.
+void refresh_directory(const Path& dir);
+
 // Owns a file descriptor. Closing it leaves errno as it was.
 class Fd {
  public:
@@ -96,9 +103,5 @@ bool sync_directory(const Path& dir);
 
 // Makes the path to `dir` durable, whoever made it.
 bool sync_ancestors(const Path& dir);
-
-// Held against other processes. Forked children do not share it, so it ends with its holder.
-// False if it stays taken for longer than a killed holder needs to exit.
-File lock_file(const Path& path);
 
 }  // namespace bw::storage

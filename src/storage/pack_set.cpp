@@ -117,12 +117,9 @@ Path PackSet::path_of(PackNumber number) const { return dir_ / numbered_name(pac
 
 // Makes the directory and takes its lock, again if they were deleted.
 bool PackSet::claim_directory() {
-  const Path path = dir_ / "lock";
-  const auto held = lock_.status();
-  const auto found = status_of(path);
-  if (held && found && held->same_file(*found)) return true;
+  if (lock_.is_held()) return true;
   path_synced_ = names_synced_ = false;
-  lock_ = make_private_directory(dir_) ? lock_file(path) : File();
+  lock_ = make_private_directory(dir_) ? Lock(dir_ / "lock") : Lock();
   return static_cast<bool>(lock_);
 }
 

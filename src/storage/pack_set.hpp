@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "storage/lock.hpp"
 #include "storage/pack.hpp"
 
 namespace bw::storage {
@@ -61,7 +62,7 @@ class PackSet {
 
   Path dir_;
   std::uint64_t full_pack_bytes_;
-  File lock_;
+  Lock lock_;
   std::map<PackNumber, Pack> packs_;
   Index index_;
   PackNumber next_pack_ = 1;

@@ -18,6 +18,7 @@ class DirectoryRegisters final : public Registers {
     if (!make_private_directory(dir_)) return std::nullopt;
     // Opening the directory makes an NFS client doubt the names that it remembers as absent.
     const File dir(dir_, O_RDONLY | O_DIRECTORY);
+    if (is_name_taken(dir_) == false || is_name_taken(dir_ / name) == false) return Bytes();
     const File file(dir_ / name, O_RDONLY);
     if (!file) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
     const std::optional<Bytes> sealed = file.read_whole(2 * max_value_bytes);

@@ -47,3 +47,8 @@ endif()
 add_executable(dataset_job dataset_job.cpp)
 target_include_directories(dataset_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(dataset_job PRIVATE blockwork_io_shared)
+
+add_library(shared_fs MODULE shared_fs.cpp)
+target_compile_options(shared_fs PRIVATE -fno-sanitize=all)
+target_link_options(shared_fs PRIVATE -fno-sanitize=all)
+set_target_properties(shared_fs PROPERTIES LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>)

@@ -125,7 +125,7 @@ void JobDir::lock(const std::string& group) {
     throw BadInput(fmt::format("cannot use {}: {}", path_.string(), std::strerror(errno)));
   }
   struct flock lock = whole_file();
-  if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
+  if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
     throw BadInput(
         fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
   }
@@ -137,11 +137,20 @@ void JobDir::lock(const std::string& group) {
   fcntl(running_.fd(), F_OFD_SETLK, &lock);
 }
 
+// After a lock has been refused. False if another process has the directory.
+bool JobDir::lease_instead() {
+  if (errno == EAGAIN || errno == EACCES) return false;
+  lease_ = storage::Lease::acquire(path_ / "lock");
+  if (lease_ || errno == EBUSY) return lease_ != nullptr;
+  throw BadInput(fmt::format("cannot lock {}: {}", path_.string(), std::strerror(errno)));
+}
+
 bool JobDir::in_use() const {
   storage::File file(path_ / "lock", O_RDONLY);
   if (!file) file = storage::File(path_ / "running", O_RDONLY);
   struct flock lock = whole_file();
-  return fcntl(file.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  if (fcntl(file.fd(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
+  return storage::Lease::is_held_here(path_ / "lock");
 }
 
 bool JobDir::holds_job() const {

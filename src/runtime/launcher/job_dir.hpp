@@ -15,6 +15,7 @@
 // All of it is private. With --share-with, a group can read what status and the report need.
 
 #include "runtime/machine/setup.hpp"
+#include "storage/lock.hpp"
 
 namespace bw {
 
@@ -85,10 +86,13 @@ class JobDir {
   void write(const JobFile& job) const;
 
  private:
+  bool lease_instead();
+
   JobFile job_from(const std::optional<std::string>& text) const;
 
   fs::path path_;
   Fd lock_;
+  std::unique_ptr<storage::Lease> lease_;  // where the file system has no locks
   storage::File running_;
 };
 

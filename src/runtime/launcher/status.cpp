@@ -137,7 +137,7 @@ Status look_up_status(const JobDir& dir) {
   if (!is_locked_out) ledger.emplace(job.ledger);
   const bool answers =
       ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
-  if (job.node && !running && answers && !ledger->latest().ended()) {
+  if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
     running = pulse_moves(*ledger, deadline);
   }
 

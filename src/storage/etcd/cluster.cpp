@@ -11,6 +11,7 @@
 #include "storage/etcd/gateway.hpp"
 #include "storage/etcd/roster.hpp"
 #include "storage/etcd/wire.hpp"
+#include "storage/lock.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -24,9 +25,9 @@ constexpr auto repair_gap = 300ms;  // between tries to repair
 constexpr auto quick_failure_time = 10s;
 constexpr int most_quick_failures = 2;
 
-File claim(const Path& dir) {
+Lock claim(const Path& dir) {
   claim_directory(dir);
-  File lock = lock_file(dir / "lock");
+  Lock lock(dir / "lock");
   if (lock) return lock;
   throw BadInput(
       fmt::format(fmt::runtime(errno == EBUSY ? "the etcd in {} is in use: end its job first"
@@ -230,7 +231,7 @@ class LocalCluster final : public EtcdCluster {
 
   const Path dir_;
   const Path etcd_;
-  const File lock_;
+  const Lock lock_;
   const Certificates certificates_;
   Roster roster_;
   Clock::time_point next_repair_;

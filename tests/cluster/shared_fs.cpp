@@ -1,0 +1,100 @@
+// Preloaded into a job, it gives a local disk the habits of a shared file system's client. The
+// variable SHARED_FS picks them:
+//
+//   no-locks  fcntl has no locks, as on Lustre mounted without `flock`.
+//   lookups   A ledger's record that was found absent stays so for stat and open, until this
+//   process
+//             tries to make that name. FUSE does so with a `negative_timeout`.
+//   nocto     The same, but until this process makes any file in the ledger, as on NFS with
+//   `nocto`.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstdarg>
+#include <cstdlib>
+#include <cstring>
+
+namespace {
+
+template <class Function>
+Function* original(Function* /*ours*/, const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+bool has(const char* habit) {
+  const char* habits = std::getenv("SHARED_FS");
+  return habits != nullptr && std::strstr(habits, habit) != nullptr;
+}
+
+std::array<std::atomic<bool>, 1 << 16> seen_absent;
+
+// Null unless `path` is a record.
+std::atomic<bool>* entry_for(const char* path) {
+  const char* name = std::strstr(path, "/record-");
+  if (name == nullptr || std::strlen(name) != 16 || !(has("lookups") || has("nocto"))) {
+    return nullptr;
+  }
+  return &seen_absent[std::atol(name + 8) % seen_absent.size()];
+}
+
+int look_up(const char* path, const auto& call) {
+  std::atomic<bool>* absent = entry_for(path);
+  if (absent != nullptr && *absent) {
+    errno = ENOENT;
+    return -1;
+  }
+  const int result = call();
+  if (absent != nullptr && result < 0 && errno == ENOENT) *absent = true;
+  return result;
+}
+
+}  // namespace
+
+extern "C" {
+
+int fcntl(int file, int command, ...) {
+  va_list arguments;
+  va_start(arguments, command);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  if (has("no-locks") && (command == F_SETLK || command == F_OFD_SETLK || command == F_OFD_GETLK)) {
+    errno = ENOSYS;
+    return -1;
+  }
+  return original(fcntl, "fcntl")(file, command, argument);
+}
+
+int stat(const char* path, struct stat* status) noexcept {
+  return look_up(path, [&] { return fstatat(AT_FDCWD, path, status, 0); });
+}
+
+int open(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const auto mode = va_arg(arguments, mode_t);
+  va_end(arguments);
+  if (has("nocto") && (flags & O_CREAT) != 0 && std::strstr(path, "/ledger/") != nullptr) {
+    for (std::atomic<bool>& absent : seen_absent) absent.store(false, std::memory_order_relaxed);
+  }
+  return look_up(path, [&] { return openat(AT_FDCWD, path, flags, mode); });
+}
+
+int link(const char* from, const char* to) noexcept {
+  std::atomic<bool>* absent = entry_for(to);
+  struct stat source {};
+  // NFS believes its cache, and so refuses to link a directory without asking the server.
+  if (absent != nullptr && *absent && has("nocto") && fstatat(AT_FDCWD, from, &source, 0) == 0 &&
+      S_ISDIR(source.st_mode)) {
+    errno = EPERM;
+    return -1;
+  }
+  if (absent != nullptr) *absent = false;
+  return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+}
