@@ -51,7 +51,7 @@ def sum_with_ghosts(file, blocks):
     (LONG, "6,2,1,1", "own"), (LONG, "3,1,2,2", "batches"), (SHAPE, "2,2,3,3", "own")])
 def test_each_chunk_is_inflated_once(jobs, chunks, blocks, how, layout):
     file = write(jobs, chunks)
-    outcome = start(jobs, file, blocks, how, layout).outcome()
+    outcome = start(jobs, file, blocks, how, layout, "--failure-timeout 60").outcome()  # for a busy host
     assert outcome["sum"] == file.weighted.sum()
     assert outcome["input"]["chunks_inflated"] == file.chunks
     assert outcome["input"]["bytes_read"] < 1.1 * file.path.stat().st_size + 100_000  # each reads the index

@@ -47,6 +47,7 @@ bool ChunkFetcher::has_room_for(const ChunkPart& part) const {
 std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::find(const ChunkPart& part) const {
   for (auto [at, end] = serials_.equal_range(key_of(part.chunk)); at != end; ++at) {
     const std::shared_ptr<Fetch>& fetch = kept_.at(at->second);
+    if (fetch->state == State::abandoned && fetch->epoch != worker_.epoch()) continue;
     if (contains(fetch->order.part, part)) return fetch;
   }
   return nullptr;
@@ -62,7 +63,7 @@ std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::ask(Order order) {
   wanted.shape = order.part.box.shape();
   worker_.send(worker_.peer_on(order.machine), to_bytes(ChunkMessage(wanted)), {});
 
-  const auto fetch = std::make_shared<Fetch>(Fetch{order});
+  const auto fetch = std::make_shared<Fetch>(Fetch{.order = order, .epoch = worker_.epoch()});
   kept_[wanted.serial] = unanswered_[wanted.serial] = fetch;
   serials_.emplace(wanted.chunk, wanted.serial);
   bytes_ += bytes_of(order.part);

@@ -31,6 +31,7 @@ class ChunkFetcher {
 
     Order order;
     State state = State::asked;
+    std::uint32_t epoch = 0;  // in which it was asked for
     Bytes cells{};
 
     Piece piece(const Box& box) const;  // once it has arrived; `box` lies within the order's
@@ -42,7 +43,8 @@ class ChunkFetcher {
   bool is_worth_asking(std::uint16_t machine);
   bool has_room_for(const ChunkPart& part) const;
 
-  // An earlier fetch that takes in these cells, or null.
+  // An earlier fetch that takes in these cells, or null. One that was abandoned does not count in
+  // a later epoch, which may have given the chunk another reader.
   std::shared_ptr<const Fetch> find(const ChunkPart& part) const;
   // Forgets the oldest fetches if that is needed to make room.
   std::shared_ptr<const Fetch> ask(Order order);
