@@ -61,6 +61,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | --- | --- |
 | [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
 | [gather](gather.md) | The catalog's pieces go straight to the two machines that keep them, and not through a merge. |
+| [chunk-cache](chunk-cache.md) | Each chunk is inflated once: shared in a machine's memory, and fetched as cells by other machines while that pays. |
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |

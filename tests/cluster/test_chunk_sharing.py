@@ -119,13 +119,24 @@ def test_a_reader_that_is_busy_in_a_long_callback_is_done_without(jobs):
     assert outcome["input"]["fetches_abandoned"] > 0
 
 
+@pytest.mark.parametrize("options", ["", "--blocks 9,1,3,3", "--blocks 1,1,4,2 --window 2 --batch 1",
+                                     "--blocks 9,2,2,2 --window 3 --smooth 30"])
+@pytest.mark.parametrize("chunks", [(1, 1, 48, 64), (4, 3, 20, 25)])
+def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
+    shape = (9, 4, 48, 64)
+    path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", path, options, "--machines 3 --processes 2 --failure-timeout 60 -o", catalog)
+    assert job.outcome()["input"]["chunks_inflated"] == 2 * count_chunks(shape, chunks)
+    assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
+
+
 class CompressedCensus(Census):
     """Every machine has blocks in every chunk."""
 
     def __init__(self, folder):
         shape = (4, 3, 48, 64)
         self.input = swirls(shape, storage=dict(zlib=True, chunksizes=(1, 1, *shape[2:]))).write(folder / "ocean.nc")
-        self.chunks = 2 * 4 * 3
         self.options = "--smooth 8 --blocks 1,1,6,2"
         self.command = [BLOCKWORK, *words("census", self.input, "-o catalog.csv", self.options)]
         self.commits = ""
