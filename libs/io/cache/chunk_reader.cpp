@@ -23,6 +23,14 @@ constexpr Duration poll_interval = 1ms;
 // Pages go back to the system once the machine has read nothing for this long.
 constexpr Duration trim_delay = 2s;
 
+// Reads that share a slow link all end together, so a later batch must not be begun along with the
+// one that is awaited: then the link would idle while both are computed.
+std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
+  constexpr std::int64_t of_a_machine = 128 << 20;
+  constexpr std::int64_t min_of_a_worker = 16 << 20;
+  return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
+}
+
 std::size_t lookahead(const ChunkPart& part) {
   return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
                                  max_lookahead_chunks);
@@ -38,7 +46,9 @@ struct ChunkReader::Pending {
 };
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
-    : worker_(worker), cache_(memory), read_ahead_(cache_, worker != nullptr ? read_threads : 0) {
+    : worker_(worker),
+      cache_(memory),
+      read_ahead_(cache_, worker != nullptr ? read_threads : 0, max_reading_bytes(worker)) {
   if (worker == nullptr) return;
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());

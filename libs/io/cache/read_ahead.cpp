@@ -109,17 +109,21 @@ void ReadAhead::run_thread() {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_threads_;
-    has_work_.wait(lock, [&] { return is_stopping_ || !to_read_.empty(); });
+    has_work_.wait(lock, [&] { return is_stopping_ || may_begin_read(); });
     --idle_threads_;
     if (is_stopping_) return;
     const std::vector<Chunk> run = claim_run();
-    if (!to_read_.empty()) {
+    std::int64_t bytes = 0;
+    for (const Chunk& chunk : run) bytes += chunk.decoded_bytes();
+    reading_bytes_ += bytes;
+    if (may_begin_read()) {
       idle_threads_ > 0 ? has_work_.notify_one() : void(start_thread());
     }
     lock.unlock();
     if (!run.empty() && !run[0].array->is_compressed()) was_last_cached_ = is_cached(run[0]);
     cache_.read_claimed(run);
     lock.lock();
+    reading_bytes_ -= bytes;
   }
 }
 

@@ -16,8 +16,10 @@ class ReadAhead {
  public:
   enum class Need : std::uint8_t { now, later };
 
-  // The threads are started as they are needed.
-  ReadAhead(ChunkCache& cache, int max_threads) : cache_(cache), max_threads_(max_threads) {}
+  // The threads are started as they are needed. They begin no further read while chunks of
+  // `max_reading_bytes`, when decoded, are being read.
+  ReadAhead(ChunkCache& cache, int max_threads, std::int64_t max_reading_bytes)
+      : cache_(cache), max_threads_(max_threads), max_reading_bytes_(max_reading_bytes) {}
   ~ReadAhead();  // waits for the reads that have begun
 
   // False if there is no thread to read with. Then no chunk may be queued.
@@ -35,11 +37,14 @@ class ReadAhead {
 
  private:
   bool start_thread();
+  bool may_begin_read() const { return !to_read_.empty() && reading_bytes_ < max_reading_bytes_; }
   void run_thread();
   std::vector<Chunk> claim_run();
 
   ChunkCache& cache_;
   std::size_t max_threads_;
+  std::int64_t max_reading_bytes_;
+  std::int64_t reading_bytes_ = 0;
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Chunk> to_read_;
