@@ -113,7 +113,10 @@ class Plan {
 
  private:
   void load() {
-    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land)});
+    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land),
+               .stripe = std::getenv("BLOCKWORK_STRIPE") != nullptr
+                             ? static_cast<std::uint32_t>(job_.decomposition().blocks()[x_axis])
+                             : 0});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
       return Tile();

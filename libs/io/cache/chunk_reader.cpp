@@ -1,5 +1,10 @@
 #include "io/cache/chunk_reader.hpp"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "io/cache/trial.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -31,6 +36,26 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
+// For timing only: one contiguous file, and no guard against SIGBUS.
+bool is_mapped(const VariableLayout& variable) {
+  const StoredArray& array = *variable.segments[0].array;
+  return is_on_trial("mmap") && !array.is_compressed() && array.shape().size() == 4;
+}
+
+const std::byte* map_part(const ChunkPart& part, int advice) {
+  const ChunkLocation location = part.chunk.array->locate(part.chunk.index);
+  static auto* const file =
+      static_cast<std::byte*>(mmap(nullptr, location.file->size(), PROT_READ, MAP_SHARED,
+                                   ::open(location.file->path().c_str(), O_RDONLY), 0));
+  static std::map<std::int64_t, std::int64_t> mapped;
+  const std::int64_t first = (location.offset + part.offset) / 4096 * 4096;
+  const std::int64_t bytes = location.offset + part.offset + part.span_bytes() - first;
+  const bool acts =
+      advice == MADV_DONTNEED ? (mapped.erase(first), true) : mapped.emplace(first, bytes).second;
+  if (acts) madvise(file + first, bytes, advice);
+  return file + location.offset;
+}
+
 std::size_t lookahead(const ChunkPart& part) {
   return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
                                  max_lookahead_chunks);
@@ -58,6 +83,13 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
                                  Afterwards afterwards, const Visit& visit) {
+  if (is_mapped(variable)) {
+    std::size_t position = 0;
+    for (const ChunkPart& part : variable.chunks_in(box)) {
+      visit(position++, part.piece({Cells(), map_part(part, MADV_POPULATE_READ)}));
+    }
+    return;
+  }
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
@@ -89,6 +121,7 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
 }
 
 void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
+  if (is_mapped(variable)) return;
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::vector<Pending> pending;
@@ -97,6 +130,10 @@ void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
 }
 
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {
+  if (is_mapped(variable)) {
+    for (const ChunkPart& part : variable.chunks_in(box)) map_part(part, MADV_DONTNEED);
+    return;
+  }
   ChunkPlanner planner(worker_, memo_, variable, box);
   for (const ChunkPart& part : planner.released_parts()) release(planner, part);
 }
