@@ -24,7 +24,7 @@ SHAPES = os.environ.get("BENCH_READING_SHAPES", "4,21,2400,3600 228,6,536,800").
 LOG = Path(os.environ.get("BENCH_READING_LOG", SCRATCH / "reading.csv"))
 FLOOR = Path(BLOCKWORK).parent / "read_floor"
 ONE_MACHINE, FOUR_MACHINES = "--processes 16", "--machines 4 --processes 4"
-COUNTS = ["opens", "reads", "bytes_read", "bytes_inflated", "bytes_fetched", "fetches_abandoned"]
+COUNTS = ["opens", "reads", "bytes_read", "bytes_mapped", "bytes_inflated", "bytes_fetched", "fetches_abandoned"]
 
 # Milliseconds for an open and for a read, and MB/s: of one link for all, or of each machine's own.
 SLOW, SLOW_FOR_EACH_MACHINE = "2 2 500", "2 2 125 per-machine"

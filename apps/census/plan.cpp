@@ -113,10 +113,7 @@ class Plan {
 
  private:
   void load() {
-    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land),
-               .stripe = std::getenv("BLOCKWORK_STRIPE") != nullptr
-                             ? static_cast<std::uint32_t>(job_.decomposition().blocks()[x_axis])
-                             : 0});
+    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land)});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
       return Tile();

@@ -196,7 +196,7 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
     offset += count;
     rest = after(rest, count);
   }
-  has_unchecked_reads_ = is_trusted_;
+  note_read();
 }
 
 std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
@@ -210,6 +210,11 @@ bool InputFile::is_cached(std::int64_t offset) const {
   char byte = 0;
   const iovec buffer{&byte, 1};
   return preadv2(descriptor_, &buffer, 1, offset, RWF_NOWAIT) == 1;
+}
+
+bool InputFile::has_changed() const {
+  struct stat status {};
+  return fstat(descriptor_, &status) == 0 && stamp_in(status) != stamp_;
 }
 
 void InputFile::check_unchanged() const {

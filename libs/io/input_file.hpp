@@ -47,6 +47,12 @@ class InputFile {
   // Whether the system has that byte in memory. False if it cannot tell.
   bool is_cached(std::int64_t offset) const;
 
+  // For FileMapping. The last two are safe in a signal handler.
+  int descriptor() const { return descriptor_; }
+  bool is_checked_later() const { return is_trusted_; }
+  void note_read() const { has_unchecked_reads_ = is_trusted_; }
+  bool has_changed() const;
+
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
   void check_if_read() const;  // since the last check, if its stamp was taken on trust

@@ -192,12 +192,15 @@ void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
   decode(chunk, stored, location.skipped_codecs, out);
 }
 
+ChunkLocation StoredArray::locate_cells(std::int64_t chunk) const {
+  const bool is_plain = !is_compressed() && !is_in_memory() && storage_.extent == shape_;
+  return is_plain ? locate(chunk) : ChunkLocation();
+}
+
 void StoredArray::load_range(std::int64_t chunk, std::int64_t offset,
                              std::span<std::byte> out) const {
-  if (!is_compressed() && !is_in_memory() && storage_.extent == shape_) {
-    if (const ChunkLocation location = locate(chunk); location.file) {
-      return location.file->read(location.offset + offset, out);
-    }
+  if (const ChunkLocation location = locate_cells(chunk); location.file) {
+    return location.file->read(location.offset + offset, out);
   }
   const Bytes whole(decoded_bytes());
   load(chunk, {whole.data(), whole.size()});

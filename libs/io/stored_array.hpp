@@ -54,6 +54,8 @@ class StoredArray {
 
   // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
   void load(std::int64_t chunk, std::span<std::byte> out) const;
+  // Has no file unless the chunk's cells lie in one exactly as load() would give them.
+  ChunkLocation locate_cells(std::int64_t chunk) const;
   // Some bytes of a decoded chunk. If it can, it reads only those.
   void load_range(std::int64_t chunk, std::int64_t offset, std::span<std::byte> out) const;
 

@@ -1,11 +1,13 @@
 // Reads the 4-D variable "u" as an analyst's job does, and reports a sum that depends on the place
 // of every cell that each block has read.
 //
-//   sharing_job FILE T,Z,Y,X own|ghosts|batches [SECONDS THAT THE LAST BLOCK SLEEPS FIRST]
+//   sharing_job FILE T,Z,Y,X own|ghosts|batches|truncate [SECONDS THAT THE LAST BLOCK SLEEPS FIRST]
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/dataset.hpp>
+#include <cmath>
 #include <cstdio>
+#include <filesystem>
 #include <thread>
 
 namespace {
@@ -34,6 +36,14 @@ std::int64_t read_whole(const bw::Variable& u, const bw::Box& box) {
   return weighted_sum(box, value_at);
 }
 
+std::int64_t sum_of(const bw::Piece& piece) {
+  return weighted_sum(piece.box, [&](const bw::Coords& cell) {
+    float value = 0;
+    piece.encoding->unpack(piece.at(cell), 1, &value);
+    return std::isnan(value) ? 0 : value;
+  });
+}
+
 std::int64_t view_in_batches(const bw::Variable& u, const bw::Box& bounds) {
   const auto level = [&](std::int64_t z) {
     bw::Box box = bounds;
@@ -44,16 +54,19 @@ std::int64_t view_in_batches(const bw::Variable& u, const bw::Box& bounds) {
   std::int64_t sum = 0;
   for (std::int64_t z = bounds.lower[1]; z < bounds.upper[1]; ++z) {
     u.prefetch(level(z + 1));
-    for (const bw::Piece& piece : u.view(level(z))) {
-      const auto value_at = [&](const bw::Coords& cell) {
-        float value = 0;
-        piece.encoding->unpack(piece.at(cell), 1, &value);
-        return value;
-      };
-      sum += weighted_sum(piece.box, value_at);
-    }
+    for (const bw::Piece& piece : u.view(level(z))) sum += sum_of(piece);
     u.release(level(z));
   }
+  return sum;
+}
+
+// The file is cut short while the block holds a view of it.
+std::int64_t view_and_truncate(const bw::Variable& u, const bw::Box& bounds,
+                               const std::string& path) {
+  const std::vector<bw::Piece> pieces = u.view(bounds);
+  std::filesystem::resize_file(path, 10'000);
+  std::int64_t sum = 0;
+  for (const bw::Piece& piece : pieces) sum += sum_of(piece);
   return sum;
 }
 
@@ -74,6 +87,7 @@ int main(int argc, char** argv) try {
       [&](const bw::Block& block) {
         if (block.id().value + 1 == block.decomposition().block_count())
           std::this_thread::sleep_for(sleep);
+        if (how == "truncate") return view_and_truncate(u, block.bounds(), words[0]);
         if (how == "batches") return view_in_batches(u, block.bounds());
         return read_whole(u,
                           how == "own" ? block.bounds() : block.ghost_bounds().intersect(u.box()));

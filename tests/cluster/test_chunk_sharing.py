@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 import signal
 import types
 
@@ -68,12 +69,25 @@ def test_also_when_blocks_read_their_ghosts(jobs, chunks):
     assert start(jobs, file, "3,2,3,3 ghosts --machines 3 --processes 2").outcome()["sum"] == expected
 
 
+@pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize("how", ["own", "batches"])
-def test_a_machine_reads_only_its_rows_of_an_uncompressed_chunk(jobs, how):
+def test_a_machine_takes_only_its_rows_of_an_uncompressed_chunk(jobs, how, is_cached):
     file = write(jobs, (1, 1, 400, 300), shape=(2, 3, 400, 300), zlib=False)
-    outcome = start(jobs, file, "1,1,8,2", how, "--machines 4 --processes 2").outcome()
+    if not is_cached:
+        with file.path.open("rb") as opened:
+            os.fsync(opened.fileno())
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    outcome = start(jobs, file, "1,1,8,1", how, "--machines 4 --processes 2").outcome()
     assert outcome["sum"] == file.weighted.sum()
-    assert outcome["input"]["bytes_read"] < 1.1 * file.path.stat().st_size
+    assert outcome["input"]["bytes_read"] + outcome["input"]["bytes_mapped"] < 1.1 * file.path.stat().st_size
+
+
+def test_a_file_that_shrinks_under_a_view_is_one_line_and_no_signal(jobs):
+    file = write(jobs, (1, 1, 400, 300), shape=(1, 2, 400, 300), zlib=False)
+    job = start(jobs, file, "1,1,1,1 truncate --processes 1")
+    reason = job.outcome(exit_status=2)["reason"]
+    assert str(file.path) in reason and "changed" in reason
+    job.check_nothing_crashed()
 
 
 def test_small_chunks_are_read_together(jobs):

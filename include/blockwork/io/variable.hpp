@@ -43,7 +43,7 @@ struct VariableInfo {
 // stay valid while any copy of the piece exists, so do not keep one beyond a callback.
 struct Piece {
   Box box;
-  const std::byte* first = nullptr;  // the cell at `box.lower`
+  const std::byte* first = nullptr;  // the cell at `box.lower`, which need not be aligned
   // In bytes. Unless Variable::with_axes reordered the axes, cells along the last are adjacent.
   Coords strides;
   const Encoding* encoding = nullptr;

@@ -1,16 +1,12 @@
 #include "io/cache/chunk_reader.hpp"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
-#include "io/cache/trial.hpp"
-
 namespace bw::io {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Duration = detail::WorkerContext::Duration;
+using FetchState = ChunkFetcher::Fetch::State;
 using Need = ReadAhead::Need;
 using State = ChunkCache::State;
 
@@ -36,26 +32,6 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
-// For timing only: one contiguous file, and no guard against SIGBUS.
-bool is_mapped(const VariableLayout& variable) {
-  const StoredArray& array = *variable.segments[0].array;
-  return is_on_trial("mmap") && !array.is_compressed() && array.shape().size() == 4;
-}
-
-const std::byte* map_part(const ChunkPart& part, int advice) {
-  const ChunkLocation location = part.chunk.array->locate(part.chunk.index);
-  static auto* const file =
-      static_cast<std::byte*>(mmap(nullptr, location.file->size(), PROT_READ, MAP_SHARED,
-                                   ::open(location.file->path().c_str(), O_RDONLY), 0));
-  static std::map<std::int64_t, std::int64_t> mapped;
-  const std::int64_t first = (location.offset + part.offset) / 4096 * 4096;
-  const std::int64_t bytes = location.offset + part.offset + part.span_bytes() - first;
-  const bool acts =
-      advice == MADV_DONTNEED ? (mapped.erase(first), true) : mapped.emplace(first, bytes).second;
-  if (acts) madvise(file + first, bytes, advice);
-  return file + location.offset;
-}
-
 std::size_t lookahead(const ChunkPart& part) {
   return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
                                  max_lookahead_chunks);
@@ -68,6 +44,7 @@ struct ChunkReader::Pending {
   std::size_t position = 0;
   const ChunkPart* part = nullptr;
   Fetch fetch{};  // null if it is read on this machine
+  Cells mapped{};
 };
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
@@ -83,13 +60,6 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
                                  Afterwards afterwards, const Visit& visit) {
-  if (is_mapped(variable)) {
-    std::size_t position = 0;
-    for (const ChunkPart& part : variable.chunks_in(box)) {
-      visit(position++, part.piece({Cells(), map_part(part, MADV_POPULATE_READ)}));
-    }
-    return;
-  }
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
@@ -121,7 +91,6 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
 }
 
 void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
-  if (is_mapped(variable)) return;
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::vector<Pending> pending;
@@ -130,10 +99,6 @@ void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
 }
 
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {
-  if (is_mapped(variable)) {
-    for (const ChunkPart& part : variable.chunks_in(box)) map_part(part, MADV_DONTNEED);
-    return;
-  }
   ChunkPlanner planner(worker_, memo_, variable, box);
   for (const ChunkPart& part : planner.released_parts()) release(planner, part);
 }
@@ -141,6 +106,7 @@ void ChunkReader::release(const VariableLayout& variable, const Box& box) {
 void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   cache_.release(part.chunk, part.box.cells(), planner.demand(part));
   if (!planner.block()) return;
+  mapped_.release(part.chunk);
   network_->fetcher.release(*planner.block(), part);
   const std::pair place(worker_->epoch(), planner.window());
   if (std::exchange(epoch_and_window_, place) == place) return;
@@ -148,23 +114,18 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   network_->fetcher.forget_windows_before(planner.window() - 1);
 }
 
-// Asks another machine for each part, or says that it is wanted here.
+// Sees to it that each part is mapped, asked of another machine, or wanted from the cache.
 void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need need, bool queue) {
-  queue = queue && read_ahead_.is_available();
+  const bool may_map = need == Need::now && planner.block() && worker_->checks_files();
   std::vector<Chunk> coming;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
-    if (planner.block()) pending.fetch = network_->fetcher.find(part);
-    std::optional<ChunkFetcher::Order> order;
-    if (!pending.fetch) order = planner.order_for(part);
-    if (order && network_->fetcher.is_worth_asking(order->machine) &&
-        cache_.state(part.chunk) == State::absent) {
-      if (need == Need::later && !network_->fetcher.has_room_for(order->part)) continue;
-      pending.fetch = network_->fetcher.ask(std::move(*order));
-    }
-    if (pending.fetch && pending.fetch->state != ChunkFetcher::Fetch::State::abandoned) continue;
-    pending.fetch = nullptr;
-    const bool is_queued = queue && read_ahead_.is_worth_queuing(part.chunk);
+    if (may_map) pending.mapped = mapped_.find(part);
+    const bool is_at_hand = !pending.mapped && read_ahead_.is_at_hand(part.chunk);
+    if (may_map && is_at_hand) pending.mapped = mapped_.add(part);
+    if (pending.mapped || leave_to_peer(planner, pending, need)) continue;
+
+    const bool is_queued = queue && !is_at_hand && read_ahead_.is_available();
     const State state = cache_.want(part.chunk, planner.last_window(part), is_queued);
     if (state == State::queued || state == State::reading || state == State::stored) {
       coming.push_back(part.chunk);
@@ -173,15 +134,33 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   read_ahead_.add(std::move(coming), need);
 }
 
+// False if the chunk is to be read on this machine.
+bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need need) {
+  if (!planner.block()) return false;
+  ChunkFetcher& fetcher = network_->fetcher;
+  if (const Fetch earlier = fetcher.find(*pending.part)) {
+    if (earlier->state != FetchState::abandoned) pending.fetch = earlier;
+    return pending.fetch != nullptr;
+  }
+  std::optional<ChunkFetcher::Order> order = planner.order_for(*pending.part);
+  if (!order || !fetcher.is_worth_asking(order->machine)) return false;
+  if (cache_.state(pending.part->chunk) != State::absent) return false;
+  if (need == Need::now || fetcher.has_room_for(order->part))
+    pending.fetch = fetcher.ask(std::move(*order));
+  return true;
+}
+
 std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
                                           std::uint64_t began_at) {
-  using FetchState = ChunkFetcher::Fetch::State;
   const ChunkPart& part = *pending.part;
-  if (pending.fetch && pending.fetch->state == FetchState::arrived)
+  if (pending.mapped) return part.piece(pending.mapped);
+  if (pending.fetch && pending.fetch->state == FetchState::arrived) {
     return pending.fetch->piece(part.box);
+  }
   if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
-  if (std::exchange(pending.fetch, nullptr))
+  if (std::exchange(pending.fetch, nullptr)) {
     cache_.want(part.chunk, planner.last_window(part), /*queue=*/false);
+  }
 
   const std::uint64_t version = cache_.version();
   Cells cells = cache_.try_get(part.chunk, began_at);
@@ -202,7 +181,7 @@ bool ChunkReader::serve() {
 void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_version) {
   bool awaits_peer = false;
   for (const Pending& pending : parts) {
-    if (pending.fetch && pending.fetch->state != ChunkFetcher::Fetch::State::asked) return;
+    if (pending.fetch && pending.fetch->state != FetchState::asked) return;
     awaits_peer = awaits_peer || pending.fetch;
   }
   if (!awaits_peer) {

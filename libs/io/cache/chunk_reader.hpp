@@ -4,6 +4,7 @@
 
 #include "io/cache/chunk_planner.hpp"
 #include "io/cache/chunk_server.hpp"
+#include "io/cache/mapped_chunks.hpp"
 
 namespace bw::io {
 
@@ -12,6 +13,7 @@ namespace bw::io {
 //
 //   ChunkCache, ChunkTable    the chunks of one machine, in memory that its workers share
 //   ReadAhead                 the threads that read stored bytes
+//   MappedChunks              uncompressed chunks that the system has in memory, and need no copy
 //   ChunkPlanner, BlockMap    which machine reads a chunk, and when it is no longer needed
 //   ChunkFetcher, ChunkServer the two ends of a request between machines
 //
@@ -51,6 +53,7 @@ class ChunkReader final : public detail::InputService {
   static std::shared_ptr<const StoredArray> find_offered(std::uint64_t id);
   bool may_use_network() const;
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
+  bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
   std::optional<Piece> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
   bool serve();
   void wait(std::span<const Pending> parts, std::uint64_t known_version);
@@ -60,6 +63,7 @@ class ChunkReader final : public detail::InputService {
   detail::WorkerContext* worker_;
   ChunkCache cache_;
   ReadAhead read_ahead_;
+  MappedChunks mapped_;
   ChunkPlanner::Memo memo_;
   std::optional<Network> network_;                                  // if there is a worker
   std::pair<std::uint32_t, std::int64_t> epoch_and_window_{0, -1};  // of the last release

@@ -41,11 +41,9 @@ bool ReadAhead::is_available() {
   return !threads_.empty() || start_thread();
 }
 
-bool ReadAhead::is_worth_queuing(const Chunk& chunk) {
-  if (chunk.array->is_compressed() || !was_last_cached_) return true;
-  if (cache_.state(chunk) != State::absent) return false;
-  was_last_cached_ = is_cached(chunk);
-  return !was_last_cached_;
+bool ReadAhead::is_at_hand(const Chunk& chunk) {
+  if (chunk.array->is_compressed() || !was_last_cached_) return false;
+  return cache_.state(chunk) == State::absent && (was_last_cached_ = is_cached(chunk));
 }
 
 bool ReadAhead::start_thread() {

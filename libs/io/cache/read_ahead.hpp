@@ -24,9 +24,9 @@ class ReadAhead {
 
   // False if there is no thread to read with. Then no chunk may be queued.
   bool is_available();
-  // Not for an uncompressed chunk that the system has in memory: an early copy of it would only
-  // take up a buffer for longer.
-  bool is_worth_queuing(const Chunk& chunk);
+  // Whether the chunk is uncompressed, not in the cache, and known to be in the system's memory.
+  // Reading it ahead would only take up a buffer for longer.
+  bool is_at_hand(const Chunk& chunk);
 
   // Takes chunks that have been queued, here or by another process, and are not yet ready.
   void add(std::vector<Chunk> chunks, Need need);

@@ -23,6 +23,7 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
   for (const auto& [name, counter] : {std::pair{"opens", &Counters::opens},
                                       {"reads", &Counters::reads},
                                       {"bytes_read", &Counters::bytes_read},
+                                      {"bytes_mapped", &Counters::bytes_mapped},
                                       {"chunks_inflated", &Counters::chunks_inflated},
                                       {"bytes_inflated", &Counters::bytes_inflated},
                                       {"bytes_fetched", &Counters::bytes_fetched},
@@ -113,6 +114,10 @@ std::span<std::byte> InputHost::shared_memory() const {
 std::optional<BlockId> InputHost::running_block() const {
   if (std::this_thread::get_id() != thread_ || !is_running_blocks_) return std::nullopt;
   return block_.load(std::memory_order_relaxed);
+}
+
+bool InputHost::checks_files() const {
+  return job_.plan.rereadable && !job_.plan.rereadable->check_reads.empty();
 }
 
 std::uint16_t InputHost::machine_of(BlockId block) const {

@@ -65,6 +65,7 @@ class InputHost final : public detail::WorkerContext {
   int workers() const override { return job_.workers; }
   std::optional<BlockId> running_block() const override;
   const Decomposition& decomposition() const override { return job_.plan.decomposition; }
+  bool checks_files() const override;
   std::uint32_t epoch() const override { return view_->epoch.value; }
   std::uint16_t machine() const override { return machine_.value; }
   std::uint16_t machine_of(BlockId block) const override;

@@ -1,0 +1,97 @@
+# One reader for each chunk
+
+2027-01-05
+
+## The problem
+A compressed chunk can only be inflated whole. Each worker used to inflate every chunk that its blocks touched, so a cut across
+the chunks inflated them four to eight times or more, and took up to 18 times the *floor*: the time to read and inflate each
+chunk once, on 16 threads ([`read_floor.cpp`](../bench/input/read_floor.cpp)). Mapping and unmapping pages took 43 to 70% of the
+processor. After a death, every survivor read the whole of the lost snapshot.
+
+The raw figures are in [`bench/input/`](../bench/input). Unless a table says otherwise it has the median of three runs, and the
+worst in brackets, of `census --smooth 8` with 16 workers on an idle AMD EPYC of 32 cores, with the input in the page cache.
+*Wide* is 4 x 21 x 2400 x 3600 cells (5.8 GB), and *long* is 228 x 6 x 536 x 800 (4.7 GB). The rivals are in dac4a30 and 39b72f2,
+chosen by `BLOCKWORK_TRIAL`; they were timed just before those commits were rebased.
+
+## Inside a machine
+The workers share one table of chunks and one arena of buffers (f1830e2). They live and die together, so the lock needs no
+recovery, and each new set of workers gets new memory. Whoever wants a chunk first claims it. The others do not wait, but claim
+other chunks of their box, and then prefetched ones.
+
+**When is a chunk free?** Plain LRU would touch the whole budget before it reused a page. Counting pins is not enough either,
+since an analyst's blocks read one after another and nobody holds the chunk in between. So we count cells: the placement says
+how many cells of a chunk this machine's blocks will read, and once that many have been released the chunk is the first to give
+way. Blocks that read ghosts are allowed for by a margin that is learned from the boxes they ask for. We had first meant to
+use the grid's declared ghost width, but most jobs swap their ghosts and do not read them, and would have kept each chunk until its
+neighbors were loaded. After a recovery the count may never be reached, so chunks also expire two windows later.
+
+Every cut and chunk shape now inflates exactly the input's bytes, and `test_chunk_sharing.py` holds that.
+
+**Pages.** Reusing buffers was not enough, because each worker sooner or later writes to each page of the arena, and pays for a
+fault of its own. Seconds, and then seconds of system time:
+
+| | wide, a chunk for each slice | wide, NetCDF's default chunks | long, chunks of 57 snapshots |
+| --- | --- | --- | --- |
+| the floor | 0.76 | 0.72 | 0.59 |
+| small pages | 2.54 (2.66); 10.5 | 2.41 (2.51); 16.6 | 2.35 (2.53); 13.4 |
+| faulted in 2 MB at a time | 2.45 (2.58); 9.9 | 2.47 (2.54); 15.7 | 2.85 (3.30); 19.6 |
+| huge pages only for each worker's scratch buffer | 2.43 (2.61); 9.4 | 2.57 (2.69); 17.4 | 2.43 (2.59); 13.1 |
+| small pages, and no reading or decoding ahead | 3.70 (3.87); 3.3 | 2.30 (2.36); 7.7 | 2.02 (2.04); 7.6 |
+| **huge pages for the arena and the scratch** | 1.82 (1.95); 2.0 | 1.71 (1.83); 2.2 | 1.51 (1.53); 2.7 |
+
+Most systems give shared memory no huge pages by themselves, so we ask for each with `MADV_COLLAPSE`. That needs Linux 6.1; an
+older one gets the row for scratch only. The gain is also lost on a virtual machine that hands its free memory back to its host. On a
+busy shared host of that kind, after 4 s of rest, 2.2 GB of slices took 5.9 to 6.4 s of system time with huge pages and 3.5 to 5.7 without.
+
+## Between machines
+When the blocks of several machines need a chunk, those with a large share of it take turns, by the chunk's number.
+Four machines of four workers; seconds, and then processor seconds:
+
+| | wide slices, `--blocks 1,1,8,8` | long, `--blocks 228,1,8,8` | 2.2 GB of slices on 500 MB/s each (busy host) | the same on a network of 47 MB/s each (busy host) |
+| --- | --- | --- | --- | --- |
+| each machine reads for itself | 4.21 (4.36); 58 | 3.89 (4.24); 57 | 3.88 (3.95) | 1.77 (1.94) |
+| one reads, and sends the stored bytes | 19.05 (19.17); 77 | 7.53 (7.86); 74 | 9.61 (9.85) | |
+| one inflates, and always sends cells | | | | 9.70 (9.97) |
+| **the same, while that pays** | 2.73 (2.76); 33 | 3.25 (3.59); 42 | 1.61 (1.65) | 3.77 (3.90) |
+
+The rival that sends stored bytes was built roughly: it read each chunk twice, and its workers polled the network too seldom, so
+its wall times are unfair to it. It cannot win even so, since it inflates as much as reading alone does, and on four machines
+it sends twice the bytes that sending cells does.
+
+The last column showed that the first design was wrong for slow networks: a core inflates 600 MB/s. So each answer says what its chunk
+cost to read and inflate, and a worker that has waited for twice what it was spared reads for itself (7c7d04b). Finding that out
+costs about 2 s, and then a twentieth of the time may go on trying again.
+
+Requests travel on the workers' ordinary connections, so they are encrypted and need no further port or thread. A callback that
+waits for a chunk runs the worker's event loop, and the protocol's events are put off until it returns. The price is that a
+reader in a long callback answers nothing, and is given up on like a dead one, after two thirds of the failure timeout. A reader
+that is only waiting for slow storage says so. At first each silent machine was timed by itself, and a worker that was cut off from
+two waited twice as long.
+
+## Reading ahead
+Up to four threads of each worker read stored bytes, and join neighboring chunks into one request. Two guesses were wrong:
+- We read across any gap of 64 KB. With small chunks the gaps were other workers' chunks, and a test read nine times the file.
+  A gap may now be a twelfth of the chunk that follows it.
+- We let all threads read at once. On a slow link two batches then arrived together, and the link idled while both were
+  computed. With one large read for each worker (@LIMIT@), wide slices at 500 MB/s went from 6.55 and 7.06 s to 6.04 and 6.49 s, on a
+  busy shared host. The floor is 5.9 s.
+
+## Uncompressed input
+It is not sent between machines. Each reads only the rows that its own blocks need (5390a27), which took the cut `1,1,8,8` on four
+machines from 4.0 to 1.4 times the input. The rest comes from machines whose blocks end in the middle of a row.
+
+If it is in the page cache already, copying it made the census slower than it had been with mapped files. Processor seconds for
+wide, twice each, on a busy shared host:
+
+| | default cut | `4,1,8,8` | `1,1,8,8` |
+| --- | --- | --- | --- |
+| before this work (1139c38) | 7.3, 7.7 | 10.7, 10.9 | 11.0, 11.1 |
+| copied into the cache just in time | 8.8, 8.8 | 8.9, 9.7 | 9.0, 9.5 |
+| **mapped by each worker (@MAP@)** | 6.7, 6.6 | 7.7, 8.8 | 8.9, 8.7 |
+
+Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (@STRIPE@). Private buffers
+that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
+
+A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
+stamp with the usual line. So a file is mapped only in a job that checks its stamps. If the storage fails under a page that was in memory
+a moment before, the worker does die of the signal, and that is handled like any crash.

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "io/cache/chunk_cache.hpp"
+#include "io/file_mapping.hpp"
+#include "io/variable_layout.hpp"
+
+namespace bw::io {
+
+// Uncompressed chunks that the system has in memory already, which a worker sees where they lie
+// rather than copy them into the cache. For the worker's own thread.
+class MappedChunks {
+ public:
+  // Both return null if the chunk has to be read instead.
+  Cells find(const ChunkPart& part);
+  Cells add(const ChunkPart& part);
+
+  // It stays mapped a little longer, since the next block of the row will want it too.
+  void release(const Chunk& chunk);
+
+ private:
+  struct Mapped {
+    ChunkKey key;
+    std::shared_ptr<FileMapping> mapping;
+    std::int64_t bytes = 0;
+    bool is_released = false;
+  };
+  struct Queue {
+    std::list<Mapped> oldest_first;
+    std::int64_t bytes = 0;
+  };
+
+  void move_to_back(std::list<Mapped>::iterator mapped, bool is_released);
+  void shorten(Queue& queue, std::int64_t max_bytes, std::size_t max_count);
+
+  Queue in_use_;
+  Queue released_;
+  std::map<ChunkKey, std::list<Mapped>::iterator> by_key_;
+};
+
+}  // namespace bw::io

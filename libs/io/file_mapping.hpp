@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <csignal>
+#include <cstddef>
+#include <memory>
+
+#include "io/input_file.hpp"
+
+namespace bw::io {
+
+// A range of an input file, seen in the system's page cache without a copy.
+//
+// Touching a mapping of a file that has shrunk raises SIGBUS. The first mapping installs a handler
+// that shows zeros instead if the file has changed, so whoever maps a file must call
+// InputFile::check_reads() before trusting a result. Any other SIGBUS goes to the handler that was
+// there before.
+class FileMapping {
+ public:
+  // Null if the system refuses, the process has too many, or check_reads() would skip the file.
+  static std::shared_ptr<FileMapping> map(std::shared_ptr<const InputFile> file,
+                                          std::int64_t offset, std::int64_t bytes);
+
+  FileMapping(const FileMapping&) = delete;
+  ~FileMapping();
+
+  const std::byte* data() const { return data_; }
+
+  // Makes these bytes, counted from data(), ready to be touched, and has the file checked as if
+  // they had been read. False if they cannot be read: InputFile::read will then say why.
+  bool prepare(std::int64_t offset, std::int64_t bytes);
+
+ private:
+  FileMapping() = default;
+  bool install_guard();
+  static void on_bus_error(int signal, siginfo_t* info, void* context);
+
+  std::shared_ptr<const InputFile> file_;
+  std::span<std::byte> pages_;
+  const std::byte* data_ = nullptr;
+  std::int64_t prepared_begin_ = 0;
+  std::int64_t prepared_end_ = 0;
+  std::atomic<const FileMapping*>* slot_ = nullptr;
+};
+
+}  // namespace bw::io
