@@ -73,7 +73,7 @@ Up to four threads of each worker read stored bytes, and join neighboring chunks
 - We read across any gap of 64 KB. With small chunks the gaps were other workers' chunks, and a test read nine times the file.
   A gap may now be a twelfth of the chunk that follows it.
 - We let all threads read at once. On a slow link two batches then arrived together, and the link idled while both were
-  computed. With one large read for each worker (@LIMIT@), wide slices at 500 MB/s went from 6.55 and 7.06 s to 6.04 and 6.49 s, on a
+  computed. With one large read for each worker (b9659ec), wide slices at 500 MB/s went from 6.55 and 7.06 s to 6.04 and 6.49 s, on a
   busy shared host. The floor is 5.9 s.
 
 ## Uncompressed input
@@ -87,9 +87,9 @@ wide, twice each, on a busy shared host:
 | --- | --- | --- | --- |
 | before this work (1139c38) | 7.3, 7.7 | 10.7, 10.9 | 11.0, 11.1 |
 | copied into the cache just in time | 8.8, 8.8 | 8.9, 9.7 | 9.0, 9.5 |
-| **mapped by each worker (@MAP@)** | 6.7, 6.6 | 7.7, 8.8 | 8.9, 8.7 |
+| **mapped by each worker (752f61a)** | 6.7, 6.6 | 7.7, 8.8 | 8.9, 8.7 |
 
-Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (@STRIPE@). Private buffers
+Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 
 A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
