@@ -162,7 +162,9 @@ class Input:
 def report_counts(file, cases):
     read = max(file.worst("bytes_read", *case) for case in cases) / file.sizes["stored_bytes"]
     inflated = max(file.worst("bytes_inflated", *case) for case in cases) / file.sizes["decoded_bytes"]
-    row(f"{file.name}: bytes read and inflated, over the input's", f"at worst {read:.2f} and {inflated:.2f}", "1.1",
+    mapped = max(file.worst("bytes_mapped", *case) for case in cases) / file.sizes["stored_bytes"]
+    row(f"{file.name}: bytes read and inflated, over the input's",
+        f"at worst {read:.2f} and {inflated:.2f}; all workers together mapped {mapped:.2f}", "1.1",
         max(read, inflated) <= 1.1)
     opens = max(file.worst("opens", *case) for case in cases)
     row(f"{file.name}: opens, by 16 workers", f"at worst {opens}", "2 each, and 1 inspection", opens <= 33)

@@ -1,13 +1,12 @@
 // A node must send heartbeats while a frame of gigabytes passes between it and a worker.
 
-#include "transport/channel.hpp"
-
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <thread>
 
 #include "runtime/system.hpp"
+#include "transport/channel.hpp"
 
 namespace bw {
 namespace {

@@ -52,8 +52,8 @@ void print_outcome(const Result& result) {
   }
   outcome["seconds"] = in_thousandths(seconds_since_process_start());
   outcome["read_seconds"] = in_thousandths(result.read_seconds);
-  const auto reads = result.input_counts.find("reads");
-  if (reads != result.input_counts.end() && reads->second > 0)
+  const auto opens = result.input_counts.find("opens");
+  if (opens != result.input_counts.end() && opens->second > 0)
     outcome["input"] = result.input_counts;
   outcome["schedules"] = result.schedules;
   outcome["merges"] = Json::array();
