@@ -6,6 +6,7 @@
 #include "grids/cell_positions.hpp"
 #include "grids/planes.hpp"
 #include "grids/shared_tiles.hpp"
+#include "io/huge_pages.hpp"
 
 namespace bw {
 namespace {
@@ -60,13 +61,21 @@ GRIDS_KERNEL void measure_row(const Position* south, const Position* center, con
   }
 }
 
-}  // namespace
-
-class CurvilinearGrid::Impl {
+// Some numbers for each cell, in shared memory, computed a tile at a time.
+class TiledRows {
  public:
-  explicit Impl(grids::CellPositions positions) : cells(std::move(positions)) {}
+  // Is given the positions of a row of cells, and those of the rows south and north of it, each
+  // with one more at either end. It writes only their final bytes.
+  using Fill = std::function<void(const std::array<const Position*, 3>& rows, std::int64_t column,
+                                  std::int64_t count, std::byte* row)>;
 
-  Metrics metrics(const grids::Planes& box) const {
+  TiledRows(const grids::CellPositions& cells, std::int64_t row_bytes, Fill fill)
+      : cells_(cells), row_bytes_(row_bytes), fill_(std::move(fill)) {}
+
+  // The start of the box's first row, once all of its cells are there.
+  const std::byte* rows_of(const grids::Planes& box) const {
+    std::byte* first = memory_.as<std::byte>() + box.first_row * row_bytes_;
+    huge_pages_.prepare({first, static_cast<std::size_t>(box.rows * row_bytes_)}, 0);
     std::vector<std::int64_t> wanted;
     for (std::int64_t j = box.first_row / tile_rows; j * tile_rows < box.end_row(); ++j) {
       for (std::int64_t i = box.first_column / tile_columns; i * tile_columns < box.end_column();
@@ -75,50 +84,114 @@ class CurvilinearGrid::Impl {
       }
     }
     if (!wanted.empty()) tiles_.ensure(wanted, [this](std::int64_t tile) { compute(tile); });
-
-    Metrics origin{.area = areas_.as<double>(),
-                   .position = positions_.as<Position>(),
-                   .usable = usable_.as<std::uint8_t>(),
-                   .stride = stride_};
-    for (int k = 0; k < 4; ++k) {
-      origin.turn[k] = turn_.as<float>() + k * plane_;
-      origin.gradient[k] = gradient_.as<float>() + k * plane_;
-    }
-    return origin.at(box.first_row, box.first_column);
+    return first;
   }
 
-  const grids::CellPositions cells;
+  std::int64_t row_bytes() const { return row_bytes_; }
 
  private:
   void compute(std::int64_t tile) const {
     const std::int64_t south = tile / tiles_across_ * tile_rows;
     const std::int64_t west = tile % tiles_across_ * tile_columns;
     const std::int64_t north = std::min(south + tile_rows, rows_);
-    const std::int64_t count = std::min(tile_columns, cells.columns() - west);
+    const std::int64_t count = std::min(tile_columns, cells_.columns() - west);
     const std::vector<Position> wide =
-        cells.of({{south - 1, west - 1}, {north + 1, west + count + 1}});
-    const auto measure = cells.points().metres ? measure_row<false> : measure_row<true>;
+        cells_.of({{south - 1, west - 1}, {north + 1, west + count + 1}});
     for (std::int64_t j = south; j < north; ++j) {
       const Position* row = &wide[(j - south + 1) * (count + 2) + 1];
-      const std::int64_t at = j * stride_ + west;
-      measure(row - (count + 2), row, row + (count + 2), count, plane_, turn_.as<float>() + at,
-              gradient_.as<float>() + at, areas_.as<double>() + at);
-      std::copy_n(row, count, positions_.as<Position>() + at);
-      std::transform(row, row + count, usable_.as<std::uint8_t>() + at, is_usable);
+      fill_({row - (count + 2), row, row + (count + 2)}, west, count,
+            memory_.as<std::byte>() + j * row_bytes_);
     }
   }
 
-  std::int64_t rows_ = cells.points().rows;
-  // Odd numbers of cache lines, so that neither rows nor planes compete for the same cache sets.
-  std::int64_t stride_ = (divide_up(cells.columns() + padding, 16) | 1) * 16;
-  std::int64_t plane_ = (rows_ | 1) * stride_;
-  std::int64_t tiles_across_ = divide_up(cells.columns(), tile_columns);
+  const grids::CellPositions& cells_;
+  std::int64_t row_bytes_;
+  Fill fill_;
+  std::int64_t rows_ = cells_.points().rows;
+  std::int64_t tiles_across_ = divide_up(cells_.columns(), tile_columns);
   grids::SharedTiles tiles_{divide_up(rows_, tile_rows) * tiles_across_};
-  grids::SharedMapping turn_{4 * plane_ * sizeof(float)};
-  grids::SharedMapping gradient_{4 * plane_ * sizeof(float)};
-  grids::SharedMapping areas_{plane_ * sizeof(double)};
-  grids::SharedMapping positions_{plane_ * sizeof(Position)};
-  grids::SharedMapping usable_{plane_ * sizeof(std::uint8_t)};
+  std::size_t bytes_ = rows_ * row_bytes_;
+  grids::SharedMapping memory_{bytes_};
+  // With small pages, a block would need a new one for every plane of every row.
+  mutable io::HugePageMapper huge_pages_{{memory_.as<std::byte>(), bytes_}, 0};
+};
+
+}  // namespace
+
+// In the metrics, each row has its four planes of `turn`, its four of `gradient`, its moments and
+// its `usable`. In the places, it has its areas and then its positions.
+class CurvilinearGrid::Impl {
+ public:
+  explicit Impl(grids::CellPositions positions) : cells(std::move(positions)) {}
+
+  Metrics metrics(const grids::Planes& box) const {
+    const auto* row = reinterpret_cast<const float*>(metrics_.rows_of(box));
+    Metrics first{.moments = reinterpret_cast<const AreaMoments*>(row + 8 * plane_),
+                  .usable = reinterpret_cast<const std::uint8_t*>(row + 12 * plane_),
+                  .row_bytes = metrics_.row_bytes()};
+    for (int k = 0; k < 4; ++k) {
+      first.turn[k] = row + k * plane_;
+      first.gradient[k] = row + (4 + k) * plane_;
+    }
+    return first.at(0, box.first_column);
+  }
+
+  // Calls `visit(offset, areas, positions, count)` for each stretch of a row of the box.
+  void for_each_place(const Box& box, const auto& visit) const {
+    const auto visit_rectangle = [&](const Box& inside, const auto& for_each_row) {
+      const grids::Planes planes(inside);
+      const std::byte* first = places_.rows_of(planes);
+      for_each_row([&](std::int64_t offset, std::int64_t row) {
+        const auto* areas = reinterpret_cast<const double*>(first + row * places_.row_bytes());
+        visit(offset, areas + planes.first_column,
+              reinterpret_cast<const Position*>(areas + plane_) + planes.first_column,
+              planes.columns);
+      });
+    };
+    grids::for_each_rectangle(box, 0, cells.points().rows, cells.columns(), cells.periodic(),
+                              visit_rectangle);
+  }
+
+  const grids::CellPositions cells;
+
+ private:
+  auto measure() const { return cells.points().metres ? measure_row<false> : measure_row<true>; }
+
+  void fill_metrics(const std::array<const Position*, 3>& rows, std::int64_t column,
+                    std::int64_t count, float* row) const {
+    std::array<double, tile_columns> areas{};
+    measure()(rows[0], rows[1], rows[2], count, plane_, row + column, row + 4 * plane_ + column,
+              areas.data());
+    auto* moments = reinterpret_cast<AreaMoments*>(row + 8 * plane_) + column;
+    auto* usable = reinterpret_cast<std::uint8_t*>(row + 12 * plane_) + column;
+    for (std::int64_t i = 0; i < count; ++i) {
+      const auto times = [&](double part) { return static_cast<float>(areas[i] * part); };
+      const Position& p = rows[1][i];
+      moments[i] = {times(1), times(p[0]), times(p[1]), times(p[2])};
+      usable[i] = is_usable(p) ? 1 : 0;
+    }
+  }
+
+  void fill_places(const std::array<const Position*, 3>& rows, std::int64_t column,
+                   std::int64_t count, double* row) const {
+    std::array<float, 8 * tile_columns> unused{};
+    measure()(rows[0], rows[1], rows[2], count, tile_columns, unused.data(),
+              &unused[4 * tile_columns], row + column);
+    std::copy_n(rows[1], count, reinterpret_cast<Position*>(row + plane_) + column);
+  }
+
+  // Odd numbers of cache lines, so that neither rows nor planes compete for the same cache sets.
+  std::int64_t plane_ = (divide_up(cells.columns() + padding, 16) | 1) * 16;
+  TiledRows metrics_{
+      cells, (divide_up(plane_ * metrics_bytes_per_cell, 64) | 1) * 64,
+      [this](const auto& rows, std::int64_t column, std::int64_t count, std::byte* row) {
+        fill_metrics(rows, column, count, reinterpret_cast<float*>(row));
+      }};
+  TiledRows places_{
+      cells, plane_* std::int64_t{sizeof(double) + sizeof(Position)},
+      [this](const auto& rows, std::int64_t column, std::int64_t count, std::byte* row) {
+        fill_places(rows, column, count, reinterpret_cast<double*>(row));
+      }};
 };
 
 CurvilinearGrid::CurvilinearGrid(Coordinates2D points) {
@@ -142,6 +215,24 @@ CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {
     throw std::out_of_range("a curvilinear grid has metrics only for its own cells");
   }
   return impl_->metrics(planes);
+}
+
+Array<double> CurvilinearGrid::areas(const Box& box) const {
+  Array<double> result(box, NAN);
+  impl_->for_each_place(
+      box, [&](std::int64_t at, const double* areas, const Position*, std::int64_t count) {
+        std::copy_n(areas, count, &result.values()[at]);
+      });
+  return result;
+}
+
+Array<Position> CurvilinearGrid::positions(const Box& box) const {
+  Array<Position> result(box, {NAN, NAN, NAN});
+  impl_->for_each_place(
+      box, [&](std::int64_t at, const double*, const Position* positions, std::int64_t count) {
+        std::copy_n(positions, count, &result.values()[at]);
+      });
+  return result;
 }
 
 std::array<double, 2> CurvilinearGrid::coordinates_of(const Position& position) const {

@@ -13,20 +13,14 @@ using Metrics = CurvilinearGrid::Metrics;
 // and at least `margin` cells inside the box. `offset` counts cells through the box in C order.
 void for_each_row(const CurvilinearGrid& grid, const Box& box, std::int64_t margin,
                   const auto& visit) {
-  const grids::Planes planes(box);
-  const std::int64_t south = std::max<std::int64_t>(planes.first_row + margin, 0);
-  const std::int64_t north = std::min(planes.end_row() - margin, grid.rows());
-  if (south >= north) return;
-  const auto visit_rows = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-    const Metrics metrics = grid.metrics({{south, inside}, {north, inside + count}});
-    for (std::int64_t j = south; j < north; ++j) {
-      for (std::int64_t k = 0; k < planes.count; ++k) {
-        visit(planes.offset(k, j, column), metrics.at(j - south, 0), count);
-      }
-    }
+  const auto visit_rectangle = [&](const Box& inside, const auto& for_each_of_its_rows) {
+    const Metrics metrics = grid.metrics(inside);
+    for_each_of_its_rows([&](std::int64_t offset, std::int64_t row) {
+      visit(offset, metrics.at(row, 0), inside.shape()[1]);
+    });
   };
-  for_each_stretch(planes.first_column + margin, planes.end_column() - margin, grid.columns(),
-                   grid.periodic(), visit_rows);
+  grids::for_each_rectangle(box, margin, grid.rows(), grid.columns(), grid.periodic(),
+                            visit_rectangle);
 }
 
 GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std::int64_t count,
@@ -74,23 +68,14 @@ std::array<Array<float>, 2> CurvilinearGrid::gradient(const Array<float>& field)
   return result;
 }
 
-Array<double> CurvilinearGrid::areas(const Box& box) const {
-  Array<double> result(box, NAN);
-  for_each_row(*this, box, 0, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
-    std::copy_n(row.area, count, &result.values()[at]);
-  });
-  return result;
-}
-
 std::array<Array<double>, 2> CurvilinearGrid::coordinates(const Box& box) const {
-  std::array result{Array<double>(box, NAN), Array<double>(box, NAN)};
-  for_each_row(*this, box, 0, [&](std::int64_t at, const Metrics& row, std::int64_t count) {
-    for (std::int64_t i = 0; i < count; ++i) {
-      const auto [x, y] = coordinates_of(row.position[i]);
-      result[0].values()[at + i] = x;
-      result[1].values()[at + i] = y;
-    }
-  });
+  const Array<Position> points = positions(box);
+  std::array result{Array<double>(box), Array<double>(box)};
+  for (std::size_t i = 0; i < points.values().size(); ++i) {
+    const auto [x, y] = coordinates_of(points.values()[i]);
+    result[0].values()[i] = x;
+    result[1].values()[i] = y;
+  }
   return result;
 }
 

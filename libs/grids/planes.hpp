@@ -40,4 +40,25 @@ struct Planes {
   std::int64_t columns = 0;
 };
 
+// Divides what lies in a grid, and at least `margin` cells inside `box`, into rectangles that do
+// not cross the seam. Calls `visit(inside, for_each_row)` with each one's place in the grid.
+// `for_each_row(act)` calls `act(offset, row)` for each of its rows in each plane, where `offset`
+// counts cells through `box`, and `row` counts from the rectangle's first.
+void for_each_rectangle(const Box& box, std::int64_t margin, std::int64_t rows,
+                        std::int64_t columns, bool periodic, const auto& visit) {
+  const Planes planes(box);
+  const std::int64_t south = std::max<std::int64_t>(planes.first_row + margin, 0);
+  const std::int64_t north = std::min(planes.end_row() - margin, rows);
+  if (south >= north) return;
+  const auto visit_stretch = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+    visit(Box{{south, inside}, {north, inside + count}}, [&](const auto& act) {
+      for (std::int64_t j = south; j < north; ++j) {
+        for (std::int64_t k = 0; k < planes.count; ++k) act(planes.offset(k, j, column), j - south);
+      }
+    });
+  };
+  for_each_stretch(planes.first_column + margin, planes.end_column() - margin, columns, periodic,
+                   visit_stretch);
+}
+
 }  // namespace bw::grids

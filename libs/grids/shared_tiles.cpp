@@ -4,11 +4,14 @@
 
 #include <cerrno>
 #include <chrono>
+#include <memory>
 #include <system_error>
 #include <thread>
 
 namespace bw::grids {
 namespace {
+
+constexpr std::size_t huge_page_bytes = 2 << 20;
 
 // A tile takes a millisecond or two. Its claimant has had all the time that we spent on others.
 constexpr auto max_wait = std::chrono::milliseconds(20);
@@ -16,16 +19,21 @@ constexpr auto poll_interval = std::chrono::microseconds(100);
 
 }  // namespace
 
-SharedMapping::SharedMapping(std::size_t bytes)
-    : start_(mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                  MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
-      bytes_(bytes) {
-  if (start_ == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(), "cannot map a grid's geometry");
+// A huge page needs an aligned address as well as an aligned offset, so the shared memory is put
+// inside a larger range that only reserves addresses.
+SharedMapping::SharedMapping(std::size_t bytes) : bytes_(bytes + huge_page_bytes) {
+  start_ = mapped_ = mmap(nullptr, bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::size_t room = bytes_;
+  if (mapped_ == MAP_FAILED ||
+      mmap(std::align(huge_page_bytes, bytes, start_, room), bytes, PROT_READ | PROT_WRITE,
+           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) == MAP_FAILED) {
+    const int error = errno;
+    if (mapped_ != MAP_FAILED) munmap(mapped_, bytes_);
+    throw std::system_error(error, std::generic_category(), "cannot map a grid's geometry");
   }
 }
 
-SharedMapping::~SharedMapping() { munmap(start_, bytes_); }
+SharedMapping::~SharedMapping() { munmap(mapped_, bytes_); }
 
 void SharedTiles::ensure(std::span<const std::int64_t> tiles,
                          const std::function<void(std::int64_t)>& compute) const {

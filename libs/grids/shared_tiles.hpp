@@ -8,7 +8,8 @@
 
 namespace bw::grids {
 
-// Zeroed memory that processes forked later share. Pages that nobody touches cost nothing.
+// Zeroed memory that processes forked later share. Pages that nobody touches cost nothing. It
+// is aligned for huge pages.
 class SharedMapping {
  public:
   explicit SharedMapping(std::size_t bytes);  // throws std::system_error
@@ -22,6 +23,7 @@ class SharedMapping {
   }
 
  private:
+  void* mapped_;
   void* start_;
   std::size_t bytes_;
 };

@@ -147,7 +147,7 @@ TEST(Curvilinear, ComputesOnlyWhatIsAskedForAndSharesItWithOtherProcesses) {
   in_child([&] { grid.metrics(box); });
   const std::int64_t read_by_child = read.cells;
   EXPECT_LT(read_by_child, 1000 * 2000 / 15);
-  EXPECT_EQ(grid.areas(box)(150, 150), 6e6);
+  EXPECT_EQ(grid.metrics(box).at(50, 50).moments[0][0], 6e6);
   EXPECT_EQ(read.cells, read_by_child);
 }
 

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "census/analysis/disjoint_sets.hpp"
-#include "census/analysis/run_weights.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -48,30 +47,67 @@ const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate
   return next;
 }
 
-void add_runs(const Core* core, std::uint32_t row_begin, const double* widths,
-              std::int64_t offset_ahead, Cores& cores) {
+// Each of these two is given the cells of a run in turn, and then adds their sums to `cores`.
+struct RectilinearSums {
+  const double* widths;
+  double vorticity = 0;
+
+  void add(std::uint32_t column, float value) { vorticity += widths[column] * value; }
+  void finish(Cores& cores, std::uint32_t /*column*/) const {
+    cores.vorticity.push_back(vorticity);
+  }
+};
+
+struct CurvilinearSums {
+  const bw::CurvilinearGrid::AreaMoments* cells;
+  const bw::CurvilinearGrid::AreaMoments* later_row;
+  double vorticity = 0;
+  std::array<double, 4> moments{};
+
+  void add(std::uint32_t column, float value) {
+    vorticity += static_cast<double>(cells[column][0]) * value;
+    for (int k = 0; k < 4; ++k) moments[k] += cells[column][k];
+  }
+  void finish(Cores& cores, std::uint32_t column) const {
+    // The eddy goes on in the next rows, which lie too far away for the processor to foresee.
+    prefetch(reinterpret_cast<const std::byte*>(later_row + column), 192);
+    cores.vorticity.push_back(vorticity);
+    std::ranges::transform(moments, cores.moments.emplace_back().begin(),
+                           [](double sum) { return static_cast<float>(sum); });
+  }
+};
+
+void add_runs(const Core* core, std::uint32_t row_begin, const auto& zero, Cores& cores) {
   while (core->key != no_key) {
     const std::uint32_t first_key = core->key;
     std::uint32_t key = first_key;
-    __builtin_prefetch(widths + offset_ahead + first_key / 2 + 4);
     float min_w = 0;
-    double vorticity = 0;
+    auto sums = zero;
     for (; core->key == key; ++core, key += 2) {
       min_w = std::min(min_w, core->cell.w);
-      vorticity += widths[key / 2] * core->cell.vorticity;
+      sums.add(key / 2, core->cell.vorticity);
     }
     cores.runs.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
     cores.min_w.push_back(min_w);
-    cores.vorticity.push_back(vorticity);
+    sums.finish(cores, first_key / 2);
   }
 }
+
+// A run's area, and its share of a Fragment's sums.
+struct RunSums {
+  double area;
+  double weight;
+  double x;
+  double cos;
+  double y;
+  double vorticity;
+};
 
 class Labeller {
  public:
   Labeller(Cores cores, const bw::Box& bounds, const Geometry& geometry)
       : cores_(std::move(cores)),
         geometry_(geometry),
-        weights_(geometry, bounds),
         lower_(bounds.lower),
         shape_(bounds.shape()) {
     const bw::Coords cells = geometry.axes.shape();
@@ -89,7 +125,7 @@ class Labeller {
     std::vector<double> run_areas(runs_.size());
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const Place place = place_of(i);
-      const RunWeights::Sums sums = sums_of(i, place);
+      const RunSums sums = sums_of(i, place);
       run_areas[i] = sums.area;
       all[set_of[i]].add(measure(i, place, sums));
       for_each_open_side(i, place, [&, set = set_of[i]](auto&&...) { open[set] = true; });
@@ -158,13 +194,30 @@ class Labeller {
     return std::move(sets).number();
   }
 
-  RunWeights::Sums sums_of(std::size_t run, const Place& place) const {
-    return weights_.sum(place.row, place.column, runs_[run].end - runs_[run].begin,
-                        geometry_.width_depth[lower_[depth_axis] + place.level],
-                        cores_.vorticity[run]);
+  RunSums sums_of(std::size_t run, const Place& place) const {
+    const double thickness = geometry_.width_depth[lower_[depth_axis] + place.level];
+    if (geometry_.axes.curvilinear) {
+      const auto [area, p0, p1, p2] = cores_.moments[run];
+      const auto [x, cos, y] =
+          geometry_.axes.spherical ? std::array{p1, p0, p2} : std::array{p0, 0.0F, p1};
+      return {area,          thickness * area,
+              thickness * x, thickness * cos,
+              thickness * y, thickness * cores_.vorticity[run]};
+    }
+    const std::int64_t j = lower_[y_axis] + place.row;
+    const Geometry::Columns* west = &geometry_.before_column[lower_[x_axis] + place.column];
+    const Geometry::Columns* east = west + (runs_[run].end - runs_[run].begin);
+    const double width = east->width - west->width;
+    const double section = geometry_.width_y[j] * thickness;
+    return {width * geometry_.width_y[j],
+            section * width,
+            section * (east->x - west->x),
+            section * (east->cos - west->cos),
+            section * width * geometry_.axes.y.values[j],
+            section * cores_.vorticity[run]};
   }
 
-  Fragment measure(std::size_t run, Place place, const RunWeights::Sums& sums) const {
+  Fragment measure(std::size_t run, Place place, const RunSums& sums) const {
     const std::int64_t k = lower_[depth_axis] + place.level;
     const std::int64_t j = lower_[y_axis] + place.row;
     const std::int64_t i = lower_[x_axis] + place.column;
@@ -200,7 +253,6 @@ class Labeller {
   std::vector<Run>& runs_ = cores_.runs;
   const std::vector<std::size_t>& level_starts_ = cores_.level_starts;
   const Geometry& geometry_;
-  RunWeights weights_;
   bw::Coords lower_;
   bw::Coords shape_;
   std::array<bool, bw::max_axes> open_below_{};
@@ -212,15 +264,22 @@ class Labeller {
 void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box& bounds,
                const Geometry& geometry) {
   const bw::Coords shape = bounds.shape();
-  const RunWeights weights(geometry, bounds);
+  std::optional<bw::CurvilinearGrid::Metrics> metrics;
+  if (geometry.axes.curvilinear) metrics = geometry.axes.curvilinear->metrics(bounds);
   const std::int64_t level = std::ssize(cores.level_starts) - 1;
   const std::size_t words = divide_up(shape[x_axis], 64);
   std::vector<Core> row_cores(shape[x_axis] + 1);
   const Candidate* next = slice.candidates.data();
   for (std::int64_t row = 0; row < shape[y_axis]; ++row) {
     next = pick_cores({&slice.mask[row * words], words}, next, threshold, row_cores.data());
-    add_runs(row_cores.data(), (level * shape[y_axis] + row) * shape[x_axis], weights.along(row),
-             weights.offset_ahead(), cores);
+    const std::uint32_t begin = (level * shape[y_axis] + row) * shape[x_axis];
+    if (metrics) {
+      const CurvilinearSums zero{metrics->at(row, 0).moments, metrics->at(row + 2, 0).moments};
+      add_runs(row_cores.data(), begin, zero, cores);
+    } else {
+      add_runs(row_cores.data(), begin, RectilinearSums{&geometry.width_x[bounds.lower[x_axis]]},
+               cores);
+    }
   }
   cores.level_starts.push_back(cores.runs.size());
 }

@@ -10,7 +10,9 @@ namespace census {
 struct Fragment {
   std::int64_t first_cell = INT64_MAX;  // in C order through the whole snapshot
   std::int64_t cells = 0;
-  // The sum of the cells' weights, and weighted sums. See RunWeights::Sums for the position.
+  // The sum of the cells' weights, and weighted sums. Those of the position are of x, nothing and y
+  // on a plane; of the sine and cosine of longitude, and latitude, on 1-D axes in degrees; and of
+  // P1, P0 and P2 of grids.md on 2-D ones.
   double weight = 0;
   double x = 0;
   double cos = 0;
@@ -56,6 +58,8 @@ struct Cores {
   std::vector<Run> runs;
   std::vector<float> min_w;       // of each run
   std::vector<double> vorticity;  // summed over each run, weighted by the width of its cells
+  // On a curvilinear grid, `vorticity` is weighted by area, and these are summed over each run too.
+  std::vector<bw::CurvilinearGrid::AreaMoments> moments;
   std::vector<std::size_t> level_starts{0};
 };
 

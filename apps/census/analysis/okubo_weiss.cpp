@@ -158,7 +158,8 @@ class Smoother {
     const std::int64_t row = turns ? first + 3 * step_rows : first + step_rows - reach;
     if (row < 0 || row >= own_.rows) return {};
     const auto cells = metrics_->at(row, 0);
-    return {(turns ? cells.turn : cells.gradient)[pass / 2], cells.stride};
+    return {(turns ? cells.turn : cells.gradient)[pass / 2],
+            cells.row_bytes / std::int64_t{sizeof(float)}};
   }
 
   void unpack(std::int64_t first, std::int64_t end) {

@@ -220,15 +220,14 @@ class GeostrophicReader : public Reader {
         level, {rect.first_row - 1, rect.first_column - 1, rect.rows + 2, rect.columns + 2});
     const std::optional<bw::CurvilinearGrid>& grid = model_.axes.curvilinear;
     const auto [dx, dy] = grid ? grid->gradient(height) : rectilinear_gradient(height, rect);
-    const Metrics metrics = grid ? grid->metrics(rect.box()) : Metrics{};
+    const auto positions = grid ? grid->positions(rect.box()) : bw::Array<bw::Position>();
     canvas_.resize(rect);
     for (std::int64_t row = 0; row < rect.rows; ++row) {
       const std::int64_t j = rect.first_row + row;
       const float of_row = geostrophic_factor(bw::sin_degrees(model_.axes.y.values[j]));
       for (std::int64_t column = 0; column < rect.columns; ++column) {
         const std::int64_t i = rect.first_column + column;
-        const float factor =
-            grid ? geostrophic_factor(metrics.position[row * metrics.stride + column][2]) : of_row;
+        const float factor = grid ? geostrophic_factor(positions(j, i)[2]) : of_row;
         canvas_.row(0, row)[column] = std::isnan(height(j, i)) ? undefined : -(factor * dy(j, i));
         canvas_.row(1, row)[column] = factor * dx(j, i);
       }

@@ -50,10 +50,10 @@ Background sample_background(Source& source, bool zero_is_land) {
   for (std::int64_t j = 0; j < shape[y_axis]; j += step, ++background.rows) {
     const Rect row{j, 0, 1, columns};
     unpack_rect(*reader, source.encodings(last), 0, row, zero_is_land, {u.data(), v.data()});
-    const bw::Position* positions =
-        axes.curvilinear ? axes.curvilinear->metrics(row.box()).position : nullptr;
+    const auto positions =
+        axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
     for (std::int64_t i = 0; i < columns; i += step) {
-      const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions[i])
+      const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions(j, i))
                                            : std::array{axes.x.values[i], axes.y.values[j]};
       background.cells.push_back({x, y, std::hypot(u[i], v[i])});
     }

@@ -87,25 +87,33 @@ class CurvilinearGrid {
   // The same of any point, such as a weighted mean of positions, which need not have length 1.
   std::array<double, 2> coordinates_of(const Position& position) const;
 
+  // Of each cell. Like `areas` and `coordinates`, it is in float64, and is kept apart from the rest
+  // of the geometry, so that a job that never asks for it needs no memory for it.
+  Array<Position> positions(const Box& box) const;
+
+  // A cell's area, and that times each part of its position. Sums of these give a region's area and
+  // its mean position, to about 1e-7.
+  using AreaMoments = std::array<float, 4>;
+
   // For kernels of one's own: pointers to the geometry of one cell. The cells of a row follow each
-  // other, and the next row is `stride` elements on. They last as long as any copy of the grid.
+  // other. They last as long as any copy of the grid.
   struct Metrics {
     std::array<const float*, 4> turn;      // east = turn[0]*u + turn[1]*v; north has [2] and [3]
     std::array<const float*, 4> gradient;  // d/dx = [0]*(e - w) + [1]*(n - s); d/dy has [2], [3]
-    const double* area;
-    const Position* position;
+    const AreaMoments* moments;
     // 0 where the position is missing, or past 89 degrees. `turn` is NaN there.
     const std::uint8_t* usable;
-    std::int64_t stride;
+    std::int64_t row_bytes;  // from any of these to the same in the next row
 
     Metrics at(std::int64_t rows_on, std::int64_t columns_on) const {
-      const std::int64_t offset = rows_on * stride + columns_on;
+      const auto move = [&]<class T>(const T*& cell) {
+        cell += rows_on * (row_bytes / static_cast<std::int64_t>(sizeof(T))) + columns_on;
+      };
       Metrics moved = *this;
-      for (const float*& plane : moved.turn) plane += offset;
-      for (const float*& plane : moved.gradient) plane += offset;
-      moved.area += offset;
-      moved.position += offset;
-      moved.usable += offset;
+      for (const float*& plane : moved.turn) move(plane);
+      for (const float*& plane : moved.gradient) move(plane);
+      move(moved.moments);
+      move(moved.usable);
       return moved;
     }
   };
@@ -115,6 +123,7 @@ class CurvilinearGrid {
   // outside the grid.
   Metrics metrics(const Box& box) const;
   static constexpr std::int64_t padding = 16;
+  static constexpr std::int64_t metrics_bytes_per_cell = 49;
 
  private:
   class Impl;
