@@ -253,8 +253,12 @@ class Chooser {
     const double bytes_per_cell = 2 * stored +  // this batch, and the next that is being read
                                   (stages_.single ? ghosts * stored : (1 + 2 * ghosts) * floats) +
                                   candidate_bytes_per_cell;
-    return bytes_per_process * (resources_.workers + 1) + batch_cells(portion) * bytes_per_cell +
-           window_cells(portion) * run_bytes_per_cell;
+    const std::int64_t geometry =
+        source_.axes().curvilinear
+            ? cells_[y_axis] * cells_[x_axis] * bw::CurvilinearGrid::metrics_bytes_per_cell
+            : 0;
+    return bytes_per_process * (resources_.workers + 1) + static_cast<double>(geometry) +
+           batch_cells(portion) * bytes_per_cell + window_cells(portion) * run_bytes_per_cell;
   }
   bool fits(const Portion& portion) const {
     return bytes_for(portion) <= static_cast<double>(resources_.memory_bytes);

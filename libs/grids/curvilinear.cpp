@@ -75,7 +75,7 @@ class TiledRows {
   // The start of the box's first row, once all of its cells are there.
   const std::byte* rows_of(const grids::Planes& box) const {
     std::byte* first = memory_.as<std::byte>() + box.first_row * row_bytes_;
-    huge_pages_.prepare({first, static_cast<std::size_t>(box.rows * row_bytes_)}, 0);
+    use_huge_pages(box.first_row * row_bytes_, box.end_row() * row_bytes_);
     std::vector<std::int64_t> wanted;
     for (std::int64_t j = box.first_row / tile_rows; j * tile_rows < box.end_row(); ++j) {
       for (std::int64_t i = box.first_column / tile_columns; i * tile_columns < box.end_column();
@@ -83,13 +83,28 @@ class TiledRows {
         if (!tiles_.is_ready(j * tiles_across_ + i)) wanted.push_back(j * tiles_across_ + i);
       }
     }
-    if (!wanted.empty()) tiles_.ensure(wanted, [this](std::int64_t tile) { compute(tile); });
+    tiles_.ensure(wanted, [this](std::int64_t tile) { compute(tile); });
     return first;
   }
 
   std::int64_t row_bytes() const { return row_bytes_; }
 
  private:
+  // One process makes each page, and the others only map it. If they raced, each would clear one.
+  void use_huge_pages(std::int64_t begin, std::int64_t end) const {
+    constexpr std::int64_t page_bytes = grids::SharedMapping::huge_page_bytes;
+    const auto prepare = [this](std::int64_t from, std::int64_t to) {
+      huge_pages_.prepare({memory_.as<std::byte>() + from, memory_.as<std::byte>() + to}, 0);
+    };
+    std::vector<std::int64_t> wanted;
+    for (std::int64_t page = begin / page_bytes; page * page_bytes < end; ++page) {
+      if (!pages_.is_ready(page)) wanted.push_back(page);
+    }
+    pages_.ensure(wanted,
+                  [&](std::int64_t page) { prepare(page * page_bytes, page * page_bytes + 1); });
+    prepare(begin, end);
+  }
+
   void compute(std::int64_t tile) const {
     const std::int64_t south = tile / tiles_across_ * tile_rows;
     const std::int64_t west = tile % tiles_across_ * tile_columns;
@@ -112,6 +127,7 @@ class TiledRows {
   grids::SharedTiles tiles_{divide_up(rows_, tile_rows) * tiles_across_};
   std::size_t bytes_ = rows_ * row_bytes_;
   grids::SharedMapping memory_{bytes_};
+  grids::SharedTiles pages_{divide_up(rows_ * row_bytes_, grids::SharedMapping::huge_page_bytes)};
   // With small pages, a block would need a new one for every plane of every row.
   mutable io::HugePageMapper huge_pages_{{memory_.as<std::byte>(), bytes_}, 0};
 };

@@ -11,8 +11,6 @@
 namespace bw::grids {
 namespace {
 
-constexpr std::size_t huge_page_bytes = 2 << 20;
-
 // A tile takes a millisecond or two. Its claimant has had all the time that we spent on others.
 constexpr auto max_wait = std::chrono::milliseconds(20);
 constexpr auto poll_interval = std::chrono::microseconds(100);
@@ -37,6 +35,7 @@ SharedMapping::~SharedMapping() { munmap(mapped_, bytes_); }
 
 void SharedTiles::ensure(std::span<const std::int64_t> tiles,
                          const std::function<void(std::int64_t)>& compute) const {
+  if (tiles.empty()) return;
   const auto finish = [&](std::int64_t tile) {
     compute(tile);
     state(tile) = State::ready;

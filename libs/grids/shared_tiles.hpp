@@ -12,6 +12,8 @@ namespace bw::grids {
 // is aligned for huge pages.
 class SharedMapping {
  public:
+  static constexpr std::size_t huge_page_bytes = 2 << 20;
+
   explicit SharedMapping(std::size_t bytes);  // throws std::system_error
   SharedMapping(const SharedMapping&) = delete;
   SharedMapping& operator=(const SharedMapping&) = delete;

@@ -52,7 +52,11 @@ class Feed {
       }
     }
     if (!own_.has_row(row)) return;
-    if (!rows_in_hand_.has_row(row)) read_bands(row);
+    if (!rows_in_hand_.has_row(row)) {
+      const std::int64_t margin = own_.first_column - west_;
+      if (field_.own.make_row(level_, row, {out[0] + margin, out[1] + margin})) return;
+      read_bands(row);
+    }
     for (const auto& [rect, planes] : bands_) {
       for (const int c : {0, 1}) {
         field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns,

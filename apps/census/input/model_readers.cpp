@@ -74,16 +74,18 @@ struct StoredRow {
   Components<float> scales;
   Components<float> signs;  // -1 for a component along a 1-D axis that falls
   bool zero_is_land;
+  Components<const std::byte*> later;  // rows to prefetch
 };
 
 template <bool Staggered, bool Turned>
-CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics, std::int64_t count,
-                                float* __restrict east, float* __restrict north) {
-  const StoredRow in = stored;
-  const std::array<const float*, 4> t = metrics.turn;
+[[gnu::always_inline]] inline void velocity_group(const StoredRow& in,
+                                                  const std::array<const float*, 4>& t,
+                                                  std::int64_t first, float* east, float* north) {
   const float land_speed = in.zero_is_land ? 0 : undefined;  // no speed equals `undefined`
 #pragma GCC ivdep
-  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
+#pragma GCC unroll 1
+  for (int lane = 0; lane < lanes; ++lane) {
+    const std::int64_t i = first + lane;
     float u = in.u[i] * in.scales[0];
     float v = in.north[i] * in.scales[1];
     if constexpr (Staggered) {
@@ -95,6 +97,25 @@ CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics,
     u = std::abs(u) + std::abs(v) == land_speed ? undefined : u;
     east[i] = Turned ? t[0][i] * u + t[1][i] * v : u * in.signs[0];
     north[i] = Turned ? t[2][i] * u + t[3][i] * v : v * in.signs[1];
+  }
+}
+
+// `count` is at least `lanes`. The last group overlaps the one before it.
+template <bool Staggered, bool Turned>
+CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics, std::int64_t count,
+                                float* east, float* north) {
+  const StoredRow in = stored;
+  const std::array<const float*, 4> turn = metrics.turn;
+  for (std::int64_t next = 0; next < count; next += lanes) {
+    const std::int64_t first = std::min(next, count - lanes);
+    for (const std::byte* later : in.later) prefetch(later + first * sizeof(float), 1);
+    if (!any_defined(in.u + first) && !any_defined(in.north + first) &&
+        (!Staggered || (std::isnan(in.u[first + lanes]) && !any_defined(in.south + first)))) {
+      std::fill_n(east + first, lanes, undefined);  // land's geometry need not come from memory
+      std::fill_n(north + first, lanes, undefined);
+      continue;
+    }
+    velocity_group<Staggered, Turned>(in, turn, first, east, north);
   }
 }
 
@@ -113,42 +134,60 @@ class VelocityReader : public Reader {
     }
   }
 
-  // The census takes a few rows at a time, and finds these in the nearest cache.
-  Rect band(std::int64_t /*level*/, const Rect& rest) override { return rest.first_rows(8); }
+  bool make_row(std::int64_t level, std::int64_t row, const Components<float*>& out) override {
+    const Rect own = Rect::of(box_);
+    if (own.columns < lanes) return false;
+    make(level, {row, own.first_column, 1, own.columns}, out);
+    return true;
+  }
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
+    canvas_.resize(rect);
+    for (std::int64_t j = 0; j < rect.rows; ++j) {
+      make(level, {rect.first_row + j, rect.first_column, 1, rect.columns},
+           {canvas_.row(0, j), canvas_.row(1, j)});
+    }
+    return canvas_.planes();
+  }
+
+ private:
+  // Of one row. `out` has room for a whole vector.
+  void make(std::int64_t level, const Rect& rect, const Components<float*>& out) {
     if (std::exchange(level_, level) != level) {
       const bw::Box slice = slice_of(box_, snapshot_, level);
       u_rows_.select(model_.cells_read(0, slice));
       v_rows_.select(model_.cells_read(1, slice));
       mask_.select(slice);
+      latest_ = {};
     }
-    canvas_.resize(rect);
-    if (staggered_) {
-      v_rows_.unpack(rect.first_row + shift_, rect.first_column, rect.columns, north_.data());
-    }
-    for (std::int64_t j = 0; j < rect.rows; ++j) read_row(rect, j);
-    if (staggered_) mark_cells_that_lack_a_face(rect);
-    return canvas_.planes();
+    unpack(rect);
+    const Metrics metrics = metrics_ ? metrics_->at(rect.first_row - box_.lower[y_axis],
+                                                    rect.first_column - box_.lower[x_axis])
+                                     : Metrics{};
+    kernel_(stored_, metrics, std::max(rect.columns, lanes), out[0], out[1]);
+    mask_.apply(rect.first_row, rect, out[0]);
+    if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, out[0]);
+    if (staggered_) mark_cells_that_lack_a_face(rect, out[0]);
   }
 
- private:
-  void read_row(const Rect& rect, std::int64_t index) {
-    const std::int64_t row = rect.first_row + index;
+  // The southern faces are mostly the northern ones of the row before.
+  void unpack(const Rect& rect) {
+    const auto [row, west, rows, columns] = rect;
     const std::int64_t extra = staggered_ ? 1 : 0;
     south_.swap(north_);
-    u_rows_.unpack(row, rect.first_column + shift_, rect.columns + extra, u_.data());
-    v_rows_.unpack(row + shift_ + extra, rect.first_column, rect.columns, north_.data());
+    if (staggered_ && (latest_.first_row + 1 != row || latest_.first_column != west ||
+                       latest_.columns != columns)) {
+      v_rows_.unpack(row + shift_, west, columns, south_.data());
+    }
+    latest_ = rect;
+    stored_.later = {u_rows_.unpack(row, west + shift_, columns + extra, u_.data()),
+                     v_rows_.unpack(row + shift_ + extra, west, columns, north_.data())};
+    for (const std::byte*& later : stored_.later) {
+      if (later == nullptr) later = reinterpret_cast<const std::byte*>(u_.data());
+    }
     stored_.u = u_.data();
     stored_.south = south_.data();
     stored_.north = north_.data();
-    const Metrics metrics =
-        metrics_ ? metrics_->at(row - box_.lower[y_axis], rect.first_column - box_.lower[x_axis])
-                 : Metrics{};
-    float* east = canvas_.row(0, index);
-    kernel_(stored_, metrics, canvas_.stride(), east, canvas_.row(1, index));
-    mask_.apply(row, rect, east);
-    if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, east);
   }
 
   float sign_along(const Coordinate& axis) const {
@@ -157,26 +196,17 @@ class VelocityReader : public Reader {
   }
 
   // A face outside its array makes land, unlike a missing one. Only the outermost cells have any.
-  void mark_cells_that_lack_a_face(const Rect& rect) {
-    const auto lacks_face = [&](std::int64_t cell, std::int64_t faces, std::int64_t period) {
-      return std::ranges::any_of(std::array{cell + shift_, cell + shift_ + 1}, [&](auto face) {
-        if (period > 0) face = (face + period) % period;
-        return face < 0 || face >= faces;
-      });
-    };
-    const bw::Coords cells = model_.axes.shape();
-    for (const std::int64_t j : {std::int64_t{0}, cells[y_axis] - 1}) {
-      if (rect.has_row(j) && lacks_face(j, model_.fields[1].values.shape()[y_axis], 0)) {
-        std::fill_n(canvas_.row(0, j - rect.first_row), rect.columns, undefined);
-      }
+  void mark_cells_that_lack_a_face(const Rect& rect, float* cells) const {
+    if (lacks_face(rect.first_row, v_faces_, 0)) std::fill_n(cells, rect.columns, undefined);
+    for (const std::int64_t i : {std::int64_t{0}, rect.columns - 1}) {
+      if (lacks_face(rect.first_column + i, u_faces_, period_)) cells[i] = undefined;
     }
-    const std::int64_t period = model_.axes.periodic() ? cells[x_axis] : 0;
-    for (const std::int64_t i : {std::int64_t{0}, cells[x_axis] - 1}) {
-      if (i < rect.first_column || i >= rect.first_column + rect.columns) continue;
-      if (!lacks_face(i, model_.fields[0].values.shape()[x_axis], period)) continue;
-      for (std::int64_t j = 0; j < rect.rows; ++j)
-        canvas_.row(0, j)[i - rect.first_column] = undefined;
-    }
+  }
+
+  bool lacks_face(std::int64_t cell, std::int64_t faces, std::int64_t period) const {
+    const std::int64_t before = cell + shift_ < 0 ? period - 1 : cell + shift_;
+    const std::int64_t after = cell + shift_ + 1 == period ? 0 : cell + shift_ + 1;
+    return before < 0 || before >= faces || after >= faces;
   }
 
   const ModelGrid& model_;
@@ -187,6 +217,9 @@ class VelocityReader : public Reader {
   bool staggered_ = model_.stagger != bw::Stagger::none;
   bool turned_ = model_.axes.curvilinear && model_.components == Orientation::grid;
   std::int64_t shift_ = bw::first_face(model_.stagger);
+  std::int64_t period_ = model_.axes.periodic() ? std::ssize(model_.axes.x.values) : 0;
+  std::int64_t u_faces_ = model_.fields[0].values.shape()[x_axis];
+  std::int64_t v_faces_ = model_.fields[1].values.shape()[y_axis];
   decltype(&velocity_row<true, true>) kernel_ =
       staggered_ ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
                  : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
@@ -197,6 +230,7 @@ class VelocityReader : public Reader {
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
   Mask mask_{model_};
+  Rect latest_;  // the row that was unpacked last
   std::vector<float> u_;
   std::vector<float> south_;
   std::vector<float> north_;

@@ -46,11 +46,10 @@ void ModelRows::select(const bw::Box& cells) {
 }
 
 template <class T>
-void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
-                       T* out) const {
-  // Short rows lie too far apart for the processor to foresee.
-  constexpr std::int64_t rows_ahead = 4;
-  constexpr std::int64_t short_row_bytes = 2048;
+const std::byte* ModelRows::unpack(std::int64_t row, std::int64_t first_column,
+                                   std::int64_t columns, T* out) const {
+  constexpr std::int64_t rows_ahead = 3;
+  const std::byte* later = nullptr;
   std::int64_t done = 0;
   for (const auto& [piece, rect] : parts_) {
     const std::int64_t west = std::max(first_column, rect.first_column);
@@ -59,19 +58,18 @@ void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t
     if (count <= 0 || !rect.has_row(row)) continue;
     const std::byte* cells = piece.first + (row - rect.first_row) * piece.strides[y_axis] +
                              (west - rect.first_column) * piece.strides[x_axis];
-    const std::int64_t bytes = count * piece.strides[x_axis];
-    if (bytes <= short_row_bytes && rect.has_row(row + rows_ahead)) {
-      prefetch(cells + rows_ahead * piece.strides[y_axis], bytes);
-    }
+    if (2 * count >= columns) later = cells + rows_ahead * piece.strides[y_axis];
     // The pieces of a row come from west to east.
     std::fill(out + done, out + (west - first_column), undefined);
     piece.encoding->unpack(cells, count, out + (west - first_column));
     done = west - first_column + count;
   }
   std::fill(out + done, out + columns, undefined);
+  return later;
 }
 
-template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
-template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, double*) const;
+template const std::byte* ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
+template const std::byte* ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t,
+                                            double*) const;
 
 }  // namespace census

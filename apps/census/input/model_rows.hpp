@@ -14,9 +14,11 @@ class ModelRows {
   // Holds the chunks of a box of one level, until another box is selected.
   void select(const bw::Box& cells);
 
-  // Some columns of a row of that box.
+  // Some columns of a row of that box. Returns where most of a later row is stored, or null. Rows
+  // lie too far apart for the processor to foresee, so the caller does well to prefetch that.
   template <class T>
-  void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) const;
+  const std::byte* unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
+                          T* out) const;
 
   // The boxes of the variable that hold a box of cells.
   std::vector<bw::Box> stored_boxes(const bw::Box& cells) const;

@@ -68,6 +68,13 @@ class Reader {
   virtual Rect band(std::int64_t /*level*/, const Rect& rest) {
     return rest.first_rows(std::max<std::int64_t>((1 << 16) / rest.columns, 32));
   }
+
+  // A reader that makes plain floats may put a whole row of its box straight where it is wanted.
+  // If it returns false, use the two calls above.
+  virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/,
+                        const Components<float*>& /*out*/) {
+    return false;
+  }
 };
 
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
