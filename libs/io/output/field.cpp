@@ -35,17 +35,13 @@ class ChunkEmitter {
  public:
   ChunkEmitter(FieldFile& file, const EmitPiece& emit) : file_(file), emit_(emit) {}
 
-  // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has; or,
-  // if the layout has a background, those that differ from it.
+  // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has.
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            const std::function<void(const Box&, std::byte*)>& fill) {
     const Box extent = file_.chunks().extent(chunk);
     thread_local std::vector<std::byte> values;
     if (extent != file_.chunks().bounds(chunk)) values.clear();  // zeros past the end
     values.resize(extent.cells() * layout.type.bytes);
-    if (!layout.background.empty()) {
-      fill_cells(values.data(), extent.cells(), layout.background.data(), layout.type.bytes);
-    }
     fill(extent, values.data());
     add(variable, layout, chunk, values);
   }
@@ -59,6 +55,24 @@ class ChunkEmitter {
     bytes_ += encoded.size();
     piece_.push_back({variable, layout, chunk, std::move(encoded), ""});
     if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
+  }
+
+  // The buffer is left with only the background in it, which spares the next chunk filling it.
+  void add_sparse(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
+                  const SparseChunk& runs) {
+    thread_local std::vector<std::byte> values;
+    thread_local std::string filled_with;
+    const std::int64_t cells = file_.chunks().chunk_shape().product();
+    const std::size_t value_bytes = layout.type.bytes;
+    if (std::exchange(filled_with, {}) != layout.background ||
+        values.size() != cells * value_bytes) {
+      values.resize(cells * value_bytes);
+      fill_cells(values.data(), cells, layout.background.data(), value_bytes);
+    }
+    runs.paint(values.data(), value_bytes);
+    add(variable, layout, chunk, values);
+    runs.erase(values.data(), layout.background.data(), value_bytes);
+    filled_with = layout.background;
   }
 
   void flush() {
@@ -129,8 +143,7 @@ void send_sparse(std::uint32_t variable, const FieldCells& array, const Box& bou
       outbox->send(chunks.owner(chunk),
                    to_bytes(Fragment{variable, layout, chunk, part, {}, std::move(runs)}));
     } else {
-      emitter.add(variable, layout, chunk,
-                  [&](const Box&, std::byte* to) { runs.paint(to, layout.type.bytes); });
+      emitter.add_sparse(variable, layout, chunk, runs);
     }
   });
 }
@@ -211,15 +224,21 @@ void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
   for (const auto& entry : chunks) {
     const std::vector<io::Fragment>& fragments = entry.second;
     const io::Fragment& first = fragments.front();
+    io::SparseChunk runs;
+    for (const io::Fragment& fragment : fragments) {
+      if (fragment.layout != first.layout) {
+        throw std::logic_error(
+            fmt::format("blocks give cells of different types, axes or backgrounds for {}",
+                        file_->variables()[first.variable].name));
+      }
+      runs.add(fragment.runs);
+    }
+    if (!first.layout.background.empty()) {
+      emitter.add_sparse(first.variable, first.layout, first.chunk, runs);
+      continue;
+    }
     emitter.add(first.variable, first.layout, first.chunk, [&](const Box& extent, std::byte* to) {
       for (const io::Fragment& fragment : fragments) {
-        if (fragment.layout != first.layout) {
-          throw std::logic_error(
-              fmt::format("blocks give cells of different types, axes or backgrounds for {}",
-                          file_->variables()[first.variable].name));
-        }
-        fragment.runs.paint(to, first.layout.type.bytes);
-        if (!first.layout.background.empty()) continue;
         io::copy_cells(fragment.box, fragment.box, fragment.values.data(), extent, to,
                        first.layout.type.bytes);
       }

@@ -88,4 +88,10 @@ void SparseChunk::paint(std::byte* cells, std::size_t value_bytes) const {
   }
 }
 
+void SparseChunk::erase(std::byte* cells, const void* background, std::size_t value_bytes) const {
+  for (const Run& run : runs_) {
+    fill_cells(cells + run.first * value_bytes, run.count, background, value_bytes);
+  }
+}
+
 }  // namespace bw::io

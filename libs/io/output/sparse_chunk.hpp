@@ -18,6 +18,14 @@ class SparseChunk {
   // `cells` covers the chunk's whole extent. Those outside the runs are left as they are.
   void paint(std::byte* cells, std::size_t value_bytes) const;
 
+  // Undoes that, given the value that the cells had.
+  void erase(std::byte* cells, const void* background, std::size_t value_bytes) const;
+
+  // Adds the runs of another block in the same chunk.
+  void add(const SparseChunk& other) {
+    runs_.insert(runs_.end(), other.runs_.begin(), other.runs_.end());
+  }
+
   void serialize(auto& archive) { archive(runs_); }
 
  private:

@@ -116,21 +116,19 @@ class ZarrDraft final : public ArrayDraft {
     file.sync();
   }
 
+  // With slashes in their keys, most chunks would need a directory of their own to make and sync.
   fs::path place_of(std::size_t array, const Shape& position) {
-    fs::path key = fs::path(description_.arrays[array].name) / "c";
-    for (const std::int64_t index : position) key /= std::to_string(index);
-    return made(key.parent_path()) / key.filename();
+    std::string key = "c";
+    for (const std::int64_t index : position) key += fmt::format(".{}", index);
+    return made(description_.arrays[array].name) / key;
   }
 
   // Never makes the root again: if another writer has removed it, this draft must fail.
   fs::path made(const fs::path& dir) {
     const std::lock_guard lock(mutex_);
-    fs::path partial;
-    for (const fs::path& name : directories_.contains(dir) ? fs::path() : dir) {
-      partial /= name;
-      if (directories_.contains(partial)) continue;
-      destination_.check(::mkdir((root_ / partial).c_str(), 0777) == 0);
-      directories_.insert(partial);
+    if (!directories_.contains(dir)) {
+      destination_.check(::mkdir((root_ / dir).c_str(), 0777) == 0);
+      directories_.insert(dir);
     }
     return root_ / dir;
   }

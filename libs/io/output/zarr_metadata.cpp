@@ -93,7 +93,7 @@ json array_metadata(const ArrayDescription& array) {
           {"shape", array.shape},
           {"data_type", type_name(array.type)},
           {"chunk_grid", {{"name", "regular"}, {"configuration", {{"chunk_shape", array.chunk}}}}},
-          {"chunk_key_encoding", {{"name", "default"}, {"configuration", {{"separator", "/"}}}}},
+          {"chunk_key_encoding", {{"name", "default"}, {"configuration", {{"separator", "."}}}}},
           {"fill_value", value_as(array.type, fill)},
           {"codecs", codecs_of(array.type, array.is_sparse)},
           {"attributes", std::move(attributes)},
