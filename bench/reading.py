@@ -209,14 +209,16 @@ def needs_fuse(benchmark):
 def slow():
     """the census on slow storage"""
     for shape in SHAPES:
+        cases = [("", ONE_MACHINE), (cuts(shape)[1], FOUR_MACHINES)]
         for storage in [("contiguous", "none"), *storages(shape)[:2]]:
             with stored_as(shape, *storage) as path:
                 file = Input(shape, *storage, path, SLOW)
-                floor, runs = file.compare([("", ONE_MACHINE), (cuts(shape)[1], FOUR_MACHINES)])
+                floor, runs = file.compare(cases)
             for case, figures in runs:
                 ratio = figures.worst / floor.median
                 row(f"slow storage, {file.describe(*case)}", f"{figures}; floor {floor}; at worst {ratio:.2f} times",
                     "1.15 times", ratio <= 1.15)
+            report_counts(file, cases)
 
 
 @needs_fuse
