@@ -64,8 +64,9 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
   if (afterwards == Afterwards::release) {
-    for (const ChunkPart& part : planner.released_parts())
+    for (const ChunkPart& part : planner.released_parts()) {
       to_release.emplace(key_of(part.chunk), part);
+    }
   }
   const std::uint64_t began_at = cache_.version();
   std::vector<Pending> pending;
@@ -81,8 +82,9 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
       std::optional<Piece> piece = try_get(planner, one, began_at);
       if (!piece) return false;
       visit(one.position, std::move(*piece));
-      while (const auto node = to_release.extract(key_of(one.part->chunk)))
+      while (const auto node = to_release.extract(key_of(one.part->chunk))) {
         release(planner, node.mapped());
+      }
       return true;
     });
     if (!serve() && done == 0 && !read_ahead_.decode_one()) wait(pending, version);

@@ -62,7 +62,7 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   const std::lock_guard lock(mutex_);
   to_read_.insert(need == Need::now ? to_read_.begin() : to_read_.end(), chunks.begin(),
                   chunks.end());
-  has_work_.notify_one();
+  threads_.empty() ? void(start_thread()) : has_work_.notify_one();
   if (need == Need::now) return;  // its caller decodes them
   // Most are decoded when they are viewed, and never by decode_one().
   while (!to_decode_.empty()) {
