@@ -50,6 +50,11 @@ the usual time. It and the tests on real processes found these in the first vers
 | Any machine's slow run clears the first suspect | With all machines in quarantine, one that hung was given the block again, and cleared itself | Only another machine's counts |
 | A job fails once its block has failed on every other machine | The only other machine flapped every 50 ms and never reached the block, so a job with a real bug never ended | A machine that has failed four times, or hangs, has had its tries |
 
+A longer run, of 60,000 seeds, found three more. A node that restarted more often than the 10 s for which a new coordinator waits
+for the members kept taking the role, and no epoch ever recorded its failures; such a takeover now counts as one. Probation was waived
+whenever every other machine was in quarantine, even for one crash; now only if none has failed less often. And a machine on probation
+was kept out although only it could take the result's second replica.
+
 Three older faults came to light. A coordinator whose node kept restarting took the role back each time, so that a pause never
 showed for long enough for the operator to act on it; it now leaves the role to others. A node that restarted every few seconds counted as a new arrival each time, so a job that was
 waiting for a missing machine never started. And when a worker crashed, a sibling could report the broken connection before the

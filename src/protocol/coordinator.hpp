@@ -34,8 +34,8 @@ class Coordinator {
 
     void evict(MachineId machine, std::string_view reason);
     void explain(std::string_view reason);
-    // Whether a member besides `machine` is alive and not quarantined.
-    bool has_healthy_member_besides(std::string_view machine) const;
+    // Whether some live member is out of quarantine, or has failed less often than `machine`.
+    bool has_healthier_member_than(const std::string& machine) const;
   };
 
   using CurrentReport = OutputDriver::MemberReport;

@@ -112,9 +112,10 @@ void Coordinator::Change::explain(std::string_view reason) {
   if (why.size() < longest) why += fmt::format("{}{}", why.empty() ? "" : "; ", reason);
 }
 
-bool Coordinator::Change::has_healthy_member_besides(std::string_view machine) const {
+bool Coordinator::Change::has_healthier_member_than(const std::string& machine) const {
   return std::ranges::any_of(view.members, [&](const Member& member) {
-    return member.alive && member.node.name != machine && !health.of(member.node.name).quarantined;
+    const MachineHistory& other = health.of(member.node.name);
+    return member.alive && (!other.quarantined || other.failures < health.of(machine).failures);
   });
 }
 
@@ -149,8 +150,9 @@ void Coordinator::admit_newcomers(Change& change) const {
     const Member newcomer{contact.node, *contact.report->crew};
     if (contact.machine && members[contact.machine->value].crew.life == newcomer.crew.life)
       continue;
+    // Probation is waived if the machine is needed: for blocks, or for the result's second replica.
     if (context_.now - contact.life_began_at < probation(change.health.of(name)) &&
-        change.has_healthy_member_besides(name)) {
+        change.has_healthier_member_than(name) && !alone_since_) {
       continue;
     }
     (contact.machine ? members[contact.machine->value] : members.emplace_back()) = newcomer;

@@ -101,7 +101,8 @@ void Succession::tick() {
 // Its place in line: live members that do not flap, by their order, and then everyone else.
 std::size_t Succession::rank() const {
   const View& view = *ledger_.record().view;
-  std::size_t ahead = 0;
+  // Even before there are members, a node that flaps lets the others go first.
+  std::size_t ahead = ledger_.record().health.of(context_.self.name).is_flapping() ? 8 : 0;
   for (const Member& member : view.members) {
     if (!member.alive || member.node.boot == view.coordinator.boot) continue;
     if (ledger_.record().health.of(member.node.name).is_flapping()) continue;
@@ -133,6 +134,12 @@ void Succession::take_over(std::string_view why) {
   Record next = ledger_.record();
   context_.host.note(supporters_.empty() ? "takeover" : "takeover-with-support",
                      "from " + next.view->coordinator.name + ": " + std::string(why));
+  // An eviction counts a restart of this node, unless it lasted too briefly even to be admitted.
+  const NodeInfo& last = next.view->coordinator;
+  const auto is_last = [&](const Member& member) { return member.node.boot == last.boot; };
+  if (last.name == context_.self.name && std::ranges::none_of(next.view->members, is_last)) {
+    next.health.add({Incident::Kind::lost, last.name});
+  }
   View view = *next.view;
   view.epoch = view.epoch + 1;
   view.coordinator = context_.self;
