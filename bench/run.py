@@ -14,6 +14,7 @@ import eddies
 import grids
 import output
 import reading
+import slow_machine
 from harness import ROOT, SCRATCH
 
 
@@ -27,7 +28,8 @@ BENCHMARKS = {
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
-    "late-death": reading.late_death, "output": output.tail, "baseline": baseline.compare}
+    "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
+    "baseline": baseline.compare}
 
 if __name__ == "__main__":
     names = sys.argv[1:] or BENCHMARKS

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
 namespace bw {
 namespace {
@@ -11,7 +10,8 @@ constexpr double tolerance = 1.02;  // of the mean
 constexpr float hot_beyond = 3;     // times its worker's median
 
 struct Share {
-  double load = 0;
+  double load = 0;  // in its own time
+  double slowness = 1;
   std::vector<BlockId> blocks;
   bool takes_blocks = false;
 };
@@ -38,29 +38,37 @@ void sort_for_leaving(std::vector<BlockId>& blocks, std::span<const float> costs
 Shares::iterator find_room(Shares& shares, MachineId near, double cost, double level) {
   return std::ranges::min_element(shares, {}, [&](const auto& entry) {
     const auto& [worker, share] = entry;
-    const bool fits_nearby = worker.machine == near && share.load + cost <= level;
-    return std::tuple(!share.takes_blocks, !fits_nearby, share.load);
+    const double load = share.load + cost * share.slowness;
+    return std::tuple(!share.takes_blocks, !(worker.machine == near && load <= level), load);
   });
 }
 
 }  // namespace
 
 Placement balance(const Placement& placement, std::span<const float> costs,
-                  std::span<const Capacity> machines, Epoch epoch) {
+                  std::span<const Capacity> machines, Epoch epoch, const Slowness& slowness) {
+  const auto slowness_of = [&](MachineId one) {
+    return slowness.contains(one) ? slowness.at(one) : 1;
+  };
   Shares shares;
-  for (const auto [machine, workers] : machines) {
-    for (std::uint16_t slot = 0; slot < workers; ++slot)
-      shares[{machine, slot}].takes_blocks = true;
+  double workers = 0;  // of the usual speed
+  for (const auto [machine, slots] : machines) {
+    workers += slots / slowness_of(machine);
+    for (std::uint16_t slot = 0; slot < slots; ++slot) {
+      shares[{machine, slot}] = {.slowness = slowness_of(machine), .takes_blocks = true};
+    }
   }
-  const double level =
-      tolerance * std::reduce(costs.begin(), costs.end(), 0.0) / static_cast<double>(shares.size());
+  double work = 0;
   for (const Placement::Run& run : placement.runs) {
     Share& share = shares[run.worker];
+    share.slowness = slowness_of(run.worker.machine);
     for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
       share.blocks.push_back(block);
       share.load += costs[block.value];
+      work += costs[block.value] / share.slowness;
     }
   }
+  const double level = tolerance * work / workers;
   const double busiest_before = busiest(shares);
 
   std::vector<Shares::iterator> givers;
@@ -76,13 +84,14 @@ Placement balance(const Placement& placement, std::span<const float> costs,
     auto taker = shares.end();
     for (const BlockId block : share.blocks) {
       if (share.load <= level) break;
-      const double cost = costs[block.value];
-      if (taker == shares.end() || taker->second.load + cost > level) {
+      const double cost = costs[block.value] / share.slowness;
+      const auto load_after = [&] { return taker->second.load + cost * taker->second.slowness; };
+      if (taker == shares.end() || load_after() > level) {
         taker = find_room(shares, worker.machine, cost, level);
       }
-      if (taker->second.load + cost >= share.load) continue;
-      taker->second.load += cost;
-      share.load -= cost;
+      if (load_after() >= share.load) continue;
+      taker->second.load = load_after();
+      share.load -= costs[block.value];
       moves[block] = taker->first;
     }
   }

@@ -7,6 +7,7 @@
 #include "protocol/coordinator/network_probe.hpp"
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/quarantine.hpp"
+#include "protocol/coordinator/rebalancer.hpp"
 #include "protocol/ledger_view.hpp"
 
 namespace bw {
@@ -125,8 +126,7 @@ class Coordinator {
   std::optional<MachineId> quickest_holder_;  // of the result
   bool has_noted_pieces_ = false;
   Time holders_updated_at_{};
-  Time even_at_ = context_.now;  // when the load was last not known to be uneven
-  int moves_tried_ = 0;
+  Rebalancer rebalancer_{context_.now};
 
   BlockRanges missing_;  // not empty while the job is paused
   Pulse pulse_;

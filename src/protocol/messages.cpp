@@ -32,6 +32,8 @@ void combine(Progress& total, const Progress& more) {
     load.heaviest_block_seconds =
         std::max(load.heaviest_block_seconds, more.load->heaviest_block_seconds);
     load.laps_left = std::min(load.laps_left, more.load->laps_left);
+    load.seconds_per_weight = std::min(load.seconds_per_weight, more.load->seconds_per_weight);
+    load.is_steady = load.is_steady && more.load->is_steady;
   } else {
     total.load.reset();
   }

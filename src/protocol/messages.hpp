@@ -3,6 +3,7 @@
 // All that workers and nodes say to each other. Reports, directives and orders each carry the
 // sender's whole state rather than a change to it, so that a lost one is made good by the next.
 
+#include <limits>
 #include <set>
 #include <variant>
 
@@ -69,6 +70,10 @@ struct Load {
   double busiest_seconds = 0;
   double heaviest_block_seconds = 0;
   double laps_left = 0;  // a guess, for the furthest block: that is where a cut would come
+  // The least of any worker that has blocks, for each unit of their hinted weight. It is high only
+  // if all the workers are slow.
+  double seconds_per_weight = std::numeric_limits<double>::infinity();
+  bool is_steady = true;  // otherwise it rests on few laps
 };
 
 struct BlockCost {
@@ -91,7 +96,7 @@ struct Progress {
   bool doubt = false;               // replay cannot be trusted: roll back
   std::uint64_t state_bytes = 0;    // an estimate, for pricing a commit
   double read_seconds = 0;
-  std::optional<Load> load;  // once it has been steady for some laps
+  std::optional<Load> load;  // once some laps have been timed
   MergeTimes merge_times;
   std::set<Life> unreachable;                    // letters to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule

@@ -64,6 +64,13 @@ inline constexpr Duration killed_process_exits = 1s;
 // renewed its lease for this long. A resume may wait for two leases before its node starts.
 inline constexpr Duration lease_expiry = 4s;
 
+// An uneven load counts once it has lasted this long, since first laps touch fresh pages. That
+// strikes all machines alike, so one that is slow as a whole is believed sooner. Once it has no
+// blocks left to be timed by, it is tried again after `slowness_remembered`.
+inline constexpr Duration imbalance_lasts = 2s;
+inline constexpr Duration slowness_lasts = 200ms;
+inline constexpr Duration slowness_remembered = 1min;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 

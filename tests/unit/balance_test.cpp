@@ -77,5 +77,22 @@ TEST(Balance, NeverMakesThingsWorseAndMarksExactlyWhatMoved) {
   }
 }
 
+TEST(Balance, ASlowMachineKeepsOnlyWhatItCanDoInTheSameTime) {
+  const std::vector<Capacity> machines = machines_of(8, 1);
+  const Placement before = place(8 * 29, {}, machines, first, {});
+  const auto is_slow = [](const Placement& placement, BlockId block) {
+    return placement.find(block).worker.machine == MachineId(3);
+  };
+  const auto costs_under = [&](const Placement& placement) {
+    std::vector<float> costs(placement.block_count());
+    for (BlockId block; block.value < costs.size(); block = block + 1)
+      costs[block.value] = is_slow(placement, block) ? 4 : 1;
+    return costs;
+  };
+  const Placement after =
+      balance(before, costs_under(before), machines, second, {{MachineId(3), 4}});
+  EXPECT_EQ(busiest(after, costs_under(after)), 32);  // 232 blocks for 7.25 workers
+}
+
 }  // namespace
 }  // namespace bw

@@ -44,6 +44,14 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
     next.generation = next.generation + 1;
     return next;
   }
+  // Blocks cannot be told to wait at a checkpoint that some may be passing. On a slow machine, the
+  // end of the next window is far off.
+  if (cut().between_windows && !cut().hold && move_pays(*total) && !total->window_end) {
+    context_.host.note("cut-dropped", "for one at which blocks can move");
+    Record next = record();
+    next.generation = next.generation + 1;
+    return next;
+  }
   if (!cut().urgent && is_asked_to_save()) checkpoints_.hurry();
 
   std::optional<Commit> commit = secure_cut(copies, needed, *total);

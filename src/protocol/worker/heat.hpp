@@ -5,17 +5,23 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "protocol/messages.hpp"
 
 namespace bw {
 
-// The least of the last few figures, or 0 until there are enough.
+// The least of the last few figures, or 0 if there is none.
 class SteadyCost {
  public:
   void add(float seconds) { recent_[count_++ % recent_.size()] = seconds; }
-  bool known() const { return count_ >= recent_.size(); }
-  float seconds() const { return std::ranges::min(recent_); }
+  bool known() const { return count_ >= recent_.size() / 2; }
+  bool is_steady() const { return count_ >= recent_.size(); }
+  float seconds() const {
+    return count_ == 0 ? 0
+                       : std::ranges::min(std::span(recent_).first(
+                             std::min<std::size_t>(count_, recent_.size())));
+  }
 
  private:
   std::array<float, 6> recent_{};

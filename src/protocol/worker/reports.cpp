@@ -77,9 +77,18 @@ std::optional<Load> Worker::measure_load() {
   if (halted() || !heat_.cost().known()) return std::nullopt;
   const double seconds = heat_.cost().seconds();
   float heaviest = 0;
-  for (const Resident& block : residents_.all()) heaviest = std::max(heaviest, own_seconds(block));
-  return Load{seconds, seconds, heaviest * cost_scale(),
-              journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest))};
+  double weight = 0;
+  const std::vector<float>& weights = plan_.hints.weights;
+  for (const Resident& block : residents_.all()) {
+    heaviest = std::max(heaviest, own_seconds(block));
+    weight += weights.empty() ? 1 : weights[block.id.value];
+  }
+  return Load{seconds,
+              seconds,
+              heaviest * cost_scale(),
+              journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest)),
+              weight > 0 ? seconds / weight : Load().seconds_per_weight,
+              heat_.cost().is_steady()};
 }
 
 std::vector<BlockCost> Worker::block_costs() {
