@@ -5,12 +5,13 @@ import os
 import random
 import signal
 import time
+from functools import partial
 
 from harness import SCRATCH, alternate, children, expect, family, row, run_job
 
 MACHINES, SLOW = 8, 5
 RUNS_SECONDS, STOPPED_SECONDS = 0.005, 0.015
-CENSUS = os.environ.get("BENCH_SLOW_CENSUS", "--synthetic 48,16,1200,1800 --smooth 8")
+CENSUS = "--synthetic 192,16,1200,1800 --smooth 8 --processes 2"
 
 
 def send(pids, number):
@@ -19,31 +20,24 @@ def send(pids, number):
             os.kill(pid, number)
 
 
-def slow_down(process, start, kill_after_seconds=None):
+def slow_down(process, _start):
     while process.poll() is None:
         nodes = children(process.pid)
         pids = family(nodes[SLOW]) if len(nodes) >= MACHINES else []
-        if kill_after_seconds and time.monotonic() > start + kill_after_seconds:
-            return send(pids, signal.SIGKILL)
         send(pids, signal.SIGSTOP)
         time.sleep(STOPPED_SECONDS)
         send(pids, signal.SIGCONT)
         time.sleep(RUNS_SECONDS)
 
 
-def slow_down_and_kill(process, start):
-    """The best that evicting a slow machine could do: it is given up after a second."""
-    slow_down(process, start, kill_after_seconds=1)
-
-
-def census(options, *conditions):
-    """The seconds under each condition. Every catalog must be the same as the first."""
+def census(layout, *variants):
+    """The seconds without a slow machine, and with one under each variant's options. All catalogs must agree."""
     seed = random.randrange(10**6)
     first, latest = SCRATCH / "slow-first.csv", SCRATCH / "slow-latest.csv"
     first.unlink(missing_ok=True)
 
-    def run(meanwhile):
-        words = f"census {CENSUS} --seed {seed} --machines {MACHINES} {options}".split()
+    def run(options, meanwhile):
+        words = f"census {CENSUS} --seed {seed} --machines {MACHINES} {layout} {options}".split()
         seconds, _ = run_job([*words, "-o", latest], meanwhile)
         if not first.exists():
             latest.rename(first)
@@ -51,12 +45,13 @@ def census(options, *conditions):
             expect(filecmp.cmp(first, latest, shallow=False), "a slow machine has changed the catalog")
         return seconds
 
-    return alternate(*(lambda condition=condition: run(condition) for condition in conditions))
+    return alternate(partial(run, "", None), *(partial(run, options, slow_down) for options in variants))
 
 
 def compare():
-    for options in ["--processes 2", "--processes 2 --blocks 48,1,8,8"]:
-        usual, slow, evicted = census(options, None, slow_down, slow_down_and_kill)
+    for layout in ["", "--blocks 192,1,8,8"]:
+        # Without a replay log, blocks can leave a slow machine only at a commit.
+        usual, slow, by_commit = census(layout, "", "--recovery rollback")
         ratio = slow.worst / usual.median
-        row(f"census {options}, one machine of 8 slow", f"{slow}; without, {usual}: {ratio:.2f} times; "
-            f"killed after 1 s, {evicted}", "1.33 times", ratio <= 1.33)
+        row(f"census {layout}, one machine of 8 slow", f"{slow}, against {usual}: {ratio:.2f} times; "
+            f"moving only at commits, {by_commit}", "1.33 times", ratio <= 1.33)

@@ -31,7 +31,8 @@ class Coordinator {
     Health health;
     std::vector<bool> lost;  // by machine
     bool rollback = false;
-    std::string why{};  // empty if nothing calls for a new epoch
+    bool is_move = false;  // the only machine lost is a slow one, evicted by choice
+    std::string why{};     // empty if nothing calls for a new epoch
 
     void evict(MachineId machine, std::string_view reason);
     void explain(std::string_view reason);
@@ -84,8 +85,10 @@ class Coordinator {
   CheckpointPolicy::Size checkpoint_size() const;
 
   // coordinator/moves.cpp
-  bool move_pays(const Progress& total);
+  void observe_load(const Progress& total);
+  bool move_pays() const;
   void move_blocks(Record& next);
+  std::optional<Record> evict_straggler(const Copies& copies, const std::optional<Progress>& total);
 
   // coordinator/epochs.cpp
   std::optional<Record> change_epoch();
@@ -132,6 +135,9 @@ class Coordinator {
   Pulse pulse_;
   Time pulsed_at_{};
 };
+
+// `machines` is by id.
+BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines);
 
 // The commit with its lists of holders brought up to date, or the same one if none has grown.
 std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit,

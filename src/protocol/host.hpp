@@ -108,6 +108,9 @@ class WorkerHost : public Host {
   virtual void enter_step(std::uint32_t step) = 0;
   virtual void leave_callback() = 0;
 
+  // How much of a processor this worker has had so far.
+  virtual Duration processor_time() = 0;
+
   // Whether there is memory for a replay log of this size. Called very often.
   virtual bool has_room_for_log(std::uint64_t bytes) = 0;
 

@@ -22,6 +22,7 @@ void combine(Progress& total, const Progress& more) {
   total.window_end = std::max(total.window_end, more.window_end);
   total.recovering = total.recovering || more.recovering;
   total.finished = total.finished && more.finished;
+  total.can_replay = total.can_replay && more.can_replay;
   total.doubt = total.doubt || more.doubt;
   total.state_bytes += more.state_bytes;
   total.read_seconds = std::max(total.read_seconds, more.read_seconds);
@@ -32,7 +33,11 @@ void combine(Progress& total, const Progress& more) {
     load.heaviest_block_seconds =
         std::max(load.heaviest_block_seconds, more.load->heaviest_block_seconds);
     load.laps_left = std::min(load.laps_left, more.load->laps_left);
-    load.seconds_per_weight = std::min(load.seconds_per_weight, more.load->seconds_per_weight);
+    load.min_seconds_per_weight =
+        std::min(load.min_seconds_per_weight, more.load->min_seconds_per_weight);
+    load.mean_seconds_per_weight =
+        std::min(load.mean_seconds_per_weight, more.load->mean_seconds_per_weight);
+    load.processor_share = std::max(load.processor_share, more.load->processor_share);
     load.is_steady = load.is_steady && more.load->is_steady;
   } else {
     total.load.reset();

@@ -70,10 +70,12 @@ struct Load {
   double busiest_seconds = 0;
   double heaviest_block_seconds = 0;
   double laps_left = 0;  // a guess, for the furthest block: that is where a cut would come
-  // The least of any worker that has blocks, for each unit of their hinted weight. It is high only
-  // if all the workers are slow.
-  double seconds_per_weight = std::numeric_limits<double>::infinity();
-  bool is_steady = true;  // otherwise it rests on few laps
+  // The least of any worker that has blocks, for each unit of their hinted weight: in its best lap,
+  // and on average. They are high only if all the workers are slow.
+  double min_seconds_per_weight = std::numeric_limits<double>::infinity();
+  double mean_seconds_per_weight = std::numeric_limits<double>::infinity();
+  double processor_share = 0;  // the most that any worker has had of one, while it was busy
+  bool is_steady = true;       // otherwise it rests on few laps
 };
 
 struct BlockCost {
@@ -93,6 +95,7 @@ struct Progress {
   std::optional<Round> window_end;  // the round of a Cut::between_windows, once a block is there
   bool recovering = false;          // blocks are being restored, or replayed letters are awaited
   bool finished = false;            // every block has reached the end
+  bool can_replay = true;           // its log reaches back to the last commit
   bool doubt = false;               // replay cannot be trusted: roll back
   std::uint64_t state_bytes = 0;    // an estimate, for pricing a commit
   double read_seconds = 0;

@@ -70,6 +70,9 @@ inline constexpr Duration lease_expiry = 4s;
 inline constexpr Duration imbalance_lasts = 2s;
 inline constexpr Duration slowness_lasts = 200ms;
 inline constexpr Duration slowness_remembered = 1min;
+// A slow machine is given at least this long to reach the checkpoint at which its blocks would
+// move.
+inline constexpr Duration min_wait_for_straggler = 200ms;
 
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;

@@ -121,6 +121,11 @@ Action hanging_machine(World& world, Machine& victim) {
   return give_defect(world, victim, Defect::hangs);
 }
 
+Action slow_processor(World& /*world*/, Machine& victim) {
+  victim.slowness = 4;
+  return [&victim] { victim.slowness = 1; };
+}
+
 // ---- Pauses and clocks
 
 Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
@@ -266,6 +271,7 @@ constexpr std::array harms{
     Harm{"crashing-machine", 0, true, crashing_machine},
     Harm{"unreadable-input", 0, true, unreadable_input},
     Harm{"hanging-machine", 0, true, hanging_machine},
+    Harm{"slow-processor", 0, true, slow_processor},
     Harm{"machine-pause", 3, true, machine_pause},
     Harm{"node-pause", 1, true, node_pause},
     Harm{"worker-pause", 2, true, worker_pause},

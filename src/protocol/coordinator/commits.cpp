@@ -46,7 +46,7 @@ std::optional<Record> Coordinator::commit(Copies& copies, const std::optional<Pr
   }
   // Blocks cannot be told to wait at a checkpoint that some may be passing. On a slow machine, the
   // end of the next window is far off.
-  if (cut().between_windows && !cut().hold && move_pays(*total) && !total->window_end) {
+  if (cut().between_windows && !cut().hold && move_pays() && !total->window_end) {
     context_.host.note("cut-dropped", "for one at which blocks can move");
     Record next = record();
     next.generation = next.generation + 1;
@@ -76,7 +76,7 @@ void Coordinator::agree_on_cut(const Copies& copies, const Progress& total) {
   }
   if (!roll_.absences(view()).silent.empty()) return;
   CheckpointDriver::Situation situation = checkpoint_situation(copies);
-  situation.to_move = situation.can_save && move_pays(total);
+  situation.to_move = situation.can_save && move_pays();
   checkpoints_.consider(situation, total);
 }
 

@@ -85,10 +85,13 @@ std::optional<Record> Coordinator::next_record() {
     output_.update({record(), copies, current_reports(), total, cut(), alone_since_.has_value()});
   }
 
+  if (total) observe_load(*total);
+
   std::optional<Record> next = end_in_failure();
   if (!next) next = finish(copies, total);
   if (!next && !record().start_over) next = commit(copies, total);
   if (!next) next = change_epoch();
+  if (!next) next = evict_straggler(copies, total);
   if (!next) next = choose_schedules();
   if (!next) next = repair(copies);
   if (!next) next = release_machines();

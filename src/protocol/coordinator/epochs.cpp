@@ -13,14 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration stuck_after = 2s;
 
-BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines) {
-  std::vector<BlockRange> blocks;
-  for (const Placement::Run& run : placement.runs) {
-    if (machines[run.worker.machine.value]) blocks.push_back(run.blocks);
-  }
-  return normalized(std::move(blocks));
-}
-
 // The links of the first few exchanges, which is enough to judge a placement by.
 std::vector<Links> exchanges_of(const detail::Plan& plan) {
   constexpr std::size_t most = 4;
@@ -33,6 +25,14 @@ std::vector<Links> exchanges_of(const detail::Plan& plan) {
 }
 
 }  // namespace
+
+BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines) {
+  std::vector<BlockRange> blocks;
+  for (const Placement::Run& run : placement.runs) {
+    if (machines[run.worker.machine.value]) blocks.push_back(run.blocks);
+  }
+  return normalized(std::move(blocks));
+}
 
 std::optional<Record> Coordinator::change_epoch() {
   if (!view().started() && !may_start()) return std::nullopt;
@@ -244,7 +244,12 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
                                 const Copies& copies) const {
   View& next_view = change.view;
   const Epoch epoch = next_view.epoch = view().epoch + 1;
-  const std::vector<Capacity> machines = capacities(next_view, change.health);
+  std::vector<Capacity> machines = capacities(next_view, change.health);
+  // Having few blocks, a slow machine would be the first to get lost ones.
+  const auto is_slow = [&](const Capacity& one) {
+    return rebalancer_.slowness().contains(one.machine);
+  };
+  if (!std::ranges::all_of(machines, is_slow)) std::erase_if(machines, is_slow);
   const PlacementHints& hints = context_.plan.hints;
   Placement& placement = next_view.placement;
   if (count_blocks(lost) == context_.block_count()) {
@@ -264,13 +269,14 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
   }
   next.replayed = !change.rollback && (next.replayed || !lost.empty());
   if (view().started() && !lost.empty()) {
-    ++next.tally.recoveries;
+    next.tally.recoveries += change.is_move ? 0 : 1;
     next.tally.blocks_moved += count_moved(view().placement, placement);
   }
   note_quarantines(change.health);
   next.health = std::move(change.health);
 
   const std::string_view event = !view().started() ? "start"
+                                 : change.is_move  ? "move-by-replay"
                                  : change.rollback ? "rollback"
                                  : lost.empty()    ? "epoch"
                                                    : "replay";

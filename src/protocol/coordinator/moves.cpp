@@ -11,11 +11,11 @@
 
 namespace bw {
 
-bool Coordinator::move_pays(const Progress& total) {
-  if (!total.load || total.recovering) {
-    rebalancer_.observe_nothing(context_.now);
-    return false;
-  }
+void Coordinator::observe_load(const Progress& total) {
+  // A worker takes some blocks through many rounds before it loads the last, so at the start the
+  // load is known well before all are loaded.
+  const bool is_restoring = total.recovering && (record().commit || record().replayed);
+  if (!total.load || is_restoring) return rebalancer_.observe_nothing(context_.now);
   std::vector<Rebalancer::Sample> samples;
   std::vector<std::uint16_t> workers(view().members.size());  // that may be given blocks
   for (const Capacity one : capacities(view(), record().health))
@@ -26,6 +26,9 @@ bool Coordinator::move_pays(const Progress& total) {
     samples.push_back({machine, workers[machine.value], *report.progress.load, has_blocks});
   }
   rebalancer_.observe(samples, context_.now);
+}
+
+bool Coordinator::move_pays() const {
   const Seconds commit_cost = checkpoints_.policy().cost(
       checkpoints_.expected_size(checkpoint_size(), context_.plan.has_windows()));
   return rebalancer_.move_pays(commit_cost, context_.now);
@@ -52,6 +55,31 @@ void Coordinator::move_blocks(Record& next) {
   context_.host.note("move", why);
   next.tally.blocks_moved += count;
   next.view = std::make_shared<View>(std::move(moved));
+}
+
+// The checkpoint of a move is at the furthest round, which a slow machine may need seconds to
+// reach, and it may be too dear to take at all. A replay needs nothing of that machine, which comes
+// straight back with no blocks.
+std::optional<Record> Coordinator::evict_straggler(const Copies& copies,
+                                                   const std::optional<Progress>& total) {
+  if (!total || !total->can_replay || !missing_.empty()) return std::nullopt;
+  const std::optional<MachineId> straggler =
+      rebalancer_.straggler(checkpoints_.policy().history().unsaved, context_.now);
+  if (!straggler || !roll_.absences(view()).silent.empty() || checkpoint_situation(copies).at_risk)
+    return std::nullopt;
+  const Report& report = *current_report(view().member(*straggler));
+  const bool has_arrived =
+      report.parts || (!cut().between_windows && cut().stage == Cut::Stage::saving &&
+                       report.progress.slowest >= cut().round);
+  if (cut().hold && has_arrived) return std::nullopt;
+
+  Change change{view(), record().health, std::vector<bool>(view().members.size())};
+  change.is_move = true;
+  change.evict(*straggler, fmt::format("is {:.1f} times as slow as others",
+                                       rebalancer_.slowness().at(*straggler)));
+  const BlockRanges lost = blocks_on(view().placement, change.lost);
+  rebalancer_.on_move();
+  return begin_epoch(std::move(change), lost, copies);
 }
 
 }  // namespace bw

@@ -12,9 +12,15 @@ namespace {
 constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
 
-// A machine is slow if even its fastest worker takes this many times as long as the usual
-// machine's. It then counts as such until the ratio is within the noise.
+// A machine is slow if even the best lap of its fastest worker takes this many times as long as an
+// average lap on the usual machine. It then counts as such until the ratio is within the noise.
 constexpr double min_slowness = 2;
+
+// Evicting a machine gives up the little that it does, so it must be slower still, and one of
+// several. It must also be starved of its processors, or else its blocks may just be hot.
+constexpr double max_processor_share_to_evict = 0.5;
+constexpr double min_slowness_to_evict = 2.5;
+constexpr std::size_t min_machines_to_evict = 4;
 
 // A move off a slow machine has failed if a lap then takes this much longer than it should.
 constexpr double max_shortfall = 1.7;
@@ -28,7 +34,7 @@ constexpr int max_doublings = 10;
 std::optional<double> usual_seconds_per_weight(std::span<const Rebalancer::Sample> machines) {
   std::vector<double> figures;
   for (const Rebalancer::Sample& machine : machines) {
-    const double figure = machine.load.seconds_per_weight;
+    const double figure = machine.load.mean_seconds_per_weight;
     if (std::isfinite(figure) && figure > 0) figures.push_back(figure);
   }
   if (figures.size() < 2) return std::nullopt;
@@ -76,6 +82,15 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
                              : is_held_up_by_slow_machine  ? pace::slowness_lasts
                                                            : pace::imbalance_lasts;
   prospect_ = {Seconds(excess * laps_left), must_last, at_best};
+  const double slowness = slowness_of(busiest->machine);
+  if (slowness < min_slowness_to_evict || machines.size() < min_machines_to_evict ||
+      busiest->load.processor_share > max_processor_share_to_evict)
+    return;
+  prospect_->straggler = busiest->machine;
+  const double blocks_per_worker =
+      busiest->load.busiest_seconds / busiest->load.heaviest_block_seconds;
+  prospect_->replay_speedup =
+      slowness * std::min(static_cast<double>(machines.size() - 1), blocks_per_worker);
 }
 
 void Rebalancer::observe_nothing(Time now) {
@@ -87,13 +102,13 @@ void Rebalancer::estimate_slowness(std::span<const Sample> machines, Time now) {
   const std::optional<double> usual = usual_seconds_per_weight(machines);
   for (const Sample& sample : machines) {
     const MachineId machine = sample.machine;
-    if (!usual || !std::isfinite(sample.load.seconds_per_weight)) continue;
-    const double ratio = sample.load.seconds_per_weight / *usual;
+    if (!usual || !std::isfinite(sample.load.min_seconds_per_weight)) continue;
+    const double ratio = sample.load.min_seconds_per_weight / *usual;
     if (ratio < (slowness_.contains(machine) ? noise : min_slowness)) {
       found_slow_at_.erase(machine);
     } else {
       found_slow_at_[machine] = now;
-      slowness_[machine] = ratio;
+      slowness_[machine] = sample.load.mean_seconds_per_weight / *usual;
     }
   }
   std::erase_if(found_slow_at_, [&](const auto& entry) {
@@ -113,6 +128,16 @@ bool Rebalancer::move_pays(Seconds commit_cost, Time now) const {
   return prospect_ && now - even_at_ >= prospect_->must_last &&
          prospect_->gain >
              commit_cost * commits_to_repay * (1 << std::min(moves_tried_, max_doublings));
+}
+
+// Nobody knows how long the checkpoint will take. Waiting for as long as the replay would take
+// costs at most twice the better of the two.
+std::optional<MachineId> Rebalancer::straggler(Seconds unsaved, Time now) const {
+  if (!prospect_ || !prospect_->straggler) return std::nullopt;
+  const Seconds replay = unsaved / prospect_->replay_speedup;
+  const bool has_waited = now - even_at_ - prospect_->must_last >=
+                          std::max<Seconds>(replay, pace::min_wait_for_straggler);
+  return has_waited && move_pays(replay, now) ? prospect_->straggler : std::nullopt;
 }
 
 void Rebalancer::on_move() {

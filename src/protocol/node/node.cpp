@@ -306,6 +306,7 @@ void Node::report() {
   Report report = make_report();
   const Duration age = context_.now - reported_at_;
   const bool has_moved = report.progress.slowest != reported_.progress.slowest ||
+                         report.progress.load.has_value() != reported_.progress.load.has_value() ||
                          report.output.pieces_made != reported_.output.pieces_made;
   if (!is_news(report, reported_) &&
       age < (has_moved ? between_progress_reports : context_.timeouts().heartbeat())) {

@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <span>
 
-#include "protocol/messages.hpp"
+#include "protocol/host.hpp"
 
 namespace bw {
 
@@ -17,13 +18,18 @@ class SteadyCost {
   void add(float seconds) { recent_[count_++ % recent_.size()] = seconds; }
   bool known() const { return count_ >= recent_.size() / 2; }
   bool is_steady() const { return count_ >= recent_.size(); }
-  float seconds() const {
+  float seconds() const { return count_ == 0 ? 0 : std::ranges::min(figures()); }
+  float mean_seconds() const {
     return count_ == 0 ? 0
-                       : std::ranges::min(std::span(recent_).first(
-                             std::min<std::size_t>(count_, recent_.size())));
+                       : std::reduce(figures().begin(), figures().end()) /
+                             static_cast<float>(figures().size());
   }
 
  private:
+  std::span<const float> figures() const {
+    return std::span(recent_).first(std::min<std::size_t>(count_, recent_.size()));
+  }
+
   std::array<float, 6> recent_{};
   std::uint32_t count_ = 0;
 };
@@ -44,19 +50,29 @@ class WorkerHeat {
     if (block.lap_seconds) *block.lap_seconds += seconds;
   }
 
-  void begin_lap(BlockHeat& block, std::size_t blocks) {
+  void begin_lap(BlockHeat& block, std::size_t blocks, WorkerHost& host) {
     const std::optional<float> lap = std::exchange(block.lap_seconds, 0.0F);
+    if (!processor_time_) processor_time_ = host.processor_time();
     if (!lap) return;
     block.cost.add(*lap);
     seconds_ += *lap;
     if (++laps_ < blocks || seconds_ < shortest_window_seconds) return;
     cost_.add(
         static_cast<float>(seconds_ * static_cast<double>(blocks) / static_cast<double>(laps_)));
+    const Duration before = *std::exchange(processor_time_, host.processor_time());
+    processor_share_.add(static_cast<float>(Seconds(*processor_time_ - before).count() / seconds_));
     seconds_ = 0;
     laps_ = 0;
+    has_news_ = cost_.known();
   }
 
+  // Whether the cost has been measured anew since it was last reported.
+  bool has_news() const { return has_news_; }
+  void on_reported() { has_news_ = false; }
+
   const SteadyCost& cost() const { return cost_; }
+  // Too high, if anything: it includes what the worker has used between callbacks.
+  float processor_share() const { return processor_share_.mean_seconds(); }
 
  private:
   // Several of the scheduler's time slices.
@@ -64,7 +80,10 @@ class WorkerHeat {
 
   double seconds_ = 0;
   std::size_t laps_ = 0;
+  bool has_news_ = false;
   SteadyCost cost_;
+  std::optional<Duration> processor_time_;  // when this window began
+  SteadyCost processor_share_;              // in seconds for each second
 };
 
 }  // namespace bw

@@ -35,11 +35,13 @@ std::optional<Time> Worker::report() {
   progress_.limit = cut_.stage == Cut::Stage::asking ? limit_ : std::nullopt;
   progress_.recovering = !settled;
   progress_.finished = settled && finished_blocks_ == residents_.size();
+  progress_.can_replay = !journey_ || journey_->log.covers(committed());
   progress_.doubt = journey_ && journey_->doubt;
   progress_.failure = journey_ ? journey_->failure : std::nullopt;
 
   const bool urgent = std::exchange(must_flush_, false) || is_news(progress_, reported_);
-  if (!urgent && progress_.slowest == reported_.slowest) return std::nullopt;
+  // A slow worker may run some blocks for a second before its slowest block moves.
+  if (!urgent && progress_.slowest == reported_.slowest && !heat_.has_news()) return std::nullopt;
   const Time now = host_.now();
   if (!urgent && now < reported_at_ + between_reports) return reported_at_ + between_reports;
 
@@ -47,6 +49,7 @@ std::optional<Time> Worker::report() {
   if (!journey_) progress_.state_bytes = 0;
   if (running && now >= next_size_sample_) sample_state_size();
   progress_.load = measure_load();
+  heat_.on_reported();
   reported_ = progress_;
   reported_at_ = now;
   host_.tell_node(progress_);
@@ -83,12 +86,16 @@ std::optional<Load> Worker::measure_load() {
     heaviest = std::max(heaviest, own_seconds(block));
     weight += weights.empty() ? 1 : weights[block.id.value];
   }
-  return Load{seconds,
-              seconds,
-              heaviest * cost_scale(),
-              journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest)),
-              weight > 0 ? seconds / weight : Load().seconds_per_weight,
-              heat_.cost().is_steady()};
+  const double laps_left =
+      journey_->itinerary->laps_left(std::max(residents_.slowest(), journey_->furthest));
+  Load load{seconds, seconds, heaviest * cost_scale(), laps_left};
+  load.processor_share = heat_.processor_share();
+  load.is_steady = heat_.cost().is_steady();
+  if (weight > 0) {
+    load.min_seconds_per_weight = seconds / weight;
+    load.mean_seconds_per_weight = heat_.cost().mean_seconds() / weight;
+  }
+  return load;
 }
 
 std::vector<BlockCost> Worker::block_costs() {

@@ -138,7 +138,7 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   }
   if (leg.opens_merge() && !may_enter_merge(block, leg)) return false;
   journey_->furthest = std::max(journey_->furthest, block.round);
-  if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size());
+  if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size(), host_);
   host_.enter_callback(block.id, block.round);
   void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {

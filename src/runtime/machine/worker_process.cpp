@@ -133,6 +133,12 @@ class WorkerProcess final : public WorkerHost {
 
   void leave_callback() override { vitals_.in_callback.store(false, std::memory_order_release); }
 
+  Duration processor_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+
   bool has_room_for_log(std::uint64_t bytes) override { return log_pool_.claim(bytes); }
 
   void check_input() override {

@@ -17,8 +17,9 @@ Scenario plain_job(std::size_t machines, Duration job_time) {
 }
 
 // Runs it under several seeds, and shows each end to `check`.
-void run_seeds(Scenario scenario, const std::function<void(const Record&, Outcome&)>& check) {
-  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
+void run_seeds(Scenario scenario, const std::function<void(const Record&, Outcome&)>& check,
+               std::uint64_t seeds = 12) {
+  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
     SCOPED_TRACE(scenario.seed);
     sim::Run run(scenario, false);
     Outcome outcome = run.finish();
@@ -46,6 +47,60 @@ TEST(BadMachine, SeveralThatCrashOrCannotReadAtOnceBlameNoBlock) {
     scenario.faults = {{.kind = kind, .machine = 0}, {.kind = kind, .machine = 3}};
     run_seeds(scenario, [](const Record&, Outcome&) {});
   }
+}
+
+// A row of blocks in a loop, each talking to its neighbors.
+DeclaredJob stencil_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
+    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
+  };
+  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
+    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
+  };
+  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
+  job.repeat(200, [&] { job.exchange<std::uint64_t>(links, send, receive); });
+  return {job.plan()};
+}
+
+Scenario eight_machines_for_ten_seconds() {
+  Scenario scenario = plain_job(8, 8s);
+  scenario.declare = stencil_job;
+  scenario.job.grid.blocks = 224;
+  return scenario;
+}
+
+TEST(SlowMachine, OneOfEightAtAQuarterOfItsSpeedCostsAThirdAtMost) {
+  for (const double save_bytes_per_second :
+       {40e6, 1.0}) {  // commits are cheap, or out of the question
+    for (const std::size_t machine : {0, 5}) {
+      Scenario scenario = eight_machines_for_ten_seconds();
+      scenario.settings.save_bytes_per_second = save_bytes_per_second;
+      const Outcome usual = sim::Run(scenario, false).finish();
+      EXPECT_FALSE(usual.events.contains("move") || usual.events.contains("move-by-replay"));
+      scenario.faults = {{.kind = "slow-processor", .machine = machine}};
+      run_seeds(
+          scenario,
+          [&](const Record& record, Outcome& outcome) {
+            EXPECT_LT(Seconds(outcome.took) / usual.took, 1.33);
+            EXPECT_EQ(record.tally.recoveries, 0);
+          },
+          2);
+    }
+  }
+}
+
+TEST(SlowMachine, ADeathWhileItsBlocksAreReplayedDoesNoHarm) {
+  Scenario scenario = eight_machines_for_ten_seconds();
+  scenario.job_time = 4s;
+  scenario.job.grid.blocks = 32;
+  scenario.settings.save_bytes_per_second = 1;
+  scenario.faults = {{.kind = "slow-processor", .machine = 5},
+                     {.kind = "silent-death", .wait = 1h, .trigger = "move-by-replay", .lag = 3ms}};
+  run_seeds(scenario, [](const Record&, Outcome& outcome) {
+    EXPECT_GT(outcome.events["move-by-replay"], 0);
+  });
 }
 
 TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {

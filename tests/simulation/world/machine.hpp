@@ -23,6 +23,7 @@ class Machine {
   const std::string name;
   Disk disk;
   int cut_from_ledger = 0;
+  std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
   Defect defect = Defect::none;
   std::uint32_t defect_one_in = 1;  // of its callbacks
   std::vector<Action> on_mended;    // wakes the workers that hang

@@ -134,7 +134,8 @@ void WorkerProcess::enter_callback(BlockId block, Round round) {
 }
 
 void WorkerProcess::spend(Duration time) {
-  spent_ += time;
+  processor_time_ += time;
+  spent_ += time * machine.slowness;
   turn_.emplace_back(world_.now() + spent_, mark_);
 }
 

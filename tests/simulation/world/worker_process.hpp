@@ -39,6 +39,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   void enter_callback(BlockId block, Round round) override;
   void enter_step(std::uint32_t step) override { mark_.site.step = step; }
   void leave_callback() override { in_callback_ = false; }
+  Duration processor_time() override { return processor_time_; }
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }
 
@@ -62,6 +63,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   std::optional<CallbackMark> hangs_in_;
   Duration spent_{};  // in this turn
 
+  Duration processor_time_{};
   bool turn_due_ = false;
   std::optional<Time> alarm_;
   Worker worker_;
