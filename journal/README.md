@@ -27,6 +27,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [conditions](conditions.md) | The root block evaluates each condition once for all, and broadcasts the answer in a round. |
 | [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |
+| [slow-machines](slow-machines.md) | A slow machine is found in three laps, and if it is starved, its blocks are replayed elsewhere without waiting for it. |
 | [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |

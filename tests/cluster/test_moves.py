@@ -42,3 +42,12 @@ def test_a_machine_that_is_four_times_slower_sheds_blocks(jobs, start_node):
     wait_until(lambda: ran_on("snail") & (ran_on("ash") | ran_on("birch")), "a block to change machines")
     check_answer(probe, *nodes)
     assert len(ran_on("snail")) == BLOCKS // 3, "the slow machine was given more"
+
+
+def test_a_starved_machine_sheds_its_blocks_without_waiting_for_a_commit(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    names = ["ash", "birch", "cedar", "snail"]
+    nodes = [start_node(name, probe.command("--json --commit 100000"), machines=4) for name in names]
+    status = nodes[0].wait_for(lambda status: status["blocks_moved"] > 0)
+    assert (status["blocks_moved"], status["commits"], status["quarantined"]) == (BLOCKS // 4, 0, [])
+    check_answer(probe, *nodes)

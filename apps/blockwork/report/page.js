@@ -7,7 +7,7 @@ const job = JSON.parse($("history").textContent);
 // The events that the timeline shows, a row for each kind.
 const ROWS = [
   {name: "commits", color: "#1a7f4b", events: ["commit"]},
-  {name: "moves", color: "#7a4cc2", events: ["move"]},
+  {name: "moves", color: "#7a4cc2", events: ["move", "move-by-replay"]},
   {name: "recoveries", color: "#c0322b", events: ["replay", "rollback"]},
   {name: "pauses, ends", color: "#a86500", events: ["pause", "unpause", "stopped", "resumed", "ended"]},
 ];

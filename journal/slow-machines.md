@@ -1,0 +1,40 @@
+# Slow machines: do not wait for one to hand over its blocks
+
+2027-01-05
+
+**Problem.** One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a
+job of ten seconds. Sharing by speed would cost 1.10, and doing without the machine 1.14. Each second before the blocks leave costs
+another 0.75 s, so there are about two seconds to find the machine and act.
+
+[Moves](moving-blocks.md) existed, but were too late and too small. On a busy shared host, in a census of 48 snapshots, the first came after 5.4 s:
+
+- It took six laps and then two seconds to believe an imbalance.
+- A routine checkpoint between windows is nearly always open, and the move could be asked for only after its commit.
+- A block's cost was taken to be its own, though it had been timed on the slow machine. So the level to fill workers to was too high,
+  the slow machine kept too much, and a second move followed at 9.2 s.
+
+## Options
+
+1. *Move at a commit, sooner and by speed.* A machine is slow if even its fastest worker is, which tells it from a few hot blocks and
+   from the fresh pages of the first laps, so three laps are enough. An open checkpoint is dropped for one at which blocks wait.
+2. ***That, and evict a starved machine and replay its blocks.*** The trial of the first option showed its limit. A checkpoint is at the
+   furthest round, and the fast machines have by then reached the end of the window, so the slow one must finish the window
+   at its own pace. A replay needs nothing of it, and is cheap just because it has done so little. Since nobody knows how long the
+   checkpoint will take, the machine is awaited for as long as the replay would take, and no longer.
+3. *Run its last blocks twice, and take the first to finish.* This was not built. Our blocks exchange messages in every round, so a
+   second copy would need every message twice and a rule for whose messages count. The second option is the same idea with the first
+   copy stopped, and needed no new protocol.
+
+## What failed
+
+| wrong guess | what happened | now |
+| --- | --- | --- |
+| Compare the best laps of two machines | In the simulator, with one block on each machine and laps that vary fourfold, an even load drew a needless commit | The suspect's best lap is compared with the usual machine's average |
+| A machine whose workers are all slow is slow | The simulator evicted machines whose only worker had hot blocks, or wrongly weighted ones | It must also have had under half of a processor |
+| A worker reports often enough | It reported when its slowest block moved, and nothing counted until all were loaded. A slow worker takes its first blocks through many rounds, and loaded its last after 1.1 s | Each new figure is reported, and counts during the first loading |
+
+If hot blocks do pass for a slow machine and their cost follows them, the next laps show it, and speeds are ignored for a minute.
+
+## Left
+A job with no loop has no laps to time. A worker of the census has as few as four blocks, so when seven machines share the
+eighth's, the busiest has five, which alone costs 1.25. Nothing was measured on separate machines, or with input from files.
