@@ -100,7 +100,9 @@ Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const 
   const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
   const Seconds lead = pace::checkpoint_lead + latency;
   const Seconds timely = std::max<Seconds>(pace::checkpoint_interval - lead, affordable);
-  return std::min<Seconds>({cheap, timely, pace::max_checkpoint_interval});
+  // Any checkpoint is committed a round after it is asked for, at the soonest.
+  const Seconds otherwise = std::min<Seconds>(cheap, pace::max_checkpoint_interval);
+  return std::min(timely, otherwise - std::min(round_time, otherwise / 20));
 }
 
 // Young's optimum for the rate of failures that has been seen. One failure gives no rate.
