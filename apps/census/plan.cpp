@@ -407,7 +407,7 @@ class Plan {
 
 void run_survey(const Survey& survey, const bw::TableOutput<Row>& catalog, bw::RunOptions options,
                 const std::function<void(bw::Result&)>& finish) {
-  // With no limit on the log, a death can be replayed however much a window sends.
+  // A death can be replayed however much a window sends, for as long as --memory has room.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
   Plan(survey, std::move(options)).run(catalog, finish);
 }

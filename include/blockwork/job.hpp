@@ -34,6 +34,11 @@ class Job {
   void order(std::vector<BlockId> blocks) { plan_.order = std::move(blocks); }
   void hint(PlacementHints hints) { plan_.hints = std::move(hints); }
 
+  // Declares the most memory that one block takes while it runs: its state, and whatever its
+  // callbacks allocate. Then run() throws BadInput, with the figure needed, if `--memory` has no
+  // room for that in every worker, and workers keep that much free. See docs/memory.md.
+  void block_memory(std::uint64_t bytes) { plan_.block_memory_bytes = bytes; }
+
   // Adds to the job's fingerprint, which already covers the program, its arguments and the plan.
   // Machines and resumes that differ in it are refused.
   void identify(std::string_view text) { plan_.identity += text; }

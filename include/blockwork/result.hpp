@@ -25,6 +25,8 @@ struct Result {
   std::uint64_t blocks_moved = 0;
   // What reading datasets cost the machines of this launcher: "bytes_read", "opens" and so on.
   std::map<std::string, std::int64_t> input_counts;
+  // How much of the blocks' states this host wrote to its disk, to stay within `--memory`.
+  std::uint64_t spilled_bytes = 0;
   // The program's own fields for the outcome that --json prints.
   std::map<std::string, std::variant<std::string, std::int64_t, double>> notes;
 

@@ -101,6 +101,13 @@ class Job:
         """For placement: the relative cost of each block, and the length of runs to deal out."""
         self._plan.hint([float(weight) for weight in weights], stripe)
 
+    def block_memory(self, nbytes: int) -> None:
+        """Declares the most memory that one block takes: its state and its callbacks' arrays.
+
+        Then run() refuses a `memory` that has no room for it, and says how much is needed.
+        """
+        self._plan.block_memory(operator.index(nbytes))
+
     def identify(self, text: str) -> None:
         """Adds to the fingerprint, which covers the script, its arguments and the plan already.
 

@@ -139,6 +139,7 @@ nb::class_<Job> bind_plan(nb::module_& module) {
            [](Job& job, const std::vector<float>& weights, std::uint32_t stripe) {
              job.hint({weights, stripe});
            })
+      .def("block_memory", &Job::block_memory)
       .def("load", load, "make"_a, "files"_a.none())
       .def("each", [](Job& job, Callback work) { job.each(worker(work)); })
       .def("read", [](Job& job, Callback work) { job.read(worker(work)); })

@@ -16,9 +16,7 @@ BufferCache::BufferCache() {
 }
 
 BufferCache::~BufferCache() {
-  for (Spare* top : shelves_) {
-    while (top != nullptr) ::operator delete(std::exchange(top, top->below));
-  }
+  free_spares();
   current_ = nullptr;
 }
 
@@ -38,6 +36,14 @@ void BufferCache::free_in_background(void* memory, std::size_t bytes) {
   } catch (const std::system_error&) {  // no thread is to be had
     free();
   }
+}
+
+void BufferCache::free_spares() {
+  if (current_ == nullptr) return;
+  for (Spare*& top : current_->shelves_) {
+    while (top != nullptr) ::operator delete(std::exchange(top, top->below));
+  }
+  current_->spare_bytes_ = 0;
 }
 
 }  // namespace bw

@@ -27,7 +27,9 @@ class BufferCache {
   BufferCache(const BufferCache&) = delete;
   BufferCache& operator=(const BufferCache&) = delete;
 
-  // These three work on any thread.
+  // These four work on any thread.
+  static void free_spares();
+
   static Size size_for(std::size_t bytes) {
     if (current_ == nullptr || bytes > largest_bytes) return {bytes, no_shelf};
     // Eight sizes for each doubling, so that at most an eighth is wasted.

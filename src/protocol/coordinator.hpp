@@ -63,6 +63,7 @@ class Coordinator {
   std::vector<LongCall> long_calls() const;
   void count_losses(Change& change) const;
   void evict_failing_machines(Change& change) const;
+  void evict_full_machines(Change& change) const;
   std::optional<Record> release_machines() const;
   void note_quarantines(const Health& next) const;
 

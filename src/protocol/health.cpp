@@ -24,7 +24,7 @@ std::string one_short_line(std::string_view text) {
 }
 
 Duration first_quarantine(Kind kind) {
-  if (kind == Kind::lost) return pace::quarantine_after_losses;
+  if (kind == Kind::lost || kind == Kind::out_of_memory) return pace::quarantine_after_losses;
   return kind == Kind::hung ? pace::quarantine_after_hang : pace::quarantine_after_error;
 }
 
@@ -37,7 +37,8 @@ const MachineHistory& Health::of(const std::string& machine) const {
 }
 
 void Health::add(Incident incident) {
-  BW_REQUIRE(incident.site || incident.kind == Kind::lost || incident.kind == Kind::not_started);
+  BW_REQUIRE(incident.site || incident.is_kill() || incident.kind == Kind::not_started ||
+             incident.kind == Kind::cannot_spill);
   MachineHistory& history = machines[incident.machine];
   incident.detail =
       machines.size() <= max_machines_with_details ? one_short_line(incident.detail) : "";
@@ -58,6 +59,8 @@ std::string describe(const Incident& incident) {
   const std::string detail = incident.detail.empty() ? "" : " (" + incident.detail + ")";
   if (incident.kind == Kind::lost) return "it keeps losing its workers" + detail;
   if (incident.kind == Kind::not_started) return "the program could not start there" + detail;
+  if (incident.kind == Kind::out_of_memory) return "it ran out of memory" + detail;
+  if (incident.kind == Kind::cannot_spill) return "it has no room for its blocks" + detail;
   const CallSite site = incident.site.value_or(CallSite());
   if (site.step == CallSite::starting) return "its workers crash as they start" + detail;
   const std::string_view verb = incident.kind == Kind::crashed ? "crashed"

@@ -29,17 +29,21 @@ struct CallSite {
 // One failure that cost a machine its workers.
 struct Incident {
   enum class Kind : std::uint8_t {
-    lost,         // they were killed, or stopped, or the machine fell silent
-    crashed,      // a callback ended its process
-    threw,        // a callback threw, which includes every error in reading
-    hung,         // a callback took far longer than its peers
-    not_started,  // the program failed before it could join the job
+    lost,           // they were killed, or stopped, or the machine fell silent
+    crashed,        // a callback ended its process
+    threw,          // a callback threw, which includes every error in reading
+    hung,           // a callback took far longer than its peers
+    not_started,    // the program failed before it could join the job
+    out_of_memory,  // the system killed a worker for lack of it
+    cannot_spill,   // its blocks fit neither in its memory nor on its disk
   };
 
   Kind kind = Kind::lost;
   std::string machine;
-  std::optional<CallSite> site{};  // for `lost`, only if the worker was killed inside a callback
+  std::optional<CallSite> site{};  // for a worker that was killed, only if inside a callback
   std::string detail{};            // one short line
+
+  bool is_kill() const { return kind == Kind::lost || kind == Kind::out_of_memory; }
 };
 
 struct MachineHistory {

@@ -7,6 +7,7 @@
 // exactly once, later, on the protocol's thread, unless the process dies first.
 
 #include <functional>
+#include <stdexcept>
 #include <string_view>
 
 #include "protocol/messages.hpp"
@@ -82,6 +83,33 @@ class Host {
   virtual void note(std::string_view event, const std::string& detail) = 0;
 };
 
+struct SpillExtent {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+struct SpillFailed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A worker's memory, and scratch space on its machine's disk for what does not fit. Unlike the rest
+// of this file, reading and writing block: the worker has nothing else that it could run.
+class SpillHost {
+ public:
+  virtual ~SpillHost() = default;
+
+  // How much this worker should free before its next turn, allowing for copies of a state of that
+  // size. Called very often.
+  virtual std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes) = 0;
+  // Gives what has been freed back to the system. Only then does it count as free.
+  virtual void return_free_memory() = 0;
+
+  // These two throw SpillFailed. What is read may have been damaged.
+  virtual SpillExtent write(const Bytes& bytes) = 0;
+  virtual Bytes read(SpillExtent extent) = 0;
+  virtual void release(SpillExtent extent) = 0;
+};
+
 // Messages to one destination arrive in order, at most once. If any may have been lost, the sender
 // is told that the connection broke, within a few seconds, and later ones go over a new one.
 // A peer that is merely busy or stopped does not break a connection between workers.
@@ -113,6 +141,9 @@ class WorkerHost : public Host {
 
   // Whether there is memory for a replay log of this size. Called very often.
   virtual bool has_room_for_log(std::uint64_t bytes) = 0;
+
+  // Null if memory is no concern. It outlives the worker.
+  virtual SpillHost* spill_host() { return nullptr; }
 
   // Throws BadInput if the re-readable files are not as they were when the job began.
   virtual void check_input() = 0;

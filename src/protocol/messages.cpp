@@ -7,7 +7,8 @@ namespace bw {
 bool is_news(const Progress& now, const Progress& before) {
   const auto key = [](const Progress& p) {
     return std::tuple(p.generation, p.limit, p.window_end, p.recovering, p.finished, p.doubt,
-                      p.unreachable.size(), p.samples.size(), p.failure.has_value());
+                      p.unreachable.size(), p.samples.size(), p.failure.has_value(),
+                      p.spill_error.empty());
   };
   return key(now) != key(before);
 }
@@ -51,6 +52,7 @@ void combine(Progress& total, const Progress& more) {
     if (sample.value_bytes > kept.value_bytes) kept = sample;
   }
   if (!total.failure) total.failure = more.failure;
+  if (total.spill_error.empty()) total.spill_error = more.spill_error;
 }
 
 }  // namespace bw

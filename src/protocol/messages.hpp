@@ -104,6 +104,7 @@ struct Progress {
   std::set<Life> unreachable;                    // letters to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
   std::optional<Failure> failure;
+  std::string spill_error{};  // why blocks wait: they fit neither in memory nor on the disk
 };
 
 // Whether they differ in something that a decision may be waiting for.

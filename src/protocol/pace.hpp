@@ -94,6 +94,15 @@ inline constexpr Duration shared_work_max_age = 60s;
 inline constexpr Duration shared_work_min_poll = 10ms;
 inline constexpr Duration shared_work_max_poll = 250ms;
 
+// How often a worker reads its use of memory: at its machine's limit, far from it, and while idle.
+inline constexpr Duration min_memory_reading = 100us;
+inline constexpr Duration max_memory_reading = 25ms;
+inline constexpr Duration idle_memory_reading = 250ms;
+// A worker whose disk takes no more spilled states waits, and tries again this often. It reports
+// that once it has lasted, so that machines whose disks fill together are not evicted one by one.
+inline constexpr Duration spill_retry = 250ms;
+inline constexpr Duration spill_failure_lasts = 1s;
+
 }  // namespace pace
 
 // The durations that follow from `--failure-timeout`.

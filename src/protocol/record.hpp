@@ -109,11 +109,12 @@ struct Ending {
   Hash output{};               // the head of the output's log, which each holder of `result` has
 };
 
-// A worker process that died inside a callback.
+// A worker process that died inside a callback, or was killed for lack of memory.
 struct Crash {
   Life life;
-  CallSite site;
+  std::optional<CallSite> site;
   std::int32_t signal = 0;  // 0 if it exited
+  bool out_of_memory = false;
 };
 
 struct Tally {
@@ -181,6 +182,7 @@ struct Pulse {
   std::uint32_t reached = 0;      // machines that the coordinator hears
   CheckpointHistory checkpoints;
   std::vector<LongCallback> long_callbacks;  // the longest few
+  std::string no_room{};  // why the job is paused, if no machine can hold some blocks
 };
 
 }  // namespace bw

@@ -21,6 +21,10 @@ struct Settings {
   std::uint64_t chunk_bytes = hand_back_chunk_bytes;
   // A node fetches no more saved states for a worker that has this much still to take.
   std::uint64_t restore_window_bytes = std::uint64_t{64} << 20;
+  // Blocks wait at a checkpoint while their node has this much of a worker's still to write.
+  std::uint64_t max_unwritten_bytes = std::uint64_t{8} << 20;
+  // A smaller state stays in memory, since it would cost a system call and free next to nothing.
+  std::uint64_t min_spill_bytes = 2048;
   // The end of a round that took a worker this long is reported before the next callback begins.
   Duration slow_round = std::chrono::milliseconds(40);
   // How fast a machine is taken to save its state, until a commit has been timed.

@@ -9,6 +9,7 @@
 #include "protocol/worker/merge_watch.hpp"
 #include "protocol/worker/replay_log.hpp"
 #include "protocol/worker/residents.hpp"
+#include "protocol/worker/spiller.hpp"
 #include "protocol/worker/value_tree.hpp"
 
 namespace bw {
@@ -59,6 +60,7 @@ class Worker {
 
   // worker/rounds.cpp: running blocks.
   void run(Resident& block);
+  bool make_room();
   void load(Resident& block);
   void count_reading_since(Time start);
   bool prepare(Resident& block, const Leg& leg);
@@ -95,7 +97,7 @@ class Worker {
   bool is_replayed(const Letter& letter);
   void ask_for_saved_state();
   void on_restored(Restored restored);
-  void acknowledge(const Restored& restored);
+  void acknowledge_restored();
   void begin_itinerary(const Bytes* bookmark);
   void raise_doubt(std::string_view why);
 
@@ -107,7 +109,7 @@ class Worker {
   void save(BlockId block, Bytes state, Saved::Kind kind);
   void save_piece(const Resident& block);
   void on_written(std::uint64_t bytes);
-  std::size_t write_state(const Resident& block, std::byte* out) const;
+  std::size_t encoded_size(const Resident& block) const;
   Bytes encode(const Resident& block) const;
   void forget_through(Round round);
   void trim_history();
@@ -122,6 +124,7 @@ class Worker {
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
   bool halted() const { return !journey_ || journey_->doubt || journey_->failure; }
+  bool is_blocked() const { return !halted() && spiller_.blocked_until(); }
   // Every letter and value that a replay is to repeat has come again, and was the same.
   bool verified() const { return !journey_->log.awaiting() && journey_->values.confirmed(); }
 
@@ -131,6 +134,7 @@ class Worker {
   WorkerHost& host_;
   const BlockOrder order_;
   Emitter emitter_{host_, order_};
+  Spiller spiller_{plan_, settings_, host_, host_.spill_host()};
 
   WorkerId self_;
   std::shared_ptr<const View> view_;

@@ -74,6 +74,7 @@ void replace_file(const fs::path& path, std::string_view text, Durable durable,
 std::string host_name();
 int usable_cores();
 double seconds_since_process_start();
+std::chrono::nanoseconds thread_processor_time();
 
 // One line on standard error.
 void say(std::string_view line);

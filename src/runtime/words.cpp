@@ -30,4 +30,11 @@ std::uint64_t whole_number(std::string_view text, std::uint64_t least, std::uint
   return number;
 }
 
+std::string format_size(std::uint64_t bytes) {
+  const std::uint64_t megabytes = (bytes + (1 << 20) - 1) >> 20;
+  const bool is_large = megabytes >= 10 << 10 || (megabytes > 0 && megabytes % 1024 == 0);
+  return is_large ? std::to_string((megabytes + 1023) >> 10) + "G"
+                  : std::to_string(megabytes) + "M";
+}
+
 }  // namespace bw

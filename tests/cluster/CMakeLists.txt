@@ -16,6 +16,9 @@ target_link_libraries(funnel_job PRIVATE Blockwork::blockwork)
 add_executable(saving_job saving_job.cpp)
 target_link_libraries(saving_job PRIVATE Blockwork::blockwork)
 
+add_executable(spilling_job spilling_job.cpp)
+target_link_libraries(spilling_job PRIVATE Blockwork::blockwork)
+
 add_executable(sharing_job sharing_job.cpp)
 target_link_libraries(sharing_job PRIVATE Blockwork::io)
 

@@ -41,6 +41,17 @@ TEST_F(Memory, IsLimitedByAGroupAboveOurs) {
   }
 }
 
+TEST_F(Memory, KillsAreCountedInOurOwnGroupIfItSaysAndOtherwiseOnTheHost) {
+  set("proc/self/cgroup", "0::/job");
+  set("proc/vmstat", "pgfault 5\noom_kill 70");
+  EXPECT_EQ(count_oom_kills(root), 70);
+  set("sys/fs/cgroup/job/memory.events", "oom 4\noom_kill 2\noom_group_kill 0");
+  EXPECT_EQ(count_oom_kills(root), 2);
+  set("proc/self/cgroup", "4:memory:/job");
+  set("sys/fs/cgroup/memory/job/memory.oom_control", "oom_kill_disable 0\nunder_oom 0\noom_kill 3");
+  EXPECT_EQ(count_oom_kills(root), 3);
+}
+
 TEST_F(Memory, IsLimitedInAContainerWithTheOlderKindOfGroup) {
   set("proc/self/cgroup", "5:cpu:/\n4:memory:/docker/a1\n0::/");
   set("sys/fs/cgroup/memory/memory.limit_in_bytes", std::to_string(100 * mb));

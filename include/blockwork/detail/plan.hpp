@@ -142,7 +142,8 @@ struct Plan {
   std::vector<Decomposition> windows;  // once there is a loop over them
   std::vector<BlockId> order;          // of merging; empty for C order
   PlacementHints hints;
-  std::string identity;  // whatever else decides the answer
+  std::uint64_t block_memory_bytes = 0;  // 0 if the job has not said
+  std::string identity;                  // whatever else decides the answer
 
   std::function<State(const Block&)> load;
   std::optional<Rereadable> rereadable;

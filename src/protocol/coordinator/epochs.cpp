@@ -89,6 +89,7 @@ Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
   count_losses(change);
   evict_troublemakers(change);
   evict_failing_machines(change);
+  evict_full_machines(change);
   admit_newcomers(change);
 
   if (must_roll_back()) {

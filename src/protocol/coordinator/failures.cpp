@@ -14,6 +14,12 @@ namespace {
 using Kind = Incident::Kind;
 
 std::string describe_fatal_crash(const Incident& crash) {
+  if (crash.kind == Kind::out_of_memory) {
+    return fmt::format(
+        "out of memory: the system has killed workers three times or more, last on {}; use fewer "
+        "--processes or smaller blocks, or give a --memory that the machines really have",
+        crash.machine);
+  }
   const std::string what = crash.site->step == CallSite::starting
                                ? "workers crashed as they started"
                                : fmt::format("block {} crashed in round {}",
@@ -62,6 +68,10 @@ std::optional<Incident> Coordinator::find_crash(const Member& member) const {
   if (!member.alive || !report) return std::nullopt;
   const auto crash = std::ranges::find(report->crashes, member.crew.life, &Crash::life);
   if (crash == report->crashes.end()) return std::nullopt;
+  if (crash->out_of_memory) {
+    return Incident{Kind::out_of_memory, member.node.name, crash->site,
+                    "the system killed a worker"};
+  }
   return Incident{crash->signal == SIGKILL ? Kind::lost : Kind::crashed, member.node.name,
                   crash->site, crash->signal != 0 ? strsignal(crash->signal) : "it exited"};
 }
@@ -153,6 +163,26 @@ void Coordinator::evict_failing_machines(Change& change) const {
     if (!call.is_hung || change.lost[call.machine.value] || change.view.count_alive() < 2) continue;
     evict(call.machine, {Kind::hung, std::string(call.name), call.callback.site,
                          fmt::format("no return after {:.0f} s", call.callback.seconds)});
+  }
+}
+
+// Those whose blocks fit neither in memory nor on the disk, if another machine may have room.
+// Otherwise they keep their blocks and wait, and the job is paused.
+void Coordinator::evict_full_machines(Change& change) const {
+  std::vector<CurrentReport> full;
+  bool is_room_elsewhere = false;
+  for (const CurrentReport& one : current_reports()) {
+    if (change.lost[one.machine.value]) continue;
+    if (!one.report.progress.spill_error.empty()) {
+      full.push_back(one);
+    } else if (!one.report.store_failing && !change.health.of(one.report.node.name).quarantined) {
+      is_room_elsewhere = true;
+    }
+  }
+  if (!is_room_elsewhere) return;
+  for (const auto& [machine, report] : full) {
+    change.health.add({Kind::cannot_spill, report.node.name, {}, report.progress.spill_error});
+    change.evict(machine, "has no room for its blocks");
   }
 }
 

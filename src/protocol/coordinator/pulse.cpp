@@ -22,6 +22,12 @@ void Coordinator::beat() {
     total.slowest = std::min(total.slowest.value_or(pulse_.round), pulse_.round);
   }
 
+  pulse_.no_room.clear();
+  for (const auto& [machine, report] : reports) {
+    if (report.progress.spill_error.empty()) continue;
+    pulse_.no_room =
+        fmt::format("{} is out of memory and {}", report.node.name, report.progress.spill_error);
+  }
   pulse_.silent = roll_.absences(view()).silent;
   const JobState state = job_state(total.recovering);
   const bool is_news = state != pulse_.state || pulse_.epoch != view().epoch;
@@ -57,7 +63,7 @@ JobState Coordinator::job_state(bool recovering) const {
   if (record().ending) {
     return record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
   }
-  if (!missing_.empty()) return JobState::paused;
+  if (!missing_.empty() || !pulse_.no_room.empty()) return JobState::paused;
   if (!view().started()) return JobState::starting;
   if (!pulse_.silent.empty()) return JobState::recovering;
 

@@ -17,7 +17,7 @@ constexpr std::uint32_t max_tries_on_each_machine = 4;
 // Being killed may be anyone's doing, unless it keeps happening at the same block.
 bool are_alike(const Incident& one, const Incident& other) {
   if (!one.site || !other.site || one.kind == Kind::hung || other.kind == Kind::hung) return false;
-  const bool is_either_killed = one.kind == Kind::lost || other.kind == Kind::lost;
+  const bool is_either_killed = one.is_kill() || other.is_kill();
   return is_either_killed ? one.site->is_at(*other.site) : one.site->round == other.site->round;
 }
 
@@ -27,7 +27,7 @@ bool fails_on_two_machines(const Incident& incident, const Health& health) {
   bool is_on_another = false;
   for (const Incident& other : health.incidents) {
     if (!are_alike(incident, other) || !other.site->is_at(*incident.site)) continue;
-    if (incident.kind == Kind::threw && other.kind == Kind::lost) continue;
+    if (incident.kind == Kind::threw && other.is_kill()) continue;
     ++count;
     is_on_another = is_on_another || other.machine != incident.machine;
   }
@@ -47,6 +47,14 @@ bool fails_on_every_machine(const Incident& incident, const Health& health,
     const bool is_of_no_use =
         history.last.kind == Kind::hung || history.failures >= max_tries_on_each_machine;
     return history.quarantined && (is_alike(history.last) || is_of_no_use);
+  });
+}
+
+// Each such kill lowers that machine's limit, so that it spills more. Here that has not helped.
+bool runs_out_of_memory_everywhere(const Health& health, std::span<const std::string> candidates) {
+  return std::ranges::all_of(candidates, [&](const std::string& machine) {
+    const MachineHistory& history = health.of(machine);
+    return history.last.kind == Kind::out_of_memory && history.failures >= fatal_deaths;
   });
 }
 
@@ -88,6 +96,8 @@ Duration probation(const MachineHistory& history) {
 bool is_fault_of_job(const Incident& incident, const Health& health,
                      std::span<const std::string> candidates) {
   BW_REQUIRE(health.of(incident.machine).failures > 0);
+  if (incident.kind == Kind::out_of_memory && runs_out_of_memory_everywhere(health, candidates))
+    return true;
   if (!incident.site || incident.kind == Kind::hung) return false;
   return fails_on_two_machines(incident, health) ||
          fails_on_every_machine(incident, health, candidates);

@@ -9,8 +9,6 @@
 namespace bw {
 namespace {
 
-// Blocks wait at the cut while the node has this much still to write.
-constexpr std::uint64_t most_unwritten_bytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t min_bytes_to_pass_on_at_once = std::uint64_t{1} << 20;
 
 }  // namespace
@@ -73,7 +71,7 @@ bool Worker::pass_cut(Resident& block, const Leg& leg) {
     if (cut_.between_windows && !progress_.window_end) progress_.window_end = block.round - 1;
     BW_REQUIRE(block.round - 1 == progress_.window_end.value_or(cut_.round));
   }
-  if (must_save && unwritten_bytes_ <= most_unwritten_bytes) {
+  if (must_save && unwritten_bytes_ <= settings_.max_unwritten_bytes) {
     const std::uint64_t unwritten_before = unwritten_bytes_;
     save(block.id, encode(block), Saved::Kind::state);
     if (block.id == order_.root())
@@ -103,25 +101,24 @@ void Worker::save_piece(const Resident& block) {
 }
 
 void Worker::on_written(std::uint64_t bytes) {
-  constexpr std::uint64_t room = most_unwritten_bytes / 2;
+  const std::uint64_t room = settings_.max_unwritten_bytes / 2;
   const bool was_full = unwritten_bytes_ > room;
   unwritten_bytes_ -= bytes;
   if (was_full && unwritten_bytes_ <= room) residents_.wake_parked();
 }
 
-// Returns the size. With a null `out`, it only measures.
-std::size_t Worker::write_state(const Resident& block, std::byte* out) const {
-  Writer writer(out);
-  writer(block.data.carried);
-  plan_.save(block.data.state.get(), writer);
-  return writer.size();
+// A spilled state stays on the disk for these two, unless its block carries values too.
+std::size_t Worker::encoded_size(const Resident& block) const {
+  const SpilledBytes* spilled = block.data.state.if_spilled();
+  if (spilled != nullptr) return spilled->size() + serialized_size(block.data.carried);
+  return write_block(plan_, block.data.carried, block.data.state.get(), nullptr);
 }
 
 Bytes Worker::encode(const Resident& block) const {
-  Bytes bytes = host_.buffer_to_save(write_state(block, nullptr));
-  const std::size_t written = write_state(block, bytes.data());
-  BW_REQUIRE(written == bytes.size());
-  return bytes;
+  const SpilledBytes* spilled = block.data.state.if_spilled();
+  if (spilled != nullptr && block.data.carried.empty()) return spilled->read();
+  return encode_block(plan_, block.data.carried, block.data.state.get(),
+                      [this](std::size_t bytes) { return host_.buffer_to_save(bytes); });
 }
 
 void Worker::forget_through(Round round) {

@@ -14,8 +14,9 @@ void Worker::on_node_message(ToWorker message) {
   if (auto* orders = std::get_if<Orders>(&message)) {
     on_orders(std::move(*orders));
   } else if (auto* restored = std::get_if<Restored>(&message)) {
-    acknowledge(*restored);
+    taken_bytes_ += restored->state.size();
     on_restored(std::move(*restored));
+    if (make_room()) acknowledge_restored();  // only then does the node send more
   } else if (const auto* stored = std::get_if<EmittedStored>(&message)) {
     if (emitter_.on_stored(stored->bytes)) residents_.wake_parked();
   } else {
@@ -127,8 +128,7 @@ void Worker::ask_for_saved_state() {
   if (!wanted.blocks.empty()) host_.tell_node(std::move(wanted));
 }
 
-void Worker::acknowledge(const Restored& restored) {
-  taken_bytes_ += restored.state.size();
+void Worker::acknowledge_restored() {
   if (taken_bytes_ >= settings_.restore_window_bytes / 8) {
     host_.tell_node(Taken{std::exchange(taken_bytes_, 0)});
   }

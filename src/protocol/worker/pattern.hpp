@@ -7,12 +7,13 @@
 
 #include "protocol/block_order.hpp"
 #include "protocol/messages.hpp"
+#include "protocol/worker/block_state.hpp"
 
 namespace bw {
 
 // All that a commit saves of one block.
 struct BlockData {
-  detail::State state;
+  BlockState state;
   // Between the rounds of one step: partial values, or parcels. After the last: its piece.
   std::vector<Bytes> carried;
 

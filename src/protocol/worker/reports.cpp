@@ -36,6 +36,7 @@ std::optional<Time> Worker::report() {
   progress_.recovering = !settled;
   progress_.finished = settled && finished_blocks_ == residents_.size();
   progress_.can_replay = !journey_ || journey_->log.covers(committed());
+  progress_.spill_error = is_blocked() ? spiller_.lasting_error() : "";
   progress_.doubt = journey_ && journey_->doubt;
   progress_.failure = journey_ ? journey_->failure : std::nullopt;
 
@@ -124,7 +125,7 @@ void Worker::sample_state_size() {
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t index = (size_samples_ + i * residents_.size() / count) % residents_.size();
     const Resident& block = residents_.all()[index];
-    guard(block.id, block.round, [&] { bytes += write_state(block, nullptr); });
+    guard(block.id, block.round, [&] { bytes += encoded_size(block); });
   }
   progress_.state_bytes = bytes * residents_.size() / count;
   if (residents_.find(order_.root()) != nullptr) {  // it also saves the merged values

@@ -79,7 +79,7 @@ void Residents::wake(Resident& block, bool first) {
     const std::uint64_t depth =
         block.round < in_step_until_ ? 0 : block.round.value % rounds_in_band;
     runnable_.push(block.round.value - depth, block.rank);
-    prefetch(block.data.state.get());
+    prefetch(block.data.state.if_in_memory());
     prefetch(&block.heat);
     prefetch(first_letters(block).data(), first_letters(block).size_bytes());
   }

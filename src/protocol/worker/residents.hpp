@@ -37,6 +37,7 @@ struct alignas(64) Resident {
   BlockHeat heat;
   bool is_latecomer = false;  // has joined blocks that were under way, and must catch up
   Bytes saved;
+  std::unique_ptr<SpilledBytes> spilled_saved;  // in place of `saved`
 
   bool has_its_letters() const { return mailbox.current().size() >= expected; }
   bool loaded() const { return phase > Phase::unloaded; }

@@ -39,6 +39,7 @@ Worker::Worker(const detail::Plan& plan, const Settings& settings, Life life, st
     : plan_(plan), settings_(settings), life_(life), host_(host), order_(plan), self_{{}, slot} {}
 
 bool Worker::step(Duration slice) {
+  if (!make_room()) return false;
   Time now = host_.now();  // read once for each block, since a small one takes less than 1 us
   const Time end = now + slice;
   do {
@@ -52,6 +53,22 @@ bool Worker::step(Duration slice) {
       residents_.keep_in_step(block->round);
     }
   } while (now < end && !must_flush_);
+  return true;
+}
+
+// False while the blocks fit neither in memory nor on the disk.
+bool Worker::make_room() {
+  const bool was_blocked = spiller_.blocked_until().has_value();
+  if (spiller_.is_short_of_memory() && !halted()) {
+    send_letters();
+    trim_history();  // the replay log goes first
+    spiller_.make_room(residents_.all(), [this](const Resident& block, const auto& code) {
+      guard(block.id, block.round, code);
+      return !halted();
+    });
+  }
+  if (is_blocked()) return false;
+  if (was_blocked) acknowledge_restored();
   return true;
 }
 
@@ -106,15 +123,12 @@ void Worker::load(Resident& block) {
   host_.enter_callback(block.id, round);
   host_.enter_step(CallSite::loading);
   if (commit_) {
-    Reader reader(block.saved);
-    reader(block.data.carried);
-    block.data.state = plan_.restore(reader);
-    if (reader.left() > 0) throw Malformed("its state reads back shorter than it was written");
-    block.saved = {};
+    if (block.spilled_saved) block.saved = std::exchange(block.spilled_saved, {})->read();
+    block.data.state.set(decode_block(plan_, std::exchange(block.saved, {}), block.data.carried));
   } else {
     const Time start = host_.now();
     const MergedValues none;
-    block.data.state = plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0)));
+    block.data.state.set(plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0))));
     count_reading_since(start);
     if (unloaded_blocks_ == 1) {
       host_.check_input();
@@ -140,8 +154,8 @@ bool Worker::prepare(Resident& block, const Leg& leg) {
   journey_->furthest = std::max(journey_->furthest, block.round);
   if (leg.begins_lap) heat_.begin_lap(block.heat, residents_.size(), host_);
   host_.enter_callback(block.id, block.round);
-  void* state = block.data.state.get();
   for (const Leg::Chore& chore : leg.chores) {
+    void* state = block.data.state.get();
     const Time start = chore.work->reads ? host_.now() : Time();
     host_.enter_step(chore.step);
     emitter_.begin_call(&chore - leg.chores.data());
@@ -321,7 +335,8 @@ std::optional<Time> Worker::flush() {
   if (!view_) return std::nullopt;
   send_letters();
   if (!halted()) trim_history();
-  return report();
+  const std::optional<Time> wake = report();
+  return is_blocked() ? std::min(*spiller_.blocked_until(), wake.value_or(Time::max())) : wake;
 }
 
 }  // namespace bw

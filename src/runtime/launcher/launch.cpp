@@ -10,6 +10,7 @@
 #include "runtime/launcher/watch.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/thread_pools.hpp"
+#include "runtime/words.hpp"
 
 namespace bw {
 namespace {
@@ -59,6 +60,11 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   std::optional<Result> result = deliver(job, ledger, outputs, before.ended(), [&](Result& ours) {
     if (!job.setup.plan.outputs.empty()) log.write("published", "");
     ours.input_counts = total_input_counts(machines.input_counters());
+    ours.spilled_bytes = machines.spilled_bytes();
+    if (ours.spilled_bytes > 0) {
+      say(fmt::format("{} of block states went through the disk, to stay within --memory {}",
+                      format_size(ours.spilled_bytes), format_size(job.setup.memory_bytes)));
+    }
     say_what_auto_chose(ours);
     write_output(ours, finish, options);
     log.write("delivered", "");

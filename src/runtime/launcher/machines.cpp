@@ -91,6 +91,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   }
   std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
 
+  for (Machine& machine : machines_) machine.setup.memory.emplace(job.memory_bytes, job.workers);
   prepare_tls(job.secret);
   Fd theirs;
   std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
@@ -102,6 +103,32 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     }
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
+  measure_memory();
+}
+
+// The launcher measures the nodes, since that can take too long for one that sends heartbeats.
+// Stand-in machines each bear an equal part of it.
+void Machines::measure_memory() {
+  const Clock::time_point start = Clock::now();
+  if (!notices_ || start < next_measurement_) return;
+  const std::uint64_t own_bytes = launcher_gauge_.read(*machines_.front().setup.memory).bytes;
+  for (Machine& machine : machines_) {
+    if (machine.node == 0) continue;
+    const MachineMemory& memory = *machine.setup.memory;
+    if (!machine.node_gauge) machine.node_gauge.emplace(machine.node);
+    memory.claim_for_node_and_launcher(machine.node_gauge->read(memory).bytes +
+                                       own_bytes / machines_.size());
+  }
+  constexpr int rest_per_measurement = 20;
+  next_measurement_ = start + (Clock::now() - start) * rest_per_measurement;
+}
+
+std::uint64_t Machines::spilled_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Machine& machine : machines_) {
+    if (machine.setup.memory) bytes += machine.setup.memory->spilled_bytes();
+  }
+  return bytes;
 }
 
 void Machines::warn_of_faults_not_reached(const std::vector<Fault>& faults) const {
@@ -132,7 +159,7 @@ Notice Machines::wait(std::chrono::milliseconds timeout,
   const Clock::time_point deadline = Clock::now() + timeout;
   Notice heard;
   pollfd notices{.fd = notices_.get(), .events = POLLIN};
-  while (poll(&notices, 1, static_cast<int>(timeout.count())) > 0) {
+  while (await(notices, timeout)) {
     std::optional<Notice> notice = receive_notice(notices_.get());
     if (!notice) break;
     if (notice->refusal) return *notice;
@@ -143,6 +170,17 @@ Notice Machines::wait(std::chrono::milliseconds timeout,
     timeout = heard.ended ? 0ms : std::max(left, 0ms);
   }
   return heard;
+}
+
+// Goes on measuring meanwhile. False on a signal, or if nothing came.
+bool Machines::await(pollfd& notices, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds between_measurements = 100ms;
+  for (;; timeout -= between_measurements) {
+    measure_memory();
+    const auto wait = std::min(timeout, between_measurements);
+    const int ready = poll(&notices, 1, static_cast<int>(wait.count()));
+    if (ready != 0 || wait == timeout) return ready > 0;
+  }
 }
 
 void Machines::write_profile() {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <poll.h>
+#include <unistd.h>
+
 #include "runtime/launcher/profile.hpp"
 #include "runtime/machine/node_process.hpp"
 
@@ -27,6 +30,8 @@ class Machines {
 
   const detail::InputCounters& input_counters() const { return meters_.input_counters(); }
 
+  std::uint64_t spilled_bytes() const;
+
   bool any_running();
   void ask_to_save();
   void kill_all();  // does not wait for them
@@ -35,9 +40,12 @@ class Machines {
   struct Machine {
     MachineSetup setup;
     pid_t node = 0;  // 0 once reaped
+    std::optional<ProcessGauge> node_gauge;
   };
 
   void inflict(const Fault& fault, std::atomic<bool>& done) const;
+  bool await(pollfd& notices, std::chrono::milliseconds timeout);
+  void measure_memory();
   void reap(std::size_t index);
 
   std::vector<Machine> machines_;
@@ -45,6 +53,8 @@ class Machines {
   SharedArray<std::atomic<bool>> destroyed_;            // by machine
   SharedArray<std::atomic<std::uint64_t>> log_claims_;  // by worker
   SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
+  ProcessGauge launcher_gauge_{getpid()};
+  Clock::time_point next_measurement_{};
   Meters meters_;
   Profile profile_;
   fs::path logs_;

@@ -10,6 +10,7 @@
 #include "runtime/fingerprint.hpp"
 #include "runtime/launcher/failed_start.hpp"
 #include "runtime/launcher/resources.hpp"
+#include "runtime/memory.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 
@@ -91,6 +92,11 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
   settings.timeouts = timeouts_for(options);
   if (options.replay_log_mb)
     settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
+  // States on their way to and from the node count against the machine's memory.
+  const std::uint64_t in_flight_bytes = std::max<std::uint64_t>(
+      own_resources(options, file.node).memory_bytes / file.processes / 32, 2 << 20);
+  settings.restore_window_bytes = std::min(settings.restore_window_bytes, in_flight_bytes);
+  settings.max_unwritten_bytes = std::min(settings.max_unwritten_bytes, in_flight_bytes);
   if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins
   return settings;
 }
@@ -111,6 +117,28 @@ void check_limits(const JobFile& file) {
         threads_per_worker * workers_on_host(file) +
             threads_per_node * (file.node ? 1 : file.machines),
         "processes and threads (ulimit -u)");
+}
+
+// Spilling cannot help with the processes themselves, nor with the block that each worker is
+// running, of which there are up to three copies while it is read back and saved.
+void check_memory(const detail::Plan& plan, const RunOptions& options, const JobFile& file) {
+  constexpr std::uint64_t bytes_per_process = 3 << 20;
+  constexpr std::uint64_t copies_of_block = 3;
+  const std::uint64_t limit = own_resources(options, file.node).memory_bytes;
+  const std::uint64_t machines = file.machines;
+  const std::uint64_t program = resident_size("/proc/self").bytes() / (file.node ? 1 : machines);
+  const std::uint64_t base = program + bytes_per_process * (file.processes + 1);
+  const std::uint64_t busy_workers = std::min<std::uint64_t>(
+      file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
+  const std::uint64_t blocks = busy_workers * copies_of_block * plan.block_memory_bytes;
+  if (base + blocks <= limit) return;
+  // The program's own size varies a little from run to run, and the figure must do for the next.
+  const std::uint64_t needed = base + blocks + program / 16;
+  throw BadInput(fmt::format(
+      "this job needs --memory {} or more on each machine, but has {}: {} for the program and its "
+      "{} workers{}",
+      format_size(needed), format_size(limit), format_size(base), file.processes,
+      blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
 }
 
 // A program may launch several jobs. A resume is for the one at the same place in that sequence,
@@ -212,6 +240,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   Settings settings = settings_for(options, file);
   check_plan(plan, settings);
   check_limits(file);
+  check_memory(plan, options, file);
   const Hash input = stamp_of_input(plan);
   note_job_identified();
   settings.fingerprint = file.fingerprint =
@@ -241,17 +270,18 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
   write_job_file(dir, file);
 
-  return {.dir = std::move(dir),
-          .file = file,
-          .setup = {plan, settings, secret, file.ledger, input,
-                    static_cast<std::uint16_t>(file.processes),
-                    static_cast<double>(workers_on_host(file)) / usable_cores(),
-                    read_cache_bytes(options, file)},
-          .etcd = std::move(etcd),
-          .dir_is_new = !resumed && !file.node && options.dir.empty(),
-          .resumed = resumed.has_value(),
-          .from_start = resumed && handover.from_start,
-          .was_here_before = was_here_before};
+  return {
+      .dir = std::move(dir),
+      .file = file,
+      .setup = {plan, settings, secret, file.ledger, input,
+                static_cast<std::uint16_t>(file.processes),
+                static_cast<double>(workers_on_host(file)) / usable_cores(),
+                read_cache_bytes(options, file), own_resources(options, file.node).memory_bytes},
+      .etcd = std::move(etcd),
+      .dir_is_new = !resumed && !file.node && options.dir.empty(),
+      .resumed = resumed.has_value(),
+      .from_start = resumed && handover.from_start,
+      .was_here_before = was_here_before};
 }
 
 }  // namespace bw

@@ -29,6 +29,7 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   status.saving = pulse.saving;
   status.unsaved = pulse.checkpoints.unsaved;
   status.missing = pulse.missing;
+  status.no_room = pulse.no_room;
   status.missing_holders = holders_of(pulse.missing, record);
   for (const MachineId silent : pulse.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
@@ -42,7 +43,8 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   std::vector<Status::Quarantine> quarantines;
   for (const auto& [machine, history] : record.health.machines) {
     const bool has_started = history.last.kind != Incident::Kind::not_started;
-    const bool is_the_only_one = has_started && record.view->members.size() == 1;
+    const bool is_the_only_one = has_started && record.view->members.size() == 1 &&
+                                 history.last.kind != Incident::Kind::out_of_memory;
     if (!history.quarantined || is_the_only_one) continue;
     quarantines.push_back({machine, describe(history.last), history.failures,
                            has_started ? history.quarantine_seconds : 0});
@@ -227,6 +229,7 @@ std::string as_json(const Status& status) {
       {"commits", status.tally.commits},
       {"recoveries", status.tally.recoveries},
       {"blocks_moved", status.tally.blocks_moved}};
+  if (!status.no_room.empty()) all["reason"] = status.no_room;
   if (status.state == JobState::failed) all["reason"] = status.reason;
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
@@ -238,6 +241,7 @@ std::string as_text(const Status& status) {
   };
   line("state", name_of(status.state));
   if (status.state == JobState::failed) line("reason", status.reason);
+  if (!status.no_room.empty()) line("reason", status.no_room);
   if (status.state < JobState::done && !status.running) {
     line("note", "nothing is running; continue with blockwork resume");
   } else if (status.state < JobState::done && !status.ledger_answers) {

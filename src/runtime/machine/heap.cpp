@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "core/buffer_cache.hpp"
+
 namespace bw {
 namespace {
 
@@ -47,6 +49,13 @@ void Heap::on_round(Round finished) {
     advised_ = end_of_heap();
     madvise(begin_, advised_ - begin_, MADV_HUGEPAGE);
   }
+}
+
+void Heap::shrink() {
+  if (std::exchange(pages_, Pages::small) == Pages::huge)
+    madvise(begin_, advised_ - begin_, MADV_NOHUGEPAGE);
+  BufferCache::free_spares();
+  malloc_trim(0);
 }
 
 }  // namespace bw

@@ -17,6 +17,10 @@ class Heap {
   // They take too long to get for a short job or a large heap.
   void on_round(Round finished);
 
+  // Gives the free pages back to the system. The heap stays in small pages from then on, since a
+  // huge one takes up all its memory however little of it is in use.
+  void shrink();
+
  private:
   enum class Pages : std::uint8_t { undecided, small, huge };
 

@@ -1,6 +1,7 @@
 #include "runtime/machine/node_process.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <asio/post.hpp>
@@ -39,6 +40,7 @@ class NodeProcess final : public NodeHost {
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
       : notice_socket_(notice_socket),
         has_own_launcher_(machine.has_own_launcher),
+        memory_(*machine.memory),
         self_{machine.name, Boot(random_number()),
               Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
         log_(machine.log, machine.name),
@@ -136,6 +138,7 @@ class NodeProcess final : public NodeHost {
     ticker_.expires_after(pace::tick);
     ticker_.async_wait([this](const asio::error_code&) {
       heed_stop_request();
+      if (memory_.is_filling_up()) malloc_trim(0);  // what checkpoints have passed through
       workers_.tick();
       node_.tick();
       pass_on_record();
@@ -170,6 +173,7 @@ class NodeProcess final : public NodeHost {
 
   int notice_socket_;
   bool has_own_launcher_;
+  const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
   std::uint64_t failing_at_ = 0;  // the version that `failed_swaps_` have tried to follow
   std::uint64_t failed_swaps_ = 0;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/settings.hpp"
+#include "runtime/machine/memory_gauge.hpp"
 #include "runtime/machine/meter.hpp"
 #include "runtime/system.hpp"
 #include "storage/storage.hpp"
@@ -29,6 +30,7 @@ struct JobSetup {
   std::uint16_t workers = 1;           // on each machine
   double workers_per_core = 1;         // on this host
   std::uint64_t read_cache_bytes = 0;  // on each machine
+  std::uint64_t memory_bytes = 0;      // of each machine
   std::vector<Tripwire> tripwires{};   // by rising round
 
   // How many threads each worker may give to OpenMP and the like.
@@ -59,7 +61,8 @@ struct MachineSetup {
   std::span<std::atomic<std::uint64_t>> log_claims;
   std::size_t first_worker = 0;
   const Meters* meters = nullptr;
-  std::span<Marks> marks;  // by slot
+  std::span<Marks> marks;                 // by slot
+  std::optional<MachineMemory> memory{};  // from when the machine is started
 };
 
 }  // namespace bw

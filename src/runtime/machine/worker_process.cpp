@@ -12,6 +12,7 @@
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
+#include "runtime/machine/spill_to_disk.hpp"
 #include "runtime/memory.hpp"
 #include "transport/local/unix_transport.hpp"
 #include "transport/tcp/tcp_transport.hpp"
@@ -45,6 +46,7 @@ class WorkerProcess final : public WorkerHost {
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
                   [] { return half_of_memory_is_free(); }),
+        spill_(job, machine, slot, heap_),
         meter_(*machine.meters, machine.marks[slot]),
         staging_(std::move(sockets.staging)),
         node_(std::make_shared<Channel>(io_)),
@@ -76,7 +78,7 @@ class WorkerProcess final : public WorkerHost {
       if (finish_saving() || more) {
         if (!had_long_callback) earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
       } else {
-        await_event(wake);
+        await_event(std::min(wake.value_or(Time::max()), now() + spill_.max_sleep()));
       }
       io_.poll();
     }
@@ -139,7 +141,11 @@ class WorkerProcess final : public WorkerHost {
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   }
 
-  bool has_room_for_log(std::uint64_t bytes) override { return log_pool_.claim(bytes); }
+  bool has_room_for_log(std::uint64_t bytes) override {
+    return log_pool_.claim(bytes) && spill_.has_room_for_log(bytes);
+  }
+
+  SpillHost* spill_host() override { return &spill_; }
 
   void check_input() override {
     if (stamp_of_input(job_.plan) == job_.input) return;
@@ -162,8 +168,8 @@ class WorkerProcess final : public WorkerHost {
     if (wants_answer) worker_.flush();
   }
 
-  void await_event(std::optional<Time> wake) {
-    if (wake && *wake <= now()) return;
+  void await_event(Time wake) {
+    if (wake <= now()) return;
     const Clock::time_point end = Clock::now() + least_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
       if (io_.poll_one() == 0) continue;
@@ -171,7 +177,7 @@ class WorkerProcess final : public WorkerHost {
       return;
     }
     earned_spin_ = {};
-    wake ? io_.run_one_until(Clock::time_point(*wake)) : io_.run_one();
+    io_.run_one_until(Clock::time_point(wake));
   }
 
   FrameParser::OnBody from_peer() {
@@ -221,6 +227,7 @@ class WorkerProcess final : public WorkerHost {
   std::span<const Tripwire> tripwires_;
   EventLog log_;
   LogPool log_pool_;
+  SpillToDisk spill_;
   Meter meter_;
   std::uint32_t callbacks_entered_ = 0;
   Clock::duration earned_spin_{};

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "runtime/memory.hpp"
+#include "runtime/words.hpp"
 #include "transport/local/unix_transport.hpp"
 
 namespace bw {
@@ -16,8 +17,11 @@ namespace {
 constexpr Duration longest_unexplained_stillness = 20s;
 
 // This is only address space. A larger state goes through the socket.
-std::size_t staging_bytes(std::uint16_t workers) {
-  return std::clamp<std::size_t>(memory_bytes() / 4 / workers, StagingArea::resident_bytes,
+std::size_t staging_bytes(const JobSetup& job) {
+  const std::size_t share = job.memory_bytes / job.workers;
+  // Its first pages are never given back, so where memory is tight it has only a few.
+  if (share / 16 < StagingArea::resident_bytes) return share / 16;
+  return std::clamp<std::size_t>(memory_bytes() / 4 / job.workers, StagingArea::resident_bytes,
                                  1 << 30);
 }
 
@@ -37,6 +41,8 @@ Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& 
 Crew Workers::start(Life life) {
   kill_all();
   life_ = life;
+  oom_kills_ = count_oom_kills();
+  machine_.memory->forget_workers();
   vitals_ = SharedArray<Vitals>(job_.workers);
   // The node lets go of it on return, so its pages are freed when these workers die.
   const InputMemory memory = InputMemory::map(job_.read_cache_bytes);
@@ -57,7 +63,7 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory) 
   WorkerSockets sockets{std::move(theirs),
                         listen_on(network.listen, {network.first_port, network.last_port}),
                         listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot))),
-                        StagingArea(staging_bytes(job_.workers))};
+                        StagingArea(staging_bytes(job_))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
     run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_, memory);
   });
@@ -109,6 +115,10 @@ bool Workers::check_exit(std::uint16_t slot) {
   if (waitpid(processes_[slot].pid, &status, WNOHANG) == 0) return false;
   processes_[slot].pid = 0;
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  if (signal == SIGKILL && count_oom_kills() > oom_kills_) {
+    lose_for_lack_of_memory(slot);
+    return true;
+  }
   std::optional<Crash> crash;
   if (const auto mark = callback_mark(slot)) crash = Crash{life_, mark->site, signal};
   lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
@@ -129,6 +139,15 @@ bool Workers::check_stop(std::uint16_t slot) {
   if (state != 'T' && state != 't' && process.still < longest_unexplained_stillness) return false;
   lose(fmt::format("worker {} has stopped", slot), std::nullopt);
   return true;
+}
+
+void Workers::lose_for_lack_of_memory(std::uint16_t slot) {
+  const std::optional<CallbackMark> mark = callback_mark(slot);
+  machine_.memory->lower_limit();
+  lose(fmt::format("worker {} was killed for lack of memory; the limit is now {}", slot,
+                   format_size(machine_.memory->limit_bytes())),
+       Crash{life_, mark ? std::optional(mark->site) : std::nullopt, SIGKILL,
+             /*out_of_memory=*/true});
 }
 
 void Workers::lose(const std::string& what, std::optional<Crash> crash) {

@@ -37,6 +37,7 @@ class Workers {
   void kill_all();
   bool check_exit(std::uint16_t slot);
   bool check_stop(std::uint16_t slot);
+  void lose_for_lack_of_memory(std::uint16_t slot);
   void lose(const std::string& what, std::optional<Crash> crash);
 
   asio::io_context& io_;
@@ -45,6 +46,7 @@ class Workers {
   CrowdingGauge& gauge_;
   Handlers handlers_;
   Life life_;
+  std::uint64_t oom_kills_ = 0;  // the system's count when that life began
   SharedArray<Vitals> vitals_{0};
   std::vector<Process> processes_;  // by slot
   std::vector<pid_t> dying_;

@@ -1,0 +1,74 @@
+#pragma once
+
+// A block's state, which is either in memory or spilled to the machine's disk.
+
+#include <blockwork/detail/plan.hpp>
+
+#include "protocol/host.hpp"
+
+namespace bw {
+
+// Bytes in a worker's spill file. Their place there is free again when this is destroyed.
+class SpilledBytes {
+ public:
+  SpilledBytes(SpillHost& host, const Bytes& bytes);  // throws SpillFailed
+  SpilledBytes(const SpilledBytes&) = delete;
+  ~SpilledBytes() { host_.release(extent_); }
+
+  std::uint64_t size() const { return extent_.bytes; }
+  // Throws SpillFailed if they cannot be read, or do not match their hash.
+  Bytes read() const;
+
+ private:
+  SpillHost& host_;
+  Hash hash_;
+  SpillExtent extent_;
+};
+
+// Serializes a block as a checkpoint has it. With a null `out`, it only returns the size.
+std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& carried,
+                        const void* state, std::byte* out);
+Bytes encode_block(
+    const detail::Plan& plan, const std::vector<Bytes>& carried, const void* state,
+    const std::function<Bytes(std::size_t)>& allocate = [](std::size_t bytes) {
+      return Bytes(bytes);
+    });
+// Throws Malformed, or whatever the job's own code does.
+detail::State decode_block(const detail::Plan& plan, const Bytes& bytes,
+                           std::vector<Bytes>& carried);
+
+class BlockState {
+ public:
+  void set(detail::State state) { state_ = std::move(state); }
+
+  // Reads it back if it has been spilled, so a round that calls none of the job's callbacks on the
+  // state costs no I/O. Runs the job's own code, and throws as SpilledBytes::read() does.
+  void* get() const {
+    if (spilled_) [[unlikely]] {
+      read_back();
+    }
+    return state_.get();
+  }
+  const void* if_in_memory() const { return state_.get(); }
+
+  // What was spilled is the checkpoint of a block that carries nothing. Null if it is in memory.
+  const SpilledBytes* if_spilled() const { return spilled_ ? &spilled_->bytes : nullptr; }
+  // If this throws, the state is still in memory.
+  void spill(const detail::Plan& plan, SpillHost& host, const Bytes& encoded);
+
+ private:
+  struct Spilled {
+    Spilled(const detail::Plan& plan, SpillHost& host, const Bytes& encoded)
+        : plan(plan), bytes(host, encoded) {}
+
+    const detail::Plan& plan;
+    SpilledBytes bytes;
+  };
+
+  void read_back() const;
+
+  mutable detail::State state_;
+  mutable std::unique_ptr<Spilled> spilled_;
+};
+
+}  // namespace bw

@@ -1,0 +1,114 @@
+#include "protocol/worker/spiller.hpp"
+
+#include <algorithm>
+
+namespace bw {
+namespace {
+
+using Phase = Resident::Phase;
+
+// When there is nothing to spill, looking for it takes no more than this share of the time.
+constexpr int rest_per_futile_try = 30;
+
+// Blocks run in cycles, so the one that ran last is the one that is needed last. The best victim is
+// at the back: finished, else waiting for others, else the furthest ahead and last in its round.
+std::vector<Resident*> choose_victims(std::span<Resident> blocks) {
+  std::vector<Resident*> victims;
+  // A lone block would be read back at once, which takes twice the memory of keeping it.
+  if (blocks.size() < 2) return victims;
+  for (Resident& block : blocks) {
+    if (block.data.state.if_in_memory() != nullptr || !block.saved.empty())
+      victims.push_back(&block);
+  }
+  std::ranges::sort(victims, {}, [](const Resident* block) {
+    return std::tuple(block->phase == Phase::finished, !block->queued, block->round, block->rank);
+  });
+  return victims;
+}
+
+}  // namespace
+
+bool Spiller::is_short_of_memory() {
+  if (spill_host_ == nullptr) return false;
+  if (spill_host_->bytes_to_free(largest_state_bytes_) > 0) return host_.now() >= rests_until_;
+  blockage_.reset();
+  return false;
+}
+
+void Spiller::make_room(std::span<Resident> blocks, const Guard& guard) {
+  const Time start = host_.now();
+  // Until something has been spilled, it may be enough to give back what is free already.
+  if (largest_state_bytes_ == 0) spill_host_->return_free_memory();
+  std::vector<Resident*> victims = choose_victims(blocks);
+  std::uint64_t spilled_bytes = 0;
+  try {
+    while (const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_)) {
+      spilled_bytes += spill_some(victims, wanted, guard);
+      spill_host_->return_free_memory();
+      if (!victims.empty()) continue;
+      if (spilled_bytes == 0) rests_until_ = start + (host_.now() - start) * rest_per_futile_try;
+      break;
+    }
+    blockage_.reset();
+  } catch (const SpillFailed& error) {
+    spill_host_->return_free_memory();
+    if (!blockage_) host_.note("spill-failed", error.what());
+    blockage_ = {error.what(), blockage_ ? blockage_->since : start, host_.now()};
+    rests_until_ = host_.now() + pace::spill_retry;
+  }
+}
+
+std::uint64_t Spiller::spill_some(std::vector<Resident*>& victims, std::uint64_t wanted_bytes,
+                                  const Guard& guard) {
+  bool has_thrown = false;
+  const Guard until_it_throws = [&](const Resident& block, const std::function<void()>& code) {
+    has_thrown = !guard(block, code);
+    return !has_thrown;
+  };
+  std::uint64_t bytes = 0;
+  for (; bytes < wanted_bytes && !victims.empty() && !has_thrown; victims.pop_back()) {
+    bytes += spill(*victims.back(), until_it_throws);
+  }
+  if (has_thrown) victims.clear();  // the worker has halted
+  return bytes;
+}
+
+// Returns how many bytes it wrote. The write is inside the guard too, so that a disk which hangs is
+// found out as a callback that hangs would be.
+std::uint64_t Spiller::spill(Resident& block, const Guard& guard) {
+  std::uint64_t written_bytes = 0;
+  std::optional<std::string> error;
+  guard(block, [&] {
+    BlockState& state = block.data.state;
+    const Bytes bytes = block.loaded() ? encode_block(plan_, {}, state.get()) : block.saved;
+    if (bytes.size() < min_bytes_) return;
+    try {
+      if (block.loaded()) {
+        state.spill(plan_, *spill_host_, bytes);
+      } else {
+        block.spilled_saved = std::make_unique<SpilledBytes>(*spill_host_, bytes);
+        block.saved = {};
+      }
+      written_bytes = bytes.size();
+    } catch (const SpillFailed& failure) {
+      error = failure.what();  // no fault of the block's, and nothing is lost
+    }
+  });
+  if (error) throw SpillFailed(*error);
+  if (largest_state_bytes_ == 0 && written_bytes > 0)
+    host_.note("spill", "memory is short, so blocks wait on the disk");
+  largest_state_bytes_ = std::max(largest_state_bytes_, written_bytes);
+  return written_bytes;
+}
+
+std::optional<Time> Spiller::blocked_until() const {
+  return blockage_ ? std::optional(rests_until_) : std::nullopt;
+}
+
+std::string Spiller::lasting_error() const {
+  const bool has_lasted =
+      blockage_ && blockage_->last_try - blockage_->since >= pace::spill_failure_lasts;
+  return has_lasted ? blockage_->error : "";
+}
+
+}  // namespace bw

@@ -1,0 +1,51 @@
+#pragma once
+
+// Keeps a worker within its machine's memory, by moving the states of the blocks that will run
+// last to the local disk. They come back when a callback needs them: see BlockState. The host says
+// when memory is short, and by how much. See journal/memory.md.
+
+#include "protocol/settings.hpp"
+#include "protocol/worker/residents.hpp"
+
+namespace bw {
+
+class Spiller {
+ public:
+  // Runs the job's own code for a block. False if that threw.
+  using Guard = std::function<bool(const Resident&, const std::function<void()>&)>;
+
+  // Without a SpillHost, memory is never short.
+  Spiller(const detail::Plan& plan, const Settings& settings, Host& host, SpillHost* spill_host)
+      : plan_(plan), min_bytes_(settings.min_spill_bytes), host_(host), spill_host_(spill_host) {}
+
+  // Whether to call make_room(). Called very often.
+  bool is_short_of_memory();
+  // Spills until memory is no longer short, nothing is left to spill, or the disk fails.
+  void make_room(std::span<Resident> blocks, const Guard& guard);
+
+  // While the disk takes no more, no block may run. This is when to try again.
+  std::optional<Time> blocked_until() const;
+  // What is wrong with the disk, once that has lasted. Otherwise empty.
+  std::string lasting_error() const;
+
+ private:
+  struct Blockage {
+    std::string error;
+    Time since;
+    Time last_try;
+  };
+
+  std::uint64_t spill_some(std::vector<Resident*>& victims, std::uint64_t wanted_bytes,
+                           const Guard& guard);
+  std::uint64_t spill(Resident& block, const Guard& guard);
+
+  const detail::Plan& plan_;
+  std::uint64_t min_bytes_;
+  Host& host_;
+  SpillHost* spill_host_;
+  std::uint64_t largest_state_bytes_ = 0;  // of those that were spilled
+  Time rests_until_{};                     // after a try that achieved nothing
+  std::optional<Blockage> blockage_;
+};
+
+}  // namespace bw

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "runtime/machine/heap.hpp"
+#include "runtime/machine/setup.hpp"
+#include "storage/spill_file.hpp"
+
+namespace bw {
+
+// A real worker's memory, and its spill file beside the machine's store.
+class SpillToDisk final : public SpillHost {
+ public:
+  SpillToDisk(const JobSetup& job, const MachineSetup& machine, std::uint16_t slot, Heap& heap)
+      : memory_(*machine.memory),
+        heap_(heap),
+        gauge_(memory_, slot, job.plan.block_memory_bytes),
+        file_(machine.store) {}
+
+  std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes) override {
+    return gauge_.bytes_to_free(largest_state_bytes);
+  }
+  void return_free_memory() override {
+    heap_.shrink();
+    gauge_.measure_again();
+  }
+  SpillExtent write(const Bytes& bytes) override {
+    const SpillExtent extent = file_.write(bytes);
+    memory_.count_spilled(extent.bytes);
+    return extent;
+  }
+  Bytes read(SpillExtent extent) override { return file_.read(extent); }
+  void release(SpillExtent extent) override { file_.release(extent); }
+
+  bool has_room_for_log(std::uint64_t bytes) const { return gauge_.has_room_for_log(bytes); }
+  // How long an idle worker may sleep, since the others may come to need its memory.
+  Duration max_sleep() const {
+    return memory_.is_filling_up() ? pace::max_memory_reading : pace::idle_memory_reading;
+  }
+
+ private:
+  const MachineMemory& memory_;
+  Heap& heap_;
+  WorkerGauge gauge_;
+  storage::SpillFile file_;
+};
+
+}  // namespace bw
