@@ -13,11 +13,19 @@ class Pauses : public Checker {
  private:
   void on_pulse(const Pulse& pulse) override {
     if (pulse.state != JobState::paused) return;
-    expect(!pulse.missing.empty(), "the job is paused and names no blocks");
+    expect(!pulse.missing.empty() || !pulse.no_room.empty(),
+           "the job is paused and names no blocks");
+    expect(pulse.no_room.empty() || truth_.faults.has_struck("full-disk"),
+           "the job waits for room, though no disk has been full");
     expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
   }
 
   void on_stuck(const Pulse& pulse) override {
+    if (pulse.missing.empty()) {
+      const auto is_full = [](const Machine& machine) { return machine.disk.full > 0; };
+      expect(std::ranges::any_of(world_.machines, is_full), "the job waits for room that it has");
+      return;
+    }
     const Record& record = *world_.ledger.record();
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
     expect(truth_.faults.struck().size() > 1 ||
