@@ -105,6 +105,15 @@ void aim_at_the_output(Random& random, FaultPlan& faults) {
   }
 }
 
+void add_spilling(Random& random, Scenario& scenario) {
+  scenario.hardware.memory_short_one_in = random.pick({1, 2, 5, 20});
+  scenario.settings.min_spill_bytes = 0;
+  if (!random.one_in(4)) return;
+  Fault fault{.kind = "full-disk", .wait = random.between(0s, scenario.job_time / 2)};
+  if (random.one_in(2)) fault.lasts = random.between(0s, 20s);
+  scenario.faults.insert(scenario.faults.begin(), fault);
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
@@ -135,6 +144,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
                             .lasts = random.between(1s, 20s)});
   }
   if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
+  if (seed % 500'000'000 >= first_seed_with_spilling) add_spilling(random, scenario);
   return scenario;
 }
 

@@ -120,6 +120,10 @@ void WorkerProcess::hang_up(Life peer) {
   }
 }
 
+SpillHost* WorkerProcess::spill_host() {
+  return world_.hardware.memory_short_one_in > 0 ? &spill_disk_ : nullptr;
+}
+
 Time WorkerProcess::now() { return machine.clock() + spent_; }
 
 void WorkerProcess::note(std::string_view event, const std::string& detail) {

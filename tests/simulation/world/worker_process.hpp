@@ -2,6 +2,7 @@
 
 #include "protocol/worker.hpp"
 #include "world/network.hpp"
+#include "world/spill_disk.hpp"
 
 namespace bw::sim {
 
@@ -42,6 +43,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   Duration processor_time() override { return processor_time_; }
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }
+  SpillHost* spill_host() override;
 
   void handle(const Action& event);
   void take_turn();
@@ -66,6 +68,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   Duration processor_time_{};
   bool turn_due_ = false;
   std::optional<Time> alarm_;
+  SpillDisk spill_disk_{world_, machine};
   Worker worker_;
 };
 

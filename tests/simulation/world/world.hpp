@@ -16,9 +16,10 @@ struct Hardware {
   Duration latency = 1ms;            // the most that a message usually takes
   Duration disk_latency = 2ms;
   Duration ledger_latency = 5ms;
-  bool serialize = false;   // pass every message through its bytes
-  bool weigh = false;       // count the bytes of every message
-  bool fixed_ports = true;  // a restarted node has its old address
+  bool serialize = false;                 // pass every message through its bytes
+  bool weigh = false;                     // count the bytes of every message
+  bool fixed_ports = true;                // a restarted node has its old address
+  std::uint32_t memory_short_one_in = 0;  // of the times that a worker asks; 0 for never
 };
 
 struct Violation {
