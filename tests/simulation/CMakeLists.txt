@@ -18,6 +18,8 @@ target_link_libraries(simulation_stories PRIVATE simulator GTest::gtest_main)
 set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
+set(first_seed_with_spilling 250000000)
+set(first_seed_with_everything 5750000000)
 
 # A sanitizer makes all of this several times slower, and would find nothing new in the planted bugs
 # or at scale.
@@ -26,6 +28,8 @@ if(BLOCKWORK_SANITIZE)
   set(windows_campaign --seeds 300)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
+  set(spilling_campaign --seeds 200)
+  set(everything_campaign --seeds 100)
   set(filter -Scale.*)
 else()
   # In 9 of 16, no link is crowded and no fault waits for a gathering. That makes 20,000 whose faults
@@ -34,6 +38,8 @@ else()
   set(windows_campaign --seeds 10000)
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
+  set(spilling_campaign --seeds 4000)
+  set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(filter *)
   add_subdirectory(planted)
 endif()
@@ -44,8 +50,13 @@ add_test(NAME Simulation.SeedsWithABadMachine
          COMMAND simulate --processes 8 --first ${first_seed_with_a_bad_machine} ${bad_machine_campaign})
 add_test(NAME Simulation.SeedsWithOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_output} ${output_campaign})
+add_test(NAME Simulation.SeedsWithSpilling
+         COMMAND simulate --processes 8 --first ${first_seed_with_spilling} ${spilling_campaign})
+add_test(NAME Simulation.SeedsWithEverything
+         COMMAND simulate --processes 8 --first ${first_seed_with_everything} ${everything_campaign})
 set_tests_properties(Simulation.Seeds Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
-                     Simulation.SeedsWithOutput
+                     Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
+                     Simulation.SeedsWithEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${filter}
                      PROPERTIES LABELS simulation TIMEOUT 1800)
