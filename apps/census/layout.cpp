@@ -24,12 +24,20 @@ constexpr std::int64_t min_block_cells = 1 << 17;
 // They need several blocks each to even out their loads. And one block collects each snapshot, so a
 // window with few snapshots would end with most workers waiting.
 constexpr std::int64_t blocks_per_worker = 4;
+constexpr std::int64_t stripes_per_worker = 8;
 constexpr std::int64_t workers_per_snapshot = 4;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
 
-// The cost of passing compressed chunks between machines, where the whole run costs 1.
-constexpr double cost_of_shared_chunks = 0.15;
+// Over a network, every round that crosses machines takes milliseconds. So a window takes a second
+// or two, and holds whole snapshots on each machine, whose batches then stay inside it. If there
+// are too few snapshots for that, batches are large too.
+constexpr std::int64_t window_cells_per_networked_worker = 1 << 27;
+constexpr std::int64_t batch_cells_per_networked_worker = 1 << 22;
+constexpr std::int64_t batch_cells_across_machines = 1 << 25;
+
+// The cost of passing compressed chunks or ghosts between machines, where the whole run costs 1.
+constexpr double cost_of_divided_rows = 0.15;
 
 // Measured on the synthetic ocean, of which about a fifth is eddy cores.
 constexpr double bytes_per_process = 8 << 20;
@@ -110,7 +118,11 @@ class Chooser {
     if (!request_.batch_levels) portion.levels = best_levels(portion, block_levels);
     portion.levels = std::min(portion.levels, block_levels);
     grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
-    return {grid_, stages_, portion.levels, divide_up(block_levels, portion.levels),
+    return {grid_,
+            stages_,
+            portion.levels,
+            divide_up(block_levels, portion.levels),
+            stripe_for(portion),
             static_cast<std::uint64_t>(bytes_for(portion))};
   }
 
@@ -163,14 +175,16 @@ class Chooser {
     if (const auto given = request_.window_snapshots) {
       return {std::clamp<std::int64_t>(*given / longest, 1, all_rows), std::min(longest, *given)};
     }
+    const std::int64_t worker_cells =
+        resources_.over_network ? window_cells_per_networked_worker : window_cells_per_worker;
     const std::int64_t snapshots =
         round_up(std::max(divide_up(workers_, workers_per_snapshot),
-                          divide_up(workers_ * window_cells_per_worker, per_snapshot(cells_))),
+                          divide_up(workers_ * worker_cells, per_snapshot(cells_))),
                  chunk_[time_axis]);
     const std::int64_t rows = std::min(
         all_rows, std::max({divide_up(snapshots, longest),
                             divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
-                            is_compressed() ? std::int64_t{resources_.machines} : 1}));
+                            wants_whole_rows() ? std::int64_t{resources_.machines} : 1}));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
   }
 
@@ -206,11 +220,11 @@ class Chooser {
       for (std::int64_t row = rows; chunk_[time_axis] > 1 && row < all_rows; row += rows) {
         split_chunks += std::ranges::binary_search(chunk_starts_, edges[row]) ? 0 : 1;
       }
-      const bool shares_chunks = is_compressed() && rows % resources_.machines != 0;
+      const bool divides_rows = wants_whole_rows() && rows % resources_.machines != 0;
       constexpr double cost_of_doubling = 0.1;  // in memory
       return static_cast<double>(round_up(all_rows, rows)) / static_cast<double>(all_rows) +
              split_chunks / static_cast<double>(chunk_starts_.size() + 1) +
-             (shares_chunks ? cost_of_shared_chunks : 0) +
+             (divides_rows ? cost_of_divided_rows : 0) +
              cost_of_doubling * static_cast<double>(rows) / static_cast<double>(fewest);
     };
     std::pair best(cost_of(fewest), fewest);
@@ -223,8 +237,12 @@ class Chooser {
   // Enough for the rounds of a batch to cost little, and for every worker to decode a chunk.
   std::int64_t best_levels(Portion portion, std::int64_t block_levels) const {
     const std::int64_t unit = portion.levels;
-    const auto wanted = static_cast<double>(resources_.workers *
-                                            std::max(batch_cells_per_worker, chunk_.product() / 2));
+    const std::int64_t worker_cells = !resources_.over_network ? batch_cells_per_worker
+                                      : portion.rows % resources_.machines == 0
+                                          ? batch_cells_per_networked_worker
+                                          : batch_cells_across_machines;
+    const auto wanted =
+        static_cast<double>(resources_.workers * std::max(worker_cells, chunk_.product() / 2));
     Portion larger = portion;
     for (larger.levels += unit;
          batch_cells(portion) < wanted && portion.levels < block_levels && fits(larger);
@@ -232,6 +250,13 @@ class Chooser {
       portion = larger;
     }
     return round_up(divide_up(block_levels, divide_up(block_levels, portion.levels)), unit);
+  }
+
+  // Blocks wait for their neighbors in every batch, so the busiest worker sets the pace. A worker
+  // with few blocks gets them one or two at a time, which lets their weights be evened out.
+  std::uint32_t stripe_for(const Portion& portion) const {
+    const std::int64_t blocks_each = portion.rows * per_snapshot(grid_.blocks) / workers_;
+    return blocks_each > 4 * stripes_per_worker ? 0 : divide_up(blocks_each, stripes_per_worker);
   }
 
   // These are for one machine.
@@ -263,7 +288,7 @@ class Chooser {
   bool fits(const Portion& portion) const {
     return bytes_for(portion) <= static_cast<double>(resources_.memory_bytes);
   }
-  bool is_compressed() const { return chunk_.product() > 1; }
+  bool wants_whole_rows() const { return resources_.over_network || chunk_.product() > 1; }
 
   const Source& source_;
   const LayoutRequest& request_;

@@ -26,6 +26,7 @@ struct Layout {
   // A block reads, smooths and labels this many of its levels at a time, in all its snapshots.
   std::int64_t batch_levels = 1;
   std::int64_t batches = 1;        // in each window
+  std::uint32_t stripe = 0;        // for bw::PlacementHints
   std::uint64_t memory_bytes = 0;  // an estimate, for each machine
 
   // The cells of a block in one batch, which may be none.

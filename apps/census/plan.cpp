@@ -113,7 +113,9 @@ class Plan {
 
  private:
   void load() {
-    job_.hint({.weights = weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land)});
+    std::vector<float> weights =
+        weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land);
+    if (!weights.empty()) job_.hint({.weights = std::move(weights), .stripe = layout_.stripe});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
       return Tile();

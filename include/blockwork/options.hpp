@@ -28,6 +28,7 @@ struct Resources {
   int machines = 1;
   int workers = 1;                 // on each machine
   std::uint64_t memory_bytes = 0;  // of each machine
+  bool over_network = false;       // the machines are not all on this host
 };
 
 // How to run a job. The same for every program that is built on the library.

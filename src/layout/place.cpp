@@ -112,19 +112,25 @@ std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint1
   return deals;
 }
 
-// Each stripe goes to the worker that has least so far, which is round-robin for equal weights.
+// The heaviest stripes go first, each to the worker that has least so far, so that the light ones
+// even out what is left. For equal weights that is round-robin.
 std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
                                std::uint32_t stripe) {
   const bool go_round = stripe <= blocks.size() / workers;
   if (!go_round) return deal_in_laps(scale, blocks, workers, 1);
   std::vector<Deal> deals;
-  std::vector<double> loads(workers);
   for (BlockId first = blocks.first; first < blocks.end; first = deals.back().blocks.end) {
-    const BlockRange piece{first, first + std::min(stripe, blocks.end.value - first.value)};
-    const auto least = std::ranges::min_element(loads);
-    *least += scale.weigh(piece);
-    deals.push_back({piece, static_cast<std::uint16_t>(least - loads.begin())});
+    deals.push_back({{first, first + std::min(stripe, blocks.end.value - first.value)}, 0});
   }
+  std::ranges::stable_sort(deals, std::greater(),
+                           [&](const Deal& deal) { return scale.weigh(deal.blocks); });
+  std::vector<double> loads(workers);
+  for (Deal& deal : deals) {
+    const auto least = std::ranges::min_element(loads);
+    *least += scale.weigh(deal.blocks);
+    deal.slot = least - loads.begin();
+  }
+  std::ranges::sort(deals, {}, &Deal::blocks);
   return deals;
 }
 

@@ -105,6 +105,16 @@ TEST(CensusLayout, ShrinksToFitTheMemory) {
   }
 }
 
+TEST(CensusLayout, OverANetworkEachMachineHasWholeSnapshots) {
+  const bw::Resources cluster{
+      .machines = 16, .workers = 2, .memory_bytes = 6ULL << 30, .over_network = true};
+  const Chunked source(full_size, {1, 1, 1, 1});
+  for (const auto& blocks : {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}}) {
+    const bw::Decomposition window(choose_layout(source, {}, {blocks}, cluster).grid);
+    EXPECT_EQ(window.blocks()[time_axis] % cluster.machines, 0);
+  }
+}
+
 TEST(CensusLayout, AThousandMachinesDoNotLeaveAFewSnapshotsForAWindowOfTheirOwn) {
   const bw::Resources cluster{.machines = 997, .workers = 4, .memory_bytes = 3ULL << 30};
   const Chunked source(full_size, {1, 1, 1, 1});

@@ -52,7 +52,8 @@ Resources own_resources(const RunOptions& options, const std::optional<NodeOptio
   const int asked = node && node->processes > 0 ? node->processes : options.processes;
   return {.machines = node ? node->machines : on_this_host,
           .workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host),
-          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host)};
+          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
+          .over_network = node && node->machines > 1};
 }
 
 // A job that was refused for want of memory may be launched again with more, on the same ledger. So
