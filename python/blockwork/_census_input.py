@@ -14,21 +14,14 @@ from typing import Any
 
 import numpy as np
 
+from ._xarray import _NOT_RECOGNISED, _array_in_file, _require
+
 # The names that the census looks for by itself: see docs/spec/grids.md.
 _VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
 _COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
 
 _DECODERS = {"ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray",
              "LazilyIndexedArray", "_ElementwiseFunctionArray", "NativeEndiannessArray"}
-
-
-class _Changed(Exception):
-    """The Dataset is not known to equal its files."""
-
-
-def _require(holds: Any) -> None:
-    if not holds:
-        raise _Changed
 
 
 def _is_coordinate(name: Any, variable: Any) -> bool:
@@ -52,14 +45,11 @@ def _file_behind(array: Any, name: str) -> tuple[str, tuple[int, ...]]:
             _require(all(isinstance(part, slice) and part.indices(size) == (0, size, 1)
                          for part, size in zip(array.key.tuple, array.array.shape, strict=True)))
         array = array.array
-    if type(array).__name__ == "ZarrArrayWrapper":
-        _require(array._array.path == name)
-        path = array._array.store.root
-    else:
-        _require(array.variable_name == name and array.datastore._group in (None, "", "/"))
-        path = array.datastore._filename
-    _require(os.path.exists(path))
-    return os.path.abspath(path), array.shape
+    path, stored_name = _array_in_file(array)
+    if stored_name is None:  # an array of a Zarr store
+        path, stored_name = os.path.split(path)
+    _require(stored_name == name)
+    return path, array.shape
 
 
 def _files_behind(variable: Any, name: str) -> list[str]:
@@ -116,7 +106,7 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
 
 def files_of(dataset: Any, named: Collection[str]) -> list[str] | None:
     """The files that hold just this Dataset, or None. `named` are the variables that options name."""
-    with contextlib.suppress(_Changed, AttributeError, KeyError, TypeError, ValueError), warnings.catch_warnings():
+    with contextlib.suppress(OSError, *_NOT_RECOGNISED), warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening them has to say, it has said once
         return _find_files(dataset, named) or None
     return None
