@@ -67,6 +67,8 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
 | [census-death](census-death.md) | Lost blocks replay first, the log grows with spare memory, and blocks are weighed by their sea. |
+| [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities. What it takes to read 32 bytes of geometry for each cell. |
+| [census-labels](census-labels.md) | Labels stay runs until they are compressed, and matplotlib draws the map from the finished catalog. |
 | [census-input](census-input.md) | What random files showed against the reference, and which are now refused. |
 
 ## Testing

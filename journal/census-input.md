@@ -91,7 +91,7 @@ definition. With that one line mended they agreed. Of 41 odd files made by hand,
 
 Without such a latitude in the file, a curvilinear grid is still taken at its word. Only the first file is asked, and the others must have
 its 1-D axes. At first each was: opening 256 files with a deflated latitude of 2400 × 3600 then took 4.0 s, against 0.12 s without one
-and 0.16 s now (a busy host).
+and 0.16 s now (a busy host). Such grids have since been [read, and no longer refused](model-grids.md).
 
 ## Chunks that one worker inflated twice
 A worker fetched as many blocks together as one chunk is long, and placement dealt out stripes of that many. That suits a cut that
