@@ -53,41 +53,29 @@ struct RectilinearSums {
   double vorticity = 0;
 
   void add(std::uint32_t column, float value) { vorticity += widths[column] * value; }
-  void finish(Cores& cores) const { cores.vorticity.push_back(vorticity); }
-};
-
-struct CurvilinearSums {
-  using Floats = float __attribute__((vector_size(16)));
-  using Doubles = double __attribute__((vector_size(32)));
-
-  const bw::CurvilinearGrid::AreaMoments* cells;
-  double vorticity = 0;
-  Doubles moments{};
-
-  void add(std::uint32_t column, float value) {
-    const auto cell = __builtin_convertvector(std::bit_cast<Floats>(cells[column]), Doubles);
-    vorticity += cell[0] * value;
-    moments += cell;
-  }
-  void finish(Cores& cores) const {
-    using Moments = bw::CurvilinearGrid::AreaMoments;
-    cores.moments.push_back(std::bit_cast<Moments>(__builtin_convertvector(moments, Floats)));
+  void finish(Cores& cores, std::uint32_t /*column*/) const {
     cores.vorticity.push_back(vorticity);
   }
 };
 
-// Asks for the moments of a row's candidates, which are too scattered for the processor to foresee.
-[[gnu::always_inline]] inline void prefetch_moments(std::span<const std::uint64_t> mask,
-                                                    const bw::CurvilinearGrid::AreaMoments* cells) {
-  for (const std::uint64_t bits : mask) {
-    const std::uint64_t pairs = bits | bits >> 1;
-    for (std::uint64_t lines = (pairs | pairs >> 2) & 0x1111'1111'1111'1111; lines != 0;
-         lines &= lines - 1) {
-      __builtin_prefetch(cells + std::countr_zero(lines));
-    }
-    cells += 64;
+struct CurvilinearSums {
+  const bw::CurvilinearGrid::AreaMoments* cells;
+  const bw::CurvilinearGrid::AreaMoments* later_row;
+  double vorticity = 0;
+  std::array<double, 4> moments{};
+
+  void add(std::uint32_t column, float value) {
+    vorticity += static_cast<double>(cells[column][0]) * value;
+    for (int k = 0; k < 4; ++k) moments[k] += cells[column][k];
   }
-}
+  void finish(Cores& cores, std::uint32_t column) const {
+    // The eddy goes on in the next rows, which lie too far away for the processor to foresee.
+    prefetch(reinterpret_cast<const std::byte*>(later_row + column), 192);
+    cores.vorticity.push_back(vorticity);
+    std::ranges::transform(moments, cores.moments.emplace_back().begin(),
+                           [](double sum) { return static_cast<float>(sum); });
+  }
+};
 
 void add_runs(const Core* core, std::uint32_t row_begin, const auto& zero, Cores& cores) {
   while (core->key != no_key) {
@@ -99,9 +87,9 @@ void add_runs(const Core* core, std::uint32_t row_begin, const auto& zero, Cores
       min_w = std::min(min_w, core->cell.w);
       sums.add(key / 2, core->cell.vorticity);
     }
-    sums.finish(cores);
     cores.runs.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
     cores.min_w.push_back(min_w);
+    sums.finish(cores, first_key / 2);
   }
 }
 
@@ -286,10 +274,8 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
     next = pick_cores({&slice.mask[row * words], words}, next, threshold, row_cores.data());
     const std::uint32_t begin = (level * shape[y_axis] + row) * shape[x_axis];
     if (metrics) {
-      if (row + 2 < shape[y_axis]) {
-        prefetch_moments({&slice.mask[(row + 2) * words], words}, metrics->at(row + 2, 0).moments);
-      }
-      add_runs(row_cores.data(), begin, CurvilinearSums{metrics->at(row, 0).moments}, cores);
+      const CurvilinearSums zero{metrics->at(row, 0).moments, metrics->at(row + 2, 0).moments};
+      add_runs(row_cores.data(), begin, zero, cores);
     } else {
       add_runs(row_cores.data(), begin, RectilinearSums{&geometry.width_x[bounds.lower[x_axis]]},
                cores);
