@@ -164,6 +164,14 @@ class VelocityReader : public Reader {
     const Metrics metrics = metrics_ ? metrics_->at(rect.first_row - box_.lower[y_axis],
                                                     rect.first_column - box_.lower[x_axis])
                                      : Metrics{};
+    if (turned_ && rect.columns <= lanes) {  // the side of a block, which no smoothing prefetches
+      for (const float* plane : metrics.at(8, 0).turn) {
+        __builtin_prefetch(plane);
+        __builtin_prefetch(plane + lanes - 1);
+      }
+      for (const std::byte* later : stored_.later)
+        __builtin_prefetch(later + rect.columns * sizeof(float));
+    }
     kernel_(stored_, metrics, std::max(rect.columns, lanes), out[0], out[1]);
     mask_.apply(rect.first_row, rect, out[0]);
     if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, out[0]);

@@ -48,7 +48,7 @@ void ModelRows::select(const bw::Box& cells) {
 template <class T>
 const std::byte* ModelRows::unpack(std::int64_t row, std::int64_t first_column,
                                    std::int64_t columns, T* out) const {
-  constexpr std::int64_t rows_ahead = 3;
+  const std::int64_t rows_ahead = columns <= 2 * lanes ? 12 : 3;
   const std::byte* later = nullptr;
   std::int64_t done = 0;
   for (const auto& [piece, rect] : parts_) {
