@@ -161,6 +161,11 @@ def test_nominal_axes_give_way_to_the_coordinates_that_u_names(jobs):
         file["u"].coordinates = "time true_lon true_lat"
     assert max(row["bottom"] for row in checked(jobs, [path])) == "1"
 
+    with netCDF4.Dataset(path, "a") as file:
+        file["true_lon"].units = "none"
+    job = jobs.start("census", path, "-o catalog.csv", LAYOUT)
+    assert job.wait() == 0 and "(x and y, which are ONLY NOMINAL" in job.stderr
+
 
 def test_a_synthetic_c_grid(jobs):
     """It is large enough for the seam and the stagger to be found from a sample of its rows."""

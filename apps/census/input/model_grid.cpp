@@ -265,6 +265,9 @@ ModelGrid find_model_grid(const bw::Dataset& dataset, std::span<const FileVariab
   model.coordinate_names = fmt::format("{} and {}", cells.pair.x.name(), cells.pair.y.name());
   if (cells.pair.is_1d()) {
     set_rectilinear_axes(cells.pair, model.axes);
+    if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
+      model.coordinate_names += ", which are ONLY NOMINAL: give the true ones with --x and --y";
+    }
   } else {
     set_curvilinear_axes(cells, v.columns(), model.axes);
   }
