@@ -72,6 +72,7 @@ class Coordinator {
 
   // coordinator/result.cpp
   std::optional<Record> finish(Copies& copies, const std::optional<Progress>& total);
+  bool is_worth_trying_for_replica(const std::string& machine, const Health& health) const;
   bool may_end_with(const std::vector<MachineId>& holders, Copies& copies,
                     std::span<const Share> shares, MachineId root);
 
@@ -127,6 +128,7 @@ class Coordinator {
   std::uint64_t commit_version_;  // and with the present commit
   Time generation_began_at_;
   std::optional<Time> alone_since_;  // the result has had one holder, and no keeper for a second
+  std::optional<Health> health_when_first_alone_;
   std::optional<MachineId> quickest_holder_;  // of the result
   bool has_noted_pieces_ = false;
   Time holders_updated_at_{};

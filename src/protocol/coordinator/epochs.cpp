@@ -153,7 +153,8 @@ void Coordinator::admit_newcomers(Change& change) const {
       continue;
     // Probation is waived if the machine is needed: for blocks, or for the result's second replica.
     if (context_.now - contact.life_began_at < probation(change.health.of(name)) &&
-        change.has_healthier_member_than(name) && !alone_since_) {
+        change.has_healthier_member_than(name) &&
+        !is_worth_trying_for_replica(name, change.health)) {
       continue;
     }
     (contact.machine ? members[contact.machine->value] : members.emplace_back()) = newcomer;

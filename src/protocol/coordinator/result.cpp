@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 constexpr Duration last_try_for_a_copy = 2s;
 static_assert(last_try_for_a_copy < Timeouts{Timeouts::min_failure}.outage_is_partition());
 
+// How often a machine on probation is admitted, to be the result's second holder.
+constexpr std::uint32_t max_tries_for_replica = 8;
+
 // In a job of this many, a third machine fetches the pieces too, and the first two to have them all
 // are the holders. So neither a death nor a slow machine makes anyone begin again.
 constexpr std::size_t least_machines_for_a_spare = 5;
@@ -69,6 +72,14 @@ std::optional<Record> Coordinator::finish(Copies& copies, const std::optional<Pr
   return next;
 }
 
+// Each of its failures begins a new generation, so one that keeps failing would keep the job from
+// ever ending.
+bool Coordinator::is_worth_trying_for_replica(const std::string& machine,
+                                              const Health& health) const {
+  return alone_since_ && health.of(machine).failures <
+                             health_when_first_alone_->of(machine).failures + max_tries_for_replica;
+}
+
 // One holder is enough only if no second can be had.
 bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& copies,
                                std::span<const Share> shares, MachineId root) {
@@ -78,6 +89,7 @@ bool Coordinator::may_end_with(const std::vector<MachineId>& holders, Copies& co
       !roll_.absences(view()).silent.empty())
     return false;
   if (!alone_since_) alone_since_ = context_.now;
+  if (!health_when_first_alone_) health_when_first_alone_ = record().health;
   if (view().count_alive() == 1 || context_.now - *alone_since_ >= last_try_for_a_copy) {
     return true;
   }
