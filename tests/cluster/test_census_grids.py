@@ -153,18 +153,24 @@ def test_files_of_u_and_v_are_joined_each_in_their_own_order(jobs):
 
 
 def test_nominal_axes_give_way_to_the_coordinates_that_u_names(jobs):
-    path = swirls((2, 2, 40, 60)).write(jobs.folder / "ocean.nc")
+    path = swirls((2, 2, 40, 60), y=np.linspace(-52, -50, 40)).write(jobs.folder / "ocean.nc")
     with netCDF4.Dataset(path, "a") as file:
-        file.renameVariable("depth", "level")  # so that the levels are just counted
         p = grid_fields.GRIDS["bent"].at(*np.meshgrid(np.arange(60), np.arange(40)))
         grid_fields.put_coordinates(file, ("true_lon", "true_lat"), ["y", "x"], p)
         file["u"].coordinates = "time true_lon true_lat"
-    assert max(row["bottom"] for row in checked(jobs, [path])) == "1"
+    assert checked(jobs, [path])
 
     with netCDF4.Dataset(path, "a") as file:
         file["true_lon"].units = "none"
     job = jobs.start("census", path, "-o catalog.csv", LAYOUT)
     assert job.wait() == 0 and "(x and y, which are ONLY NOMINAL" in job.stderr
+
+
+def test_levels_without_a_coordinate_are_counted(jobs):
+    path = swirls((2, 2, 40, 60)).write(jobs.folder / "ocean.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file.renameVariable("depth", "level")
+    assert max(row["bottom"] for row in checked(jobs, [path])) == "1"
 
 
 def test_a_synthetic_c_grid(jobs):
