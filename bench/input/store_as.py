@@ -15,6 +15,7 @@ import numpy as np
 import zstandard
 
 FILL = np.float32(1e20)
+ZSTD_FILTER = 32015
 
 
 def define(source, out, chunks, codec):
@@ -27,9 +28,22 @@ def define(source, out, chunks, codec):
             axis[:] = given[name][:]
         named = {"slice": (1, 1, *shape[2:]), "default": None}
         sizes = named[chunks] if chunks in named else tuple(map(int, chunks.split(",")))
+        for name in "uv" if codec != "zstd" else "":
+            made.createVariable(name, "f4", axes, fill_value=FILL, zlib=codec == "zlib", complevel=1,
+                                shuffle=codec == "zlib", chunksizes=sizes)
+    if codec == "zstd":
+        define_with_zstd(out, axes, shape, sizes)
+
+
+def define_with_zstd(out, axes, shape, chunks):
+    """Without the plug-in, the NetCDF library would leave the filter out and say nothing."""
+    with h5py.File(out, "r+") as made:
         for name in "uv":
-            made.createVariable(name, "f4", axes, fill_value=FILL, compression=None if codec == "none" else codec,
-                                complevel=1, shuffle=codec == "zlib", chunksizes=sizes)
+            variable = made.create_dataset(name, shape, "f4", chunks=chunks or True, maxshape=(None, *shape[1:]),
+                                           fillvalue=FILL, compression=ZSTD_FILTER, allow_unknown_filter=True)
+            variable.attrs["_FillValue"] = [FILL]
+            for dimension, axis in zip(variable.dims, axes):
+                dimension.attach_scale(made[axis])
 
 
 def pack(field, origin, chunk, codec):
