@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import baseline
+import datasets
 import drill
 import eddies
 import grids
@@ -28,6 +29,7 @@ BENCHMARKS = {
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
+    "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "baseline": baseline.compare}
 

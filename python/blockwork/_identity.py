@@ -58,15 +58,24 @@ def _topmost_entries(path: str) -> list[str]:
     return entries
 
 
-def _paths_under(lazy: Any) -> Iterator[str]:
-    """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
+def leaves_under(lazy: Any) -> Iterator[Any]:
+    """The arrays at the bottom of xarray's wrappers, or of a graph of Dask."""
     if hasattr(lazy, "dask"):
         for name, layer in lazy.dask.layers.items():
             for opened in layer.values() if name.startswith("original-") else ():
-                yield from _paths_under(opened)
+                yield from leaves_under(opened)
         return
     while hasattr(lazy, "array"):
         lazy = lazy.array
+    yield lazy
+
+
+def _paths_under(lazy: Any) -> Iterator[str]:
+    """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
+    return (path for leaf in leaves_under(lazy) for path in _paths_of_leaf(leaf))
+
+
+def _paths_of_leaf(lazy: Any) -> Iterator[str]:
     while isinstance(getattr(lazy, "base", None), np.ndarray):
         lazy = lazy.base
     zarr_array = getattr(lazy, "_array", lazy)

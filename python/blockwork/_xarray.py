@@ -20,6 +20,7 @@ import numpy as np
 
 from . import _engine
 from ._datasets import Selection, selected, selection_of
+from ._identity import leaves_under
 
 Decoder = tuple[Callable[[np.ndarray], np.ndarray], ...]  # to be applied in this order
 Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
@@ -134,17 +135,6 @@ def _array_in_file(leaf: Any) -> tuple[str, str | None]:
     path = os.fspath(manager._args[0])
     _require(isinstance(path, str) and os.path.isabs(path))
     return path, leaf.variable_name
-
-
-def _leaves_under(lazy: Any) -> Iterator[Any]:
-    if hasattr(lazy, "dask"):
-        for name, layer in lazy.dask.layers.items():
-            for opened in layer.values() if name.startswith("original-") else ():
-                yield from _leaves_under(opened)
-        return
-    while hasattr(lazy, "array"):
-        lazy = lazy.array
-    yield lazy
 
 
 def _data_of(source: Any) -> list[Any]:
@@ -294,7 +284,7 @@ class Files:
 
     @staticmethod
     def _arrays_under(source: Any) -> Iterator[tuple[str, str | None]]:
-        for leaf in itertools.chain(*map(_leaves_under, _data_of(source))):
+        for leaf in itertools.chain(*map(leaves_under, _data_of(source))):
             with contextlib.suppress(*_NOT_RECOGNISED):
                 yield _array_in_file(leaf)
 

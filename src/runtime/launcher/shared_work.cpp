@@ -80,7 +80,7 @@ Bytes SharedWork::compute_and_publish(std::size_t part) {
                        Durable::no);
   };
   try {
-    const Bytes result = compute_(part);
+    Bytes result = compute_(part);
     const bool fits = result.size() < storage::Registers::max_value_bytes - 64;
     publish(fits ? std::optional(result) : std::nullopt);
     return result;
