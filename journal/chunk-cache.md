@@ -93,5 +93,5 @@ Giving each worker whole rows of blocks, so that a band has one user, changed no
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 
 A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
-stamp with the usual line. So a file is mapped only in a job that checks its stamps. If the storage fails under a page that was in memory
+stamp with the usual line. So a file is mapped only in a job that checks its stamps, and [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory
 a moment before, the worker does die of the signal, and that is handled like any crash.

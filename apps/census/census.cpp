@@ -138,14 +138,18 @@ struct Request {
     };
     require(!labels || normal(*labels) != normal(catalog),
             "--labels and the catalog need different paths");
+    check_is_no_input("catalog", catalog);
+    if (labels) check_is_no_input("labels", *labels);
+    if (map) check_is_no_input("map", *map);
+  }
+
+  // Every machine does this, so a new output costs no request for each of thousands of files.
+  void check_is_no_input(const char* what, const std::string& output) const {
+    std::error_code absent;
+    if (!std::filesystem::exists(output, absent)) return;
     for (const std::string& file : files) {
-      std::error_code absent;
-      require(!std::filesystem::equivalent(file, catalog, absent),
-              fmt::format("the catalog would replace the input {}; choose another path", file));
-      require(!labels || !std::filesystem::equivalent(file, *labels, absent),
-              fmt::format("the labels would replace the input {}; choose another path", file));
-      require(!map || !std::filesystem::equivalent(file, *map, absent),
-              fmt::format("the map would replace the input {}; choose another path", file));
+      require(!std::filesystem::equivalent(file, output, absent),
+              fmt::format("the {} would replace the input {}; choose another path", what, file));
     }
   }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,18 +25,14 @@ struct Rereadable {
   // Every worker checks each of these once it has loaded its blocks.
   std::vector<std::string> files{};
 
-  // A reader such as Variable sets these two instead, which spares the file system most of that.
-  // The files are checked once, before the output is written. Each worker calls `check_reads` when
-  // it has loaded its blocks and when they have finished, and it throws BadInput if a file that
-  // this process has read has changed.
+  // A reader such as Variable lists its files here instead, and itself checks those that it reads,
+  // which spares the file system most of that. They are all checked before the output is written.
   std::vector<std::pair<std::string, FileStamp>> inspected{};
-  std::set<void (*)()> check_reads{};
 
   // For a job with several inputs: `u.rereadable() + v.rereadable()`.
   friend Rereadable operator+(Rereadable all, const Rereadable& more) {
     all.files.insert(all.files.end(), more.files.begin(), more.files.end());
     all.inspected.insert(all.inspected.end(), more.inspected.begin(), more.inspected.end());
-    all.check_reads.insert(more.check_reads.begin(), more.check_reads.end());
     return all;
   }
 };

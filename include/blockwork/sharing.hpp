@@ -18,7 +18,8 @@ using ComputePart = std::function<Bytes(std::size_t part)>;
 // elsewhere or has a megabyte or more. What `compute` throws here is passed on.
 std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const ComputePart& compute);
 
-// False on one host and in callbacks, where share_work computes every part itself.
-bool shares_work();
+// Whether this program is one of several that `blockwork node` or Slurm has started for a job. If
+// not, and in callbacks, share_work computes every part itself.
+bool has_several_hosts();
 
 }  // namespace bw

@@ -25,7 +25,7 @@ std::int64_t page_start(std::int64_t offset) {
 
 std::shared_ptr<FileMapping> FileMapping::map(std::shared_ptr<const InputFile> file,
                                               std::int64_t offset, std::int64_t bytes) {
-  if (!file->is_checked_later()) return nullptr;
+  if (file->may_be_a_copy()) return nullptr;
   const std::int64_t skipped = offset - page_start(offset);
   void* pages =
       mmap(nullptr, skipped + bytes, PROT_READ, MAP_SHARED, file->descriptor(), offset - skipped);
@@ -43,7 +43,6 @@ FileMapping::~FileMapping() {
 }
 
 bool FileMapping::prepare(std::int64_t offset, std::int64_t bytes) {
-  file_->note_read();
   const std::int64_t begin = offset + (data_ - pages_.data());
   const std::int64_t end = begin + bytes;
   if (begin >= prepared_begin_ && end <= prepared_end_) return true;
@@ -82,7 +81,6 @@ void FileMapping::on_bus_error(int signal, siginfo_t* info, void* /*context*/) {
     const std::span<std::byte> pages = mapping->pages_;
     if (address < pages.data() || address >= pages.data() + pages.size()) continue;
     if (!mapping->file_->has_changed()) break;
-    mapping->file_->note_read();
     const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
     if (mmap(pages.data(), pages.size(), PROT_READ, flags, -1, 0) == MAP_FAILED) break;
     errno = saved_errno;

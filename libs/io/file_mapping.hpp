@@ -12,12 +12,13 @@ namespace bw::io {
 // A range of an input file, seen in the system's page cache without a copy.
 //
 // Touching a mapping of a file that has shrunk raises SIGBUS. The first mapping installs a handler
-// that shows zeros instead if the file has changed, so whoever maps a file must call
-// InputFile::check_reads() before trusting a result. Any other SIGBUS goes to the handler that was
+// that shows zeros instead if the file has changed, so whoever maps a file must check its stamp
+// before trusting a result. Any other SIGBUS goes to the handler that was
 // there before.
 class FileMapping {
  public:
-  // Null if the system refuses, the process has too many, or check_reads() would skip the file.
+  // Null if the system refuses, the process has too many, or the file may be this machine's own
+  // copy, whose cells must be checked before they are used.
   static std::shared_ptr<FileMapping> map(std::shared_ptr<const InputFile> file,
                                           std::int64_t offset, std::int64_t bytes);
 
@@ -26,8 +27,8 @@ class FileMapping {
 
   const std::byte* data() const { return data_; }
 
-  // Makes these bytes, counted from data(), ready to be touched, and has the file checked as if
-  // they had been read. False if they cannot be read: InputFile::read will then say why.
+  // Makes these bytes, counted from data(), ready to be touched. False if they cannot be read:
+  // InputFile::read will then say why.
   bool prepare(std::int64_t offset, std::int64_t bytes);
 
  private:

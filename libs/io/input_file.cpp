@@ -6,11 +6,13 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
+#include <blockwork/sharing.hpp>
 #include <climits>
 #include <cstring>
 #include <mutex>
@@ -51,6 +53,12 @@ std::span<iovec> after(std::span<iovec> buffers, std::size_t bytes) {
   return buffers;
 }
 
+// The numbers by which statfs names them.
+constexpr std::array<std::uint32_t, 9> shared_file_systems{
+    0x6969 /* NFS */,        0x0bd00bd0 /* Lustre */, 0x47504653 /* GPFS */,
+    0x19830326 /* BeeGFS */, 0x00c36400 /* Ceph */,   0xaad7aaea /* PanFS */,
+    0xff534d42 /* CIFS */,   0xfe534d42 /* SMB2 */,   0x65735546 /* FUSE */};
+
 // Most descriptors are left to the job's connections.
 std::size_t max_open_files() {
   rlimit limit{};
@@ -69,6 +77,7 @@ struct OpenFiles {
 
   std::mutex mutex;
   LruMap<std::string, std::shared_ptr<Entry>> entries;
+  std::map<dev_t, bool> shared_devices;
 
   static OpenFiles& of_process() {
     static OpenFiles& files = *[] {
@@ -83,20 +92,24 @@ struct OpenFiles {
   }
 
   std::shared_ptr<Entry> entry(const std::string& path) {
-    std::unique_lock lock(mutex);
+    const std::lock_guard lock(mutex);
     if (const auto* known = entries.find(path)) return *known;
-    const auto closed = entries.trim(max_open_files() - 1);
-    auto added = entries.insert(path, std::make_shared<Entry>());
-    lock.unlock();
-    if (detail::WorkerContext::current() != nullptr) check(closed);
-    return added;
+    entries.trim(max_open_files() - 1);
+    return entries.insert(path, std::make_shared<Entry>());
   }
 
-  static void check(const std::vector<std::shared_ptr<Entry>>& some) {
-    for (const std::shared_ptr<Entry>& entry : some) {
-      const std::lock_guard lock(entry->mutex);
-      if (entry->file) entry->file->check_if_read();
+  // It asks the system once for each file system.
+  bool is_shared(dev_t device, int descriptor) {
+    std::unique_lock lock(mutex);
+    if (const auto known = shared_devices.find(device); known != shared_devices.end()) {
+      return known->second;
     }
+    lock.unlock();
+    struct statfs about {};
+    const bool found = fstatfs(descriptor, &about) == 0 &&
+                       std::ranges::count(shared_file_systems, std::uint32_t(about.f_type)) > 0;
+    lock.lock();
+    return shared_devices[device] = found;
   }
 };
 
@@ -124,22 +137,9 @@ std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
 std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp) {
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
-  if (entry->file && entry->file->stamp() == stamp) return entry->file;
-  const int descriptor = open_descriptor(path);
-  if (descriptor < 0) cannot_read(path, ENOENT);
-  return entry->file = std::make_shared<InputFile>(path, descriptor, stamp);
-}
-
-void InputFile::check_reads_of(const std::string& path) {
-  OpenFiles::check({OpenFiles::of_process().entry(path)});
-}
-
-void InputFile::check_reads() {
-  OpenFiles& files = OpenFiles::of_process();
-  std::unique_lock lock(files.mutex);
-  const auto entries = files.entries.values();
-  lock.unlock();
-  OpenFiles::check(entries);
+  if (!entry->file || entry->file->stamp() != stamp) entry->file = open(path);
+  if (entry->file->stamp() != stamp) changed(path);
+  return entry->file;
 }
 
 std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& path) {
@@ -148,12 +148,8 @@ std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
-InputFile::InputFile(std::string path, int descriptor, std::optional<FileStamp> trusted)
-    : path_(std::move(path)),
-      descriptor_(descriptor),
-      stamp_(trusted.value_or(FileStamp())),
-      is_trusted_(trusted.has_value()) {
-  if (is_trusted_) return;
+InputFile::InputFile(std::string path, int descriptor)
+    : path_(std::move(path)), descriptor_(descriptor) {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) {
     const int error = errno;
@@ -162,6 +158,8 @@ InputFile::InputFile(std::string path, int descriptor, std::optional<FileStamp> 
   }
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
+  static const bool is_spread = has_several_hosts();
+  may_be_a_copy_ = is_spread && !OpenFiles::of_process().is_shared(status.st_dev, descriptor_);
 }
 
 InputFile::~InputFile() { close(descriptor_); }
@@ -196,7 +194,7 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
     offset += count;
     rest = after(rest, count);
   }
-  note_read();
+  if (may_be_a_copy_) check_unchanged();
 }
 
 std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
@@ -221,16 +219,6 @@ void InputFile::check_unchanged() const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);
   if (stamp_in(status) != stamp_) changed(path_);
-}
-
-void InputFile::check_if_read() const {
-  if (!has_unchecked_reads_.exchange(false)) return;
-  try {
-    check_unchanged();
-  } catch (const BadInput&) {
-    has_unchecked_reads_ = true;
-    throw;
-  }
 }
 
 void InputFile::damaged(const std::string& what) const {

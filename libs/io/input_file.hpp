@@ -1,11 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <blockwork/input.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 
@@ -15,20 +13,21 @@ namespace bw::io {
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
 
 // A file that is open for reading. Any thread may use it. Failures throw BadInput.
+//
+// No cell of a file that has changed may reach an answer. If all machines see the same file, it is
+// enough that one of them checks it before the output is written. If each may have its own copy,
+// every read is checked, which on a local disk costs next to nothing.
 class InputFile {
  public:
   static std::shared_ptr<const InputFile> open(const std::string& path);
   static std::shared_ptr<const InputFile> open_if_present(const std::string& path);  // or null
-  // The process keeps the files that it used last open, so that it opens each of them once. It
-  // takes this stamp on trust, until check_reads() or until it closes the file.
+  // The process keeps the files that it used last open, so that it opens each of them once. Throws
+  // if the file that it opens has another stamp.
   static std::shared_ptr<const InputFile> open_cached(const std::string& path, FileStamp stamp);
   // Opens it afresh, and keeps it for open_cached. Null if it is absent.
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
-  // Throws if a file from open_cached() has changed that was read since the last call.
-  static void check_reads();
-  static void check_reads_of(const std::string& path);
 
-  InputFile(std::string path, int descriptor, std::optional<FileStamp> trusted = std::nullopt);
+  InputFile(std::string path, int descriptor);
   InputFile(const InputFile&) = delete;
   InputFile& operator=(const InputFile&) = delete;
   ~InputFile();
@@ -37,6 +36,8 @@ class InputFile {
   FileStamp stamp() const { return stamp_; }
   std::int64_t size() const { return stamp_.bytes; }
   bool is_directory() const { return is_directory_; }
+  // Whether the job has several hosts, and this is not on a file system that is known to be shared.
+  bool may_be_a_copy() const { return may_be_a_copy_; }
 
   // Fills `out`, or throws.
   void read(std::int64_t offset, std::span<std::byte> out) const;
@@ -47,15 +48,12 @@ class InputFile {
   // Whether the system has that byte in memory. False if it cannot tell.
   bool is_cached(std::int64_t offset) const;
 
-  // For FileMapping. The last two are safe in a signal handler.
+  // For FileMapping. The second is safe in a signal handler.
   int descriptor() const { return descriptor_; }
-  bool is_checked_later() const { return is_trusted_; }
-  void note_read() const { has_unchecked_reads_ = is_trusted_; }
   bool has_changed() const;
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
-  void check_if_read() const;  // since the last check, if its stamp was taken on trust
   // Reports damage, unless the file has changed, which is then the better explanation.
   [[noreturn]] void damaged(const std::string& what) const;
 
@@ -64,8 +62,7 @@ class InputFile {
   int descriptor_;
   FileStamp stamp_;
   bool is_directory_ = false;
-  bool is_trusted_ = false;
-  mutable std::atomic<bool> has_unchecked_reads_ = false;
+  bool may_be_a_copy_ = false;
 };
 
 }  // namespace bw::io

@@ -179,7 +179,7 @@ FileIndex inspect_file(const std::string& path) {
 }
 
 std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
-  if (!shares_work()) return inspect_here(paths);
+  if (!has_several_hosts()) return inspect_here(paths);
   constexpr std::size_t min_files_in_a_part = 64;
   const auto inspect = [](auto some) { return compress(to_bytes(inspect_here(some))); };
   CoordinatePool pool;
@@ -193,7 +193,7 @@ std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
 }
 
 std::vector<FileStamp> shared_stamps(std::span<const std::string> paths) {
-  if (!shares_work()) return FileStamp::of(paths);
+  if (!has_several_hosts()) return FileStamp::of(paths);
   const auto look = [](auto some) { return to_bytes(FileStamp::of(some)); };
   std::vector<FileStamp> stamps;
   for (const Bytes& part : Parts(paths, 1).share("stamps", look)) {

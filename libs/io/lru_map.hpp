@@ -2,7 +2,6 @@
 
 #include <list>
 #include <map>
-#include <vector>
 
 namespace bw::io {
 
@@ -26,20 +25,11 @@ class LruMap {
     return newest_first_.front().second;
   }
 
-  // Takes out the least recently used entries, until at most `size` are left.
-  std::vector<Value> trim(std::size_t size) {
-    std::vector<Value> dropped;
+  // Drops the least recently used entries, until at most `size` are left.
+  void trim(std::size_t size) {
     for (; positions_.size() > size; newest_first_.pop_back()) {
       positions_.erase(newest_first_.back().first);
-      dropped.push_back(std::move(newest_first_.back().second));
     }
-    return dropped;
-  }
-
-  std::vector<Value> values() const {
-    std::vector<Value> all;
-    for (const auto& [key, value] : newest_first_) all.push_back(value);
-    return all;
   }
 
  private:

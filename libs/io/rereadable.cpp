@@ -13,11 +13,13 @@ void InputList::add(const FileIndex& file, std::size_t variable) {
 }
 
 Rereadable InputList::rereadable() const {
-  Rereadable input{.inspected = {files_.begin(), files_.end()},
-                   .check_reads = {InputFile::check_reads}};
+  Rereadable input{.inspected = {files_.begin(), files_.end()}};
   if (directories_.empty()) return input;
   const std::vector<std::string> directories(directories_.begin(), directories_.end());
-  const std::vector<FileStamp> stamps = shared_stamps(directories);
+  // A machine with a copy of its own must list that, since an absent chunk is no error.
+  const std::vector<FileStamp> stamps = InputFile::open(directories[0])->may_be_a_copy()
+                                            ? FileStamp::of(directories)
+                                            : shared_stamps(directories);
   for (std::size_t i = 0; i < directories.size(); ++i) {
     input.inspected.emplace_back(directories[i], stamps.at(i));
   }

@@ -81,6 +81,11 @@ const Encoding& StoredArray::encoding() const { return storage_.encoding; }
 bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
+void StoredArray::check_unchanged() const {
+  if (is_in_memory() || !storage_.directory.empty()) return;
+  InputFile::open_cached(file_->path, file_->stamp)->check_unchanged();
+}
+
 std::int64_t StoredArray::chunk_at(const Coords& cell) const {
   Coords position = cell;
   for (int axis = 0; axis < cell.size(); ++axis) position[axis] /= chunk_shape_[axis];

@@ -52,6 +52,9 @@ class StoredArray {
   // True if the cells came with the file's header. Then load() does no I/O.
   bool is_in_memory() const;
 
+  // Throws if its file has changed. It does not look at the chunks of a Zarr array.
+  void check_unchanged() const;
+
   // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
   void load(std::int64_t chunk, std::span<std::byte> out) const;
   // Has no file unless the chunk's cells lie in one exactly as load() would give them.

@@ -40,9 +40,9 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   io::ChunkReader::of_this_process().for_each_piece(
       variable.layout(), box, io::ChunkReader::Afterwards::release,
       [&](std::size_t, const Piece& piece) { convert_rows(piece, values, convert); });
-  if (detail::WorkerContext::current() != nullptr) return;  // it checks when its blocks finish
+  if (detail::running_job != 0) return;  // which checks its input before it gives an answer
   for (const io::Segment& segment : variable.layout().segments_in(box)) {
-    if (!segment.array->is_in_memory()) io::InputFile::check_reads_of(segment.array->file().path);
+    segment.array->check_unchanged();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/input.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -23,6 +24,20 @@ struct Status {
   FileStamp stamp;
 };
 
+// Asks the server, since a client of NFS may remember a file's stamp for a minute.
+Status status_of(const std::string& path) {
+  constexpr unsigned wanted = STATX_TYPE | STATX_SIZE | STATX_MTIME;
+  struct statx about {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, wanted, &about) != 0) {
+    // For a kernel without statx the C library stands in, but does not take that flag.
+    if (errno != EINVAL || statx(AT_FDCWD, path.c_str(), 0, wanted, &about) != 0) return {errno};
+  }
+  return {0,
+          S_ISDIR(about.stx_mode),
+          {static_cast<std::int64_t>(about.stx_size),
+           about.stx_mtime.tv_sec * 1'000'000'000 + about.stx_mtime.tv_nsec}};
+}
+
 std::vector<Status> stat_all(std::span<const std::string> paths) {
   constexpr std::size_t max_threads = 32;
   constexpr std::size_t min_files_for_a_thread = 16;
@@ -30,11 +45,7 @@ std::vector<Status> stat_all(std::span<const std::string> paths) {
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     for (std::size_t i = next++; i < paths.size(); i = next++) {
-      struct stat about {};
-      const int error = stat(paths[i].c_str(), &about) == 0 ? 0 : errno;
-      all[i] = {error,
-                S_ISDIR(about.st_mode),
-                {about.st_size, about.st_mtim.tv_sec * 1'000'000'000 + about.st_mtim.tv_nsec}};
+      all[i] = status_of(paths[i]);
     }
   };
   std::vector<std::jthread> helpers;

@@ -3,7 +3,9 @@
 //
 //   dataset_job VARIABLE FILE...
 //
-// If there is a file "hold" in the working directory, the blocks read nothing until it is gone.
+// If there is a file "hold" in the working directory, each worker opens the files of its first
+// block, writes "held", and waits until "hold" is gone. Once it has read, the job goes on with idle
+// rounds for as long as there is a file "linger".
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/dataset.hpp>
@@ -20,14 +22,19 @@ int main(int argc, char** argv) try {
   const bw::Resources resources = options.resources();
   bw::Job<bw::Array<float>> job(options, bw::grid_like(variable, resources));
 
-  const auto load = [=](const bw::Block& block) {
-    for (; std::filesystem::exists("hold");
-         std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+  job.load([](const bw::Block&) { return bw::Array<float>(); }, variable.rereadable());
+  job.read([=](bw::Array<float>& values, const bw::Block& block) {
+    if (std::filesystem::exists("hold")) {
+      variable.sample(block.bounds());
       std::ofstream("held").put('\n');
+      while (std::filesystem::exists("hold"))
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
     }
-    return variable.read(block);
-  };
-  job.load(load, variable.rereadable());
+    values = variable.read(block);
+  });
+  job.repeat_while(
+      [&] { return job.merge([](const bw::Array<float>&) { return 0; }, std::plus()); },
+      [](int) { return std::filesystem::exists("linger"); });
   const auto sum = job.merge(
       [](const bw::Array<float>& values) {
         double total = 0;

@@ -30,32 +30,46 @@ def delivered(nodes):
     return next(outcome for outcome in [node.outcome() for node in nodes] if "sum" in outcome)
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-def test_a_file_is_inspected_once_and_a_worker_opens_and_checks_it_once(jobs, start_node):
-    paths, total = write_days(jobs.folder, 150, zlib=True, chunksizes=(20, 30))
-    trace = "strace -f --seccomp-bpf -y -e trace=openat,%%stat,flock -o"
-    nodes = [start_node(name, words(trace, jobs.folder / f"{name}.trace", JOB, "sst", *paths, "--json"))
-             for name in NAMES]
-    assert delivered(nodes)["sum"] == total
+needs_strace = pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+TRACE = "strace -f --seccomp-bpf -y -e trace=openat,%%stat,flock -o"
 
-    calls = defaultdict(Counter)  # for each file, by process or thread and by kind of call
-    for name in NAMES:
-        for line in (jobs.folder / f"{name}.trace").open():
-            if found := re.match(r"(\d+) +(\w+)\(.*(day\d+\.nc)", line):
-                calls[found[3]][found[1], found[2]] += 1
-    assert len(calls) == len(paths)
-    inspections = 0
-    for path in paths[1:-1]:
-        inspectors = {pid for pid, kind in calls[path.name] if kind == "flock"}  # HDF5 locks a file
-        inspections += len(inspectors)
-        others = {key: count for key, count in calls[path.name].items() if key[0] not in inspectors}
-        opens = sum(count for (_, kind), count in others.items() if kind == "openat")
-        assert 1 <= opens <= 2 * len(NAMES)
-        # Besides the workers: the check before the output, and each launcher's look at a few files.
-        assert sum(others.values()) <= 2 * opens + 2 + len(NAMES)
-        assert max(count for (_, kind), count in others.items() if kind == "openat") == 1
-    # On a very busy host, another machine may have taken over a part.
-    assert inspections < 2 * len(paths[1:-1])
+
+def calls_on_files(traces):
+    """For each file: how many processes inspected it, and the opens and stats of all the others."""
+    calls = defaultdict(list)
+    for trace in traces:
+        for found in filter(None, (re.match(r"(\d+) +(\w+)\((\w+).*(day\d+\.nc)", line) for line in trace.open())):
+            thread, call, first_argument, file = found.groups()
+            kind = call if call in ("openat", "flock") else "stat" if first_argument == "AT_FDCWD" else "fstat"
+            calls[file].append((thread, kind))
+    for its_calls in calls.values():
+        inspectors = {thread for thread, kind in its_calls if kind == "flock"}  # HDF5 locks a file
+        yield len(inspectors), Counter(kind for thread, kind in its_calls if thread not in inspectors)
+
+
+@needs_strace
+def test_a_worker_opens_and_stats_a_file_once(jobs):
+    paths, total = write_days(jobs.folder, 12, (200, 300), zlib=True, chunksizes=(20, 30))
+    job = jobs.spawn(words(TRACE, "trace", JOB, "sst", *paths, "--processes 2 --json --dir job"), jobs.folder / "job")
+    assert job.outcome()["sum"] == total
+    files = list(calls_on_files([jobs.folder / "trace"]))
+    assert len(files) == len(paths)
+    for inspections, others in files:
+        assert inspections == others["stat"] == 1 and 1 <= others["openat"] == others["fstat"] <= 2
+
+
+@needs_strace
+def test_the_machines_of_a_job_inspect_each_file_once(jobs, start_node):
+    paths, total = write_days(jobs.folder, 150, zlib=True, chunksizes=(20, 30))
+    traces = [jobs.folder / f"{name}.trace" for name in NAMES]
+    assert delivered([start_node(name, words(TRACE, trace, JOB, "sst", *paths, "--json"))
+                      for name, trace in zip(NAMES, traces)])["sum"] == total
+    files = list(calls_on_files(traces))
+    assert len(files) == len(paths)
+    # On a very busy host, another machine may have taken over a part, or the writing of the output.
+    assert sum(inspections for inspections, _ in files) < 2 * len(paths)
+    assert sum(others["stat"] for _, others in files) <= 2 * len(paths) + 4 * len(NAMES)
+    assert max(others["openat"] for _, others in files) <= 2 * len(NAMES)
 
 
 def test_machines_of_different_sizes_declare_the_same_blocks_also_when_resumed(jobs):
@@ -90,6 +104,31 @@ def test_a_file_that_is_corrected_is_inspected_again(jobs, start_node):
         assert node.wait() == 2 and "day005.nc does not match" in node.stderr
     paths[5].write_bytes(good)
     assert delivered([start_node(name, command) for name in NAMES])["sum"] == total
+
+
+def test_what_was_read_from_one_machines_changed_copy_is_never_used(jobs):
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    homes = [jobs.folder / name for name in NAMES]
+    homes[0].mkdir()
+    (path,), total = write_days(homes[0], 1, (2048, 2048), format="NETCDF3_CLASSIC")
+    (homes[0] / "hold").touch()
+    (homes[0] / "linger").touch()
+    for home in homes[1:]:
+        shutil.copytree(homes[0], home)
+    nodes = [jobs.spawn(words(
+        BLOCKWORK, f"node --machines 3 --processes 1 --name {home.name} --listen 127.0.0.{2 + i} --store store",
+        "--secret ../secret --ledger ../ledger --", JOB, "sst", path.name, "--commit every --json"),
+        home / "store", cwd=home) for i, home in enumerate(homes)]
+    wait_until(lambda: all((home / "held").exists() for home in homes), "each machine to open its copy")
+    with (homes[1] / path.name).open("r+b") as file:
+        file.seek(1000)
+        file.write(bytes(path.stat().st_size - 1000))
+    for home in homes:
+        (home / "hold").unlink()
+    nodes[0].wait_for_commit(2)
+    for home in homes:
+        (home / "linger").unlink()
+    assert delivered([nodes[0], nodes[2]])["sum"] == total
 
 
 def overwrite(path):

@@ -21,6 +21,7 @@
 #include "census/output/writers.hpp"
 #include "census/weights.hpp"
 #include "layout/placement.hpp"
+#include "runtime/input.hpp"
 
 namespace census {
 namespace {
@@ -167,10 +168,12 @@ TEST(CensusInput, AFileThatChangesAfterItWasLoadedIsNoticed) {
   const std::string path = fmt::format("{}census-{}.nc", testing::TempDir(), getpid());
   write_field(*make_synthetic({1, 1, 8, 8}, 1), SynthGrid::rectilinear, 0, 1, path);
   const std::unique_ptr<Source> source = open_input({path}, {}).source;
-  const auto check = *source->rereadable().check_reads.begin();
+  bw::detail::Plan plan(bw::Grid{.blocks = 1});
+  plan.rereadable = source->rereadable();
   source->open({{0, 0, 0, 0}, {1, 1, 8, 8}}, 0)->read(0, {0, 0, 8, 8});
+  EXPECT_NO_THROW(bw::check_inspected_input(plan));
   std::ofstream(path, std::ios::app).put(0);
-  EXPECT_THROW(check(), bw::BadInput);
+  EXPECT_THROW(bw::check_inspected_input(plan), bw::BadInput);
   std::filesystem::remove(path);
 }
 

@@ -56,8 +56,8 @@ class WorkerContext {
   // The block whose callback the calling thread is running, if it is running one.
   virtual std::optional<BlockId> running_block() const = 0;
   virtual const Decomposition& decomposition() const = 0;
-  // Whether the worker will call Rereadable::check_reads before its blocks finish.
-  virtual bool checks_files() const = 0;
+  // Whether the job checks that this file is unchanged before it writes its output.
+  virtual bool checks_file(const std::string& path) const = 0;
 
   // The latest placement that this worker has heard of. Others may know an older or a newer one.
   virtual std::uint32_t epoch() const = 0;

@@ -1,5 +1,7 @@
 #include "io/cache/chunk_reader.hpp"
 
+#include "io/file_index.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -118,13 +120,15 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
 
 // Sees to it that each part is mapped, asked of another machine, or wanted from the cache.
 void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need need, bool queue) {
-  const bool may_map = need == Need::now && planner.block() && worker_->checks_files();
+  const bool may_map = need == Need::now && planner.block();
   std::vector<Chunk> coming;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
     if (may_map) pending.mapped = mapped_.find(part);
     const bool is_at_hand = !pending.mapped && read_ahead_.is_at_hand(part.chunk);
-    if (may_map && is_at_hand) pending.mapped = mapped_.add(part);
+    if (may_map && is_at_hand && worker_->checks_file(part.chunk.array->file().path)) {
+      pending.mapped = mapped_.add(part);
+    }
     if (pending.mapped || leave_to_peer(planner, pending, need)) continue;
 
     const bool is_queued = queue && !is_at_hand && read_ahead_.is_available();

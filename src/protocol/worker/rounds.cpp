@@ -25,11 +25,6 @@ std::string abridged(std::string_view text) {
                      text.substr(start_of_character(text.size() - bytes_at_each_end)));
 }
 
-void check_reads(const detail::Plan& plan) {
-  if (!plan.rereadable) return;
-  for (const auto check : plan.rereadable->check_reads) check();
-}
-
 }  // namespace
 
 using Phase = Resident::Phase;
@@ -130,10 +125,7 @@ void Worker::load(Resident& block) {
     const MergedValues none;
     block.data.state.set(plan_.load(Block(plan_.decomposition, block.id, round, Moment(none, 0))));
     count_reading_since(start);
-    if (unloaded_blocks_ == 1) {
-      host_.check_input();
-      check_reads(plan_);
-    }
+    if (unloaded_blocks_ == 1) host_.check_input();
   }
   --unloaded_blocks_;
   block.phase = Phase::ready;
@@ -221,10 +213,7 @@ void Worker::finish(Resident& block, const Leg& leg) {
     if (!piece.empty()) block.data.carried.push_back(std::move(piece));
     save_piece(block);
   }
-  if (finished_blocks_ + 1 == residents_.size()) {
-    if (plan_.reads_after_loading()) host_.check_input();
-    check_reads(plan_);
-  }
+  if (finished_blocks_ + 1 == residents_.size() && plan_.reads_after_loading()) host_.check_input();
   block.phase = Phase::finished;
   ++finished_blocks_;
 }

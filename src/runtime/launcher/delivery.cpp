@@ -126,7 +126,7 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, Outp
     if (is_delivered(ledger)) return std::nullopt;
   }
   if (holders.size() < 2) say("no second machine could keep it, so the result has only one copy");
-  // The workers have checked what they read, except for any that died.
+  // A file may have changed after a worker opened it.
   check_inspected_input(job.setup.plan);
   try {
     if (!outputs.publish(record.ending->output)) throw_result_is_gone(job, record);

@@ -117,7 +117,7 @@ std::string SharedWork::name_of(std::string_view kind, std::size_t part) const {
 }
 
 std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const ComputePart& compute) {
-  if (!shares_work()) {
+  if (!has_several_hosts() || detail::running_job != 0) {
     std::vector<Bytes> results;
     for (std::size_t part = 0; part < parts; ++part) results.push_back(compute(part));
     return results;
@@ -127,9 +127,9 @@ std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const Compu
       .run(to_bytes(topic, parts, program_contents()), parts);
 }
 
-bool shares_work() {
+bool has_several_hosts() {
   const std::optional<NodeOptions> node = Handover::from_environment().node;
-  return node && node->machines > 1 && detail::running_job == 0;
+  return node && node->machines > 1;
 }
 
 }  // namespace bw

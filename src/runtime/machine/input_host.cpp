@@ -116,9 +116,14 @@ std::optional<BlockId> InputHost::running_block() const {
   return block_.load(std::memory_order_relaxed);
 }
 
-bool InputHost::checks_files() const {
-  return job_.plan.rereadable && !job_.plan.rereadable->check_reads.empty();
+std::set<std::string_view> InputHost::inspected_paths(const detail::Plan& plan) {
+  std::set<std::string_view> paths;
+  if (!plan.rereadable) return paths;
+  for (const auto& [path, stamp] : plan.rereadable->inspected) paths.insert(path);
+  return paths;
 }
+
+bool InputHost::checks_file(const std::string& path) const { return checked_files_.contains(path); }
 
 std::uint16_t InputHost::machine_of(BlockId block) const {
   return view_->placement.find(block).worker.machine.value;

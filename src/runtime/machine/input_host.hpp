@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <blockwork/detail/worker_context.hpp>
+#include <set>
 #include <thread>
 
 #include "protocol/messages.hpp"
@@ -65,7 +66,7 @@ class InputHost final : public detail::WorkerContext {
   int workers() const override { return job_.workers; }
   std::optional<BlockId> running_block() const override;
   const Decomposition& decomposition() const override { return job_.plan.decomposition; }
-  bool checks_files() const override;
+  bool checks_file(const std::string& path) const override;
   std::uint32_t epoch() const override { return view_->epoch.value; }
   std::uint16_t machine() const override { return machine_.value; }
   std::uint16_t machine_of(BlockId block) const override;
@@ -76,6 +77,7 @@ class InputHost final : public detail::WorkerContext {
   Duration failure_timeout() const override;
 
  private:
+  static std::set<std::string_view> inspected_paths(const detail::Plan& plan);
   bool run_deferred();
   void tell_of_loss(MachineId machine);
 
@@ -93,6 +95,7 @@ class InputHost final : public detail::WorkerContext {
   std::vector<std::function<void()>> deferred_;
   std::vector<InputMessage> from_later_epochs_;
   std::uint64_t service_calls_ = 0;
+  std::set<std::string_view> checked_files_ = inspected_paths(job_.plan);
 };
 
 // For the outcome, by name: the sum of this process's counters and its workers'.
