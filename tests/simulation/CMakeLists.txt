@@ -12,8 +12,10 @@ add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulator_main simulator)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
-add_executable(simulation_stories ${stories})
-target_link_libraries(simulation_stories PRIVATE simulator GTest::gtest_main)
+add_library(stories OBJECT ${stories})
+target_link_libraries(stories PRIVATE simulator GTest::gtest)
+add_executable(simulation_stories)
+target_link_libraries(simulation_stories PRIVATE stories simulator GTest::gtest_main)
 
 set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)

@@ -1,4 +1,5 @@
-# simulate_planted is the simulator linked against a copy of the protocol with bugs in it.
+# simulate_planted and stories_planted are the simulator and its stories, linked against
+# a copy of the protocol with bugs in it.
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 set(protocol ${PROJECT_SOURCE_DIR}/src/protocol)
@@ -12,10 +13,14 @@ add_custom_command(
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 
 # Its own objects define all of the protocol, so the linker takes nothing from the real library.
-add_executable(simulate_planted planted.cpp ${copies} ${copy}/planted.inc)
-target_include_directories(simulate_planted PRIVATE ${copy})
-target_compile_options(simulate_planted PRIVATE -include planted/planted.hpp)
-target_link_libraries(simulate_planted PRIVATE simulator_main simulator)
+add_library(planted_protocol OBJECT planted.cpp ${copies} ${copy}/planted.inc)
+target_include_directories(planted_protocol PRIVATE ${copy})
+target_compile_options(planted_protocol PRIVATE -include planted/planted.hpp)
+target_link_libraries(planted_protocol PRIVATE simulator)
+add_executable(simulate_planted)
+target_link_libraries(simulate_planted PRIVATE planted_protocol simulator_main simulator)
+add_executable(stories_planted)
+target_link_libraries(stories_planted PRIVATE planted_protocol stories simulator GTest::gtest_main)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS bugs.toml)
 file(READ bugs.toml text)
@@ -36,4 +41,15 @@ foreach(entry ${bugs})
   add_test(NAME Planted.${bug}
            COMMAND simulate_planted --first ${first} --seeds 100000 --processes 2 --until-caught-by ${checker})
   set_tests_properties(Planted.${bug} PROPERTIES ENVIRONMENT PLANTED_BUG=${bug} LABELS simulation TIMEOUT 1800)
+endforeach()
+
+string(REGEX MATCHALL "[a-z-]+.\nstory = .[A-Za-z.]+" bugs "${text}")
+string(REPLACE "]\nstory = \"" ":" bugs "${bugs}")
+foreach(entry ${bugs})
+  string(REPLACE ":" ";" entry ${entry})
+  list(GET entry 0 bug)
+  list(GET entry 1 story)
+  add_test(NAME Planted.${bug} COMMAND stories_planted --gtest_filter=${story})
+  set_tests_properties(Planted.${bug} PROPERTIES ENVIRONMENT PLANTED_BUG=${bug} LABELS simulation
+                       PASS_REGULAR_EXPRESSION "FAILED  . ${story}")
 endforeach()

@@ -1,5 +1,4 @@
-// Stories that need only one machine's keeper. Its copy of the commit lacks a state. A block that
-// has not changed is saved as the same blob, so a later cut brings that state back.
+// Stories that need only one machine's keeper.
 
 #include "protocol/node/keeper.hpp"
 
@@ -7,13 +6,15 @@
 
 #include <deque>
 
+#include "protocol/coordinator/copies.hpp"
+
 namespace bw {
 namespace {
 
 using Blobs = std::map<Hash, Bytes>;
 
-// A disk that never fails, and other nodes that give what is in `elsewhere`. Nothing answers until
-// the test runs `pending`.
+// A disk that fails only when told to, and other nodes that give what is in `elsewhere`. Nothing
+// answers until the test runs `pending`.
 struct Surroundings : NodeHost, Store {
   void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
     pending.emplace_back([=, this] {
@@ -31,7 +32,11 @@ struct Surroundings : NodeHost, Store {
     });
   }
   void sync(std::function<void(bool)> done) override {
-    pending.emplace_back([=] { done(true); });
+    pending.emplace_back([=, this] {
+      const std::vector<Hash> lost = std::exchange(lost_in_next_sync, {});
+      for (const Hash hash : lost) disk.erase(hash);
+      done(lost.empty());
+    });
   }
   void keep_only(std::vector<Hash> /*hashes*/) override {}
 
@@ -60,6 +65,7 @@ struct Surroundings : NodeHost, Store {
   }
 
   Blobs disk;
+  std::vector<Hash> lost_in_next_sync;  // which then fails
   Blobs elsewhere;
   std::deque<std::function<void()>> pending;
   std::function<void(const BlobGiven&)> on_blob;
@@ -81,6 +87,8 @@ Hash add_part(Blobs& blobs, const std::vector<Bytes>& states) {
   return blobs.emplace(hash_of(manifest), manifest).first->first;
 }
 
+// The keeper's copy of the commit lacks a state. A block that has not changed is saved as the same
+// blob, so a later cut brings that state back.
 class DamagedCopy : public testing::Test {
  protected:
   DamagedCopy() {
@@ -154,6 +162,67 @@ TEST_F(DamagedCopy, IsMendedWhileAnErrandAsksForItInVain) {
   ASSERT_FALSE(is_held_in_the_end());
   save_later_cut();
   EXPECT_TRUE(is_held_in_the_end());
+}
+
+// What a keeper says that it holds must stay true for as long as the coordinator may count on it.
+class HeldCopy : public testing::Test {
+ protected:
+  HeldCopy() {
+    host.on_blob = [this](const BlobGiven& given) {
+      keeper.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+    };
+    view->members = {{context.self}, {{.name = "m1", .boot = Boot(1)}}};
+  }
+
+  void answer_all() {
+    for (; !host.pending.empty(); host.pending.pop_front()) host.pending.front()();
+  }
+
+  const detail::Plan plan{Grid{.blocks = 2}};
+  Surroundings host;
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  Keeper keeper{context, [] {}};
+  const std::shared_ptr<View> view = std::make_shared<View>();
+};
+
+// A node restarts on two parts that were never synced. Both pass their checks. The sync for the
+// first fails, and takes a blob of the second with it. The sync for the second then has nothing to
+// do.
+TEST_F(HeldCopy, IsCheckedAgainIfASyncFailedBetweenItsCheckAndItsOwnSync) {
+  const Hash first = add_part(host.disk, {to_bytes(1)});
+  const Hash second = add_part(host.disk, {to_bytes(2)});
+  host.lost_in_next_sync = {hash_of(to_bytes(2))};
+  const Commit commit{.parts = {{first, {{BlockId(0), BlockId(1)}}, {MachineId(0)}},
+                                {second, {{BlockId(1), BlockId(2)}}, {MachineId(0)}}}};
+  keeper.on_record(
+      {.generation = Generation(2), .view = view, .commit = std::make_shared<Commit>(commit)});
+  answer_all();
+  EXPECT_FALSE(keeper.holds().contains(second));
+}
+
+// This machine fetched a part for a checkpoint, and was then evicted, which dropped the checkpoint.
+// It has yet to hear of that. The blocks have not changed, so the next checkpoint has the same
+// part.
+TEST_F(HeldCopy, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasDropped) {
+  const Hash manifest = add_part(host.elsewhere, {to_bytes(1)});
+  keeper.on_record({.generation = Generation(2), .view = view});
+  keeper.on_errands({{manifest, {Address{"m1"}}}});
+  answer_all();
+  ASSERT_TRUE(keeper.holds().contains(manifest));
+
+  View next = *view;
+  next.members[0].alive = false;
+  Roll roll(context, next, {});
+  for (const std::uint64_t machine : {0, 1}) {
+    roll.on_report({.node = next.members[machine].node,
+                    .progress = {.generation = Generation(2 + machine)},
+                    .holds = {manifest}});
+  }
+  Part part{manifest};
+  EXPECT_FALSE(Copies(roll, next, Generation(3)).secure(part, 2, MachineId(1), {0, 1}));
+
+  keeper.on_record({.generation = Generation(3), .view = std::make_shared<View>(next)});
+  EXPECT_FALSE(keeper.holds().contains(manifest)) << "so a commit would have had one replica";
 }
 
 }  // namespace

@@ -245,6 +245,21 @@ TEST(Promise, AMachinesCopiesGoToAFewMachinesFarFromIt) {
   }
 }
 
+// The simulator takes any refusal for a violation, and ends the run there.
+TEST(Promise, AJobRefusesALedgerThatHasGoneBackInTime) {
+  Scenario scenario = one_block_each(3, long_job, 20s);
+  scenario.settings.commit_every = 5;
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.at(Time() + 3s, nullptr, [&] {
+    world.timeline.after(3s, [&, old = world.ledger.entry()] { world.ledger.go_back_to(old); });
+  });
+  const Outcome outcome = run.finish();
+  ASSERT_TRUE(outcome.violation);
+  EXPECT_NE(outcome.violation->text.find("the ledger has gone back"), std::string::npos)
+      << outcome.violation->text;
+}
+
 TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   Scenario scenario = one_block_each(3, long_job, 20s);
   scenario.faults = {excuse};

@@ -13,7 +13,9 @@ namespace {
 struct Listener : WorkerHost {
   Time now() override { return time; }
   void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
-  void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage /*message*/) override {}
+  void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage message) override {
+    sent.push_back(std::move(message));
+  }
   void hang_up(Life /*life*/) override {}
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
   void enter_step(std::uint32_t /*step*/) override {}
@@ -28,6 +30,7 @@ struct Listener : WorkerHost {
   }
 
   Progress progress;
+  std::vector<PeerMessage> sent;
   std::size_t saved_bytes = 0;
   bool all_saved = false;
   Time time{};
@@ -131,6 +134,74 @@ TEST_F(SlowCallbacks, NoneBeginsBeyondTheCheckpointOfAJobThatIsBeingStopped) {
   run(4, {.stage = Cut::Stage::saving, .round = Round(1), .urgent = true}, 100);
   EXPECT_TRUE(host.all_saved);
   EXPECT_EQ(furthest, Round(1));
+}
+
+// Block 0, the root, and block 1 each have a machine, and both have finished. Then the root's
+// machine dies, and the root runs again on a third. What block 1 took from it may not come out the
+// same.
+class RootRunsAgain : public testing::Test {
+ protected:
+  RootRunsAgain() {
+    job.load([](const Block&) { return 0; }, Rereadable{});
+  }
+
+  void expect_survivor_to_wait_for_the_replay() {
+    Listener host;
+    Worker survivor(job.plan(), Settings{}, Life(1), 0, host);
+    const auto begin_epoch = [&](Epoch epoch, MachineId home_of_root) {
+      survivor.on_node_message(orders(epoch, home_of_root));
+      run(survivor);
+    };
+    const auto run_root = [&](Epoch epoch, MachineId home) {
+      Listener its_host;
+      Worker root(job.plan(), Settings{}, Life(home.value + 1), 0, its_host);
+      root.on_node_message(orders(epoch, home));
+      do {
+        for (PeerMessage& message : std::exchange(host.sent, {})) root.on_peer_message(message);
+        run(root);
+        for (PeerMessage& message : std::exchange(its_host.sent, {}))
+          survivor.on_peer_message(message);
+        run(survivor);
+      } while (!host.sent.empty());
+    };
+
+    begin_epoch(Epoch(2), MachineId(1));
+    run_root(Epoch(2), MachineId(1));
+    ASSERT_TRUE(host.progress.finished);
+    begin_epoch(Epoch(3), MachineId(2));
+    EXPECT_FALSE(host.progress.finished);
+    run_root(Epoch(3), MachineId(2));
+    EXPECT_TRUE(host.progress.finished);
+  }
+
+  static Orders orders(Epoch epoch, MachineId home_of_root) {
+    const auto view = std::make_shared<View>();
+    view->epoch = epoch;
+    for (int life = 1; life <= 3; ++life)
+      view->members.emplace_back().crew = {Life(life), {1}, {1}};
+    view->placement.runs = {{{BlockId(0), BlockId(1)}, {home_of_root, 0}, epoch},
+                            {{BlockId(1), BlockId(2)}, {MachineId(0), 0}, Epoch(2)}};
+    return Orders{view, Generation(epoch.value), std::nullopt, {}, {}};
+  }
+
+  static void run(Worker& worker) {
+    while (worker.step()) worker.flush();
+    worker.flush();
+  }
+
+  Job<int> job{RunOptions{}, Grid{.blocks = 2}};
+};
+
+TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsMessagesHaveMatched) {
+  const Links ring(2, [](BlockId block) { return std::vector{BlockId(1 - block.value)}; });
+  job.exchange<int>(
+      ring, [](int&, Outbox<int>&) {}, [](int&, Inbox<int>&) {});
+  expect_survivor_to_wait_for_the_replay();
+}
+
+TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsBroadcastsHaveMatched) {
+  job.when([](const Moment&) { return true; }, [&] { job.each([](int& state) { ++state; }); });
+  expect_survivor_to_wait_for_the_replay();
 }
 
 // The reason goes into the ledger's record. If that outgrows what etcd takes, the job never ends.
