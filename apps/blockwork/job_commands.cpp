@@ -64,6 +64,9 @@ int restart(const Words& words) {
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }
+  if (status.missing.empty() && !status.no_room.empty()) {
+    throw bw::BadInput("a restart would not help, since " + status.no_room);
+  }
   std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
     if (record.ending || !record.commit || record.start_over) return false;

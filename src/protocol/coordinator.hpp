@@ -3,6 +3,7 @@
 #include "protocol/block_order.hpp"
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/copies.hpp"
+#include "protocol/coordinator/full_stores.hpp"
 #include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/coordinator/network_probe.hpp"
 #include "protocol/coordinator/output_driver.hpp"
@@ -121,6 +122,7 @@ class Coordinator {
   Time decided_at_{};
 
   CheckpointDriver checkpoints_;
+  FullStores full_stores_;
   OutputDriver output_;
   Copies::Errands errands_;
   std::uint64_t serial_ = 0;      // of the last directive

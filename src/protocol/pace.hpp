@@ -74,6 +74,12 @@ inline constexpr Duration slowness_remembered = 1min;
 // move.
 inline constexpr Duration min_wait_for_straggler = 200ms;
 
+// What a store has refused is written again after the first of these. While the job is paused for
+// it, the wait grows to the second. Status stops saying so once no store has failed for the third.
+inline constexpr Duration min_store_retry = 2s;
+inline constexpr Duration max_store_retry = 30s;
+inline constexpr Duration store_pause_ends_after = 10s;
+
 inline constexpr Duration tolerable_lag = 350ms;
 inline constexpr Duration longest_lag = 20s;
 

@@ -181,6 +181,7 @@ struct Pulse {
   std::vector<MachineId> silent;  // members not heard from, and not evicted yet
   std::uint32_t reached = 0;      // machines that the coordinator hears
   CheckpointHistory checkpoints;
+  std::vector<MachineId> full_stores;        // the job is paused until these can store its result
   std::vector<LongCallback> long_callbacks;  // the longest few
   std::string no_room{};  // why the job is paused, if no machine can hold some blocks
 };

@@ -41,6 +41,7 @@ void Coordinator::on_record(const Record& before) {
   }
   checkpoints_.advance_clock(context_.now, is_running());
   checkpoints_.on_record(before, record());
+  if (before.tally.commits != record().tally.commits) full_stores_.on_commit();
   roll_.on_view(view());
   quarantine_timer_.on_health(record().health, context_.now);
   decide();

@@ -9,10 +9,6 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration stuck_after = 2s;
-
 // The links of the first few exchanges, which is enough to judge a placement by.
 std::vector<Links> exchanges_of(const detail::Plan& plan) {
   constexpr std::size_t most = 4;
@@ -129,16 +125,19 @@ void Coordinator::evict_troublemakers(Change& change) {
   };
   for (const MachineId machine : roll_.outcasts(view())) expel(machine, "is cut off from another");
 
-  std::vector<MachineId> unable;
-  std::size_t able = 0;
+  std::vector<FullStores::Machine> stores;
+  Progress total{.finished = true};
   for (std::size_t i = 0; i < view().members.size(); ++i) {
     const Report* report = current_report(change.view.members[i]);
     if (report == nullptr) continue;
-    able += report->store_failing ? 0 : 1;
-    if (report->store_failing && report->progress.slowest) unable.emplace_back(i);
+    stores.push_back({MachineId(i), report->life, report->progress.slowest.has_value(),
+                      report->store_failing, report->takes_copies});
+    combine(total, report->progress);
   }
-  if (able == 0) return;
-  for (const MachineId machine : unable) expel(machine, "cannot write to its disk");
+  const FullStores::Job job{total.finished, has_outputs(), pulse_.round};
+  for (const MachineId machine : full_stores_.review(stores, job, context_.now)) {
+    expel(machine, "cannot write to its disk");
+  }
 }
 
 void Coordinator::admit_newcomers(Change& change) const {
@@ -173,7 +172,7 @@ bool Coordinator::must_roll_back() const {
 
 // A disk has failed, or too few machines are left to take copies.
 bool Coordinator::is_cut_stuck() const {
-  if (context_.now - generation_began_at_ < stuck_after) return false;
+  if (context_.now - generation_began_at_ < full_stores_.retry_interval(context_.now)) return false;
   const bool is_open = checkpoints_.is_open();
   std::size_t keepers = 0;
   for (const Member& member : view().members) {

@@ -45,6 +45,11 @@ void Coordinator::beat() {
   pulse_.saving = cut().stage != Cut::Stage::never;
   pulse_.checkpoints = checkpoints_.policy().history();
   pulse_.missing = missing_;
+  const bool was_paused_for_room = !pulse_.full_stores.empty();
+  pulse_.full_stores = full_stores_.paused_for();
+  if (!was_paused_for_room && !pulse_.full_stores.empty()) {
+    context_.host.note("no-room", "the job is paused, since no store takes its result");
+  }
   pulse_.long_callbacks.clear();
   for (const LongCall& call : long_calls()) {
     if (pulse_.long_callbacks.size() == max_long_callbacks_shown) break;
@@ -63,7 +68,9 @@ JobState Coordinator::job_state(bool recovering) const {
   if (record().ending) {
     return record().ending->verdict == Verdict::done ? JobState::done : JobState::failed;
   }
-  if (!missing_.empty() || !pulse_.no_room.empty()) return JobState::paused;
+  if (!missing_.empty() || !pulse_.no_room.empty() || !full_stores_.paused_for().empty()) {
+    return JobState::paused;
+  }
   if (!view().started()) return JobState::starting;
   if (!pulse_.silent.empty()) return JobState::recovering;
 

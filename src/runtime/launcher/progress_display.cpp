@@ -88,11 +88,8 @@ void ProgressDisplay::announce_changes(const Status& status) {
                          status.tally.blocks_moved - shown_.tally.blocks_moved));
   }
   if (!status.missing.empty() && status.missing != shown_.missing) announce_pause(status);
-  if (!status.no_room.empty() && shown_.no_room.empty()) {
-    announce(fmt::format("paused: {}; the job goes on when that disk has room, or a machine joins",
-                         status.no_room));
-  }
-  if (!status.saving && shown_.saving) {
+  if (!status.no_room.empty() && shown_.no_room.empty()) announce("paused: " + status.no_room);
+  if (!status.saving && shown_.saving && status.no_room.empty()) {
     announce("nothing more is being saved: there are not two machines with working stores");
   }
 }

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -21,6 +22,21 @@ std::vector<std::string> holders_of(const BlockRanges& blocks, const Record& rec
   return {names.begin(), names.end()};
 }
 
+std::string describe_full_stores(const std::vector<MachineId>& machines, const View& view) {
+  constexpr std::size_t max_named = 4;
+  std::vector<std::string> places;
+  for (const MachineId machine : machines | std::views::take(max_named)) {
+    if (machine.value >= view.members.size()) continue;
+    const NodeInfo& node = view.member(machine).node;
+    places.push_back(fmt::format("{} on {}", node.store, node.name));
+  }
+  return fmt::format(
+      "no store can hold the result: the disk is full, or a quota or `ulimit -f` is in the way. "
+      "The "
+      "job goes on once there is room in {}{}",
+      fmt::join(places, ", "), machines.size() > max_named ? " and others" : "");
+}
+
 void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   status.round = std::max(status.round, pulse.round);
   if (record.ending) return;
@@ -28,8 +44,13 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
   status.progress = pulse.progress;
   status.saving = pulse.saving;
   status.unsaved = pulse.checkpoints.unsaved;
+  if (!pulse.full_stores.empty()) {
+    status.no_room = describe_full_stores(pulse.full_stores, *record.view);
+  } else if (!pulse.no_room.empty()) {
+    status.no_room =
+        pulse.no_room + "; the job goes on when that disk has room, or a machine joins";
+  }
   status.missing = pulse.missing;
-  status.no_room = pulse.no_room;
   status.missing_holders = holders_of(pulse.missing, record);
   for (const MachineId silent : pulse.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;

@@ -32,7 +32,7 @@ struct Status {
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' copies
-  std::string no_room;                       // why it is paused, if no machine can hold some blocks
+  std::string no_room;  // why it is paused, if some blocks or the result fit nowhere
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
   std::vector<LongCallback> long_callbacks;

@@ -1,0 +1,71 @@
+#include "protocol/coordinator/full_stores.hpp"
+
+namespace bw {
+namespace {
+
+// Each of these costs computing the result once more.
+constexpr std::size_t max_evictions_of_working_stores = 2;
+
+}  // namespace
+
+std::vector<MachineId> FullStores::review(std::span<const Machine> machines, const Job& job,
+                                          Time now) {
+  if (std::exchange(slowest_, job.slowest) != job.slowest) {
+    advanced_at_ = now;
+    pause_.reset();
+  }
+  if (pause_ && now - pause_->last_failure > pace::store_pause_ends_after) pause_.reset();
+
+  count_working_stores(machines);
+
+  std::vector<MachineId> failing;
+  std::map<Life, MachineId> refusing;  // the rest may only have lost a blob, or be slow
+  for (const Machine& machine : machines) {
+    if (!machine.is_failing || !machine.has_blocks) continue;
+    failing.push_back(machine.id);
+    if (!machine.is_writable) refusing.emplace(machine.life, machine.id);
+  }
+  if (failing.empty()) return {};
+  const bool is_result_waiting = job.is_finished || job.has_outputs;
+  const bool is_size_to_blame =
+      is_result_waiting && working_stores_evicted_ >= max_evictions_of_working_stores;
+  if (!is_size_to_blame && !std::ranges::all_of(machines, &Machine::is_failing)) {
+    if (is_result_waiting) evicted_.merge(refusing);
+    pause_.reset();
+    return failing;
+  }
+
+  if (pause_) pause_->last_failure = now;
+  const bool is_held_up =
+      job.is_finished || (job.has_outputs && now - advanced_at_ > pace::min_store_retry);
+  if (is_held_up && !refusing.empty()) {
+    pause_ = Pause{pause_ ? pause_->since : now, now, {}};
+    for (const auto& [life, machine] : refusing) pause_->machines.push_back(machine);
+    std::ranges::sort(pause_->machines);
+  }
+  return {};
+}
+
+// A disk that is simply full fails the probe too, and says nothing about the others.
+void FullStores::count_working_stores(std::span<const Machine> machines) {
+  working_stores_evicted_ += std::erase_if(evicted_, [&](const auto& entry) {
+    const auto machine = std::ranges::find(machines, entry.second, &Machine::id);
+    return machine != machines.end() && machine->life != entry.first && machine->is_writable;
+  });
+}
+
+void FullStores::on_commit() {
+  evicted_.clear();
+  working_stores_evicted_ = 0;
+}
+
+std::vector<MachineId> FullStores::paused_for() const {
+  return pause_ ? pause_->machines : std::vector<MachineId>();
+}
+
+Duration FullStores::retry_interval(Time now) const {
+  const Duration paused = pause_ ? now - pause_->since : Duration();
+  return std::clamp(paused / 4, pace::min_store_retry, pace::max_store_retry);
+}
+
+}  // namespace bw

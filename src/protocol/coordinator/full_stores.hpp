@@ -1,0 +1,56 @@
+#pragma once
+
+// Decides what to do about machines whose stores refuse writes. As a rule their blocks go to
+// others. But if the result or the output fits in no store, that would have it computed again for
+// ever. So once the evidence points to its size, the blocks stay, and the job pauses until there is
+// room.
+
+#include "protocol/messages.hpp"
+
+namespace bw {
+
+class FullStores {
+ public:
+  // A live member, as it has reported in this generation.
+  struct Machine {
+    MachineId id;
+    Life life;
+    bool has_blocks = false;
+    bool is_failing = false;  // it cannot store what its blocks have made
+    bool is_writable = true;  // it has passed a small probe since it last failed
+  };
+
+  // How far the job is. Only with a result or an output to store can it be held up.
+  struct Job {
+    bool is_finished = false;
+    bool has_outputs = false;
+    Round slowest;
+  };
+
+  // Returns the machines to evict. Call it before each decision on a new epoch.
+  std::vector<MachineId> review(std::span<const Machine> machines, const Job& job, Time now);
+  // The stores have taken something, so earlier refusals prove nothing.
+  void on_commit();
+
+  // The machines that the job is paused for. Empty if it is not.
+  std::vector<MachineId> paused_for() const;
+  // How long to wait before the result is written again.
+  Duration retry_interval(Time now) const;
+
+ private:
+  struct Pause {
+    Time since;
+    Time last_failure;
+    std::vector<MachineId> machines;
+  };
+
+  void count_working_stores(std::span<const Machine> machines);
+
+  std::map<Life, MachineId> evicted_;       // for refusing the result, and yet to pass a probe
+  std::size_t working_stores_evicted_ = 0;  // those that have passed one since
+  Round slowest_;
+  Time advanced_at_{};
+  std::optional<Pause> pause_;
+};
+
+}  // namespace bw

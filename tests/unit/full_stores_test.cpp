@@ -1,0 +1,79 @@
+#include "protocol/coordinator/full_stores.hpp"
+
+#include <gtest/gtest.h>
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+using Ids = std::vector<MachineId>;
+
+class FullStoresTest : public testing::Test {
+ protected:
+  FullStoresTest() {
+    for (std::uint16_t i = 0; i < 8; ++i) machines.push_back({MachineId(i), Life(i), true});
+  }
+
+  // Returns whether it was evicted. If so it comes back without blocks, as the node has it.
+  bool refuse(std::size_t index, bool passes_probe) {
+    FullStores::Machine& machine = machines[index];
+    machine.is_failing = true;
+    machine.is_writable = false;
+    if (stores.review(machines, job, now += 1s) != Ids{machine.id}) return false;
+    machine = {machine.id, machine.life + 100, false, !passes_probe, passes_probe};
+    return true;
+  }
+
+  FullStores stores;
+  std::vector<FullStores::Machine> machines;
+  FullStores::Job job{.is_finished = true};
+  Time now{};
+};
+
+TEST_F(FullStoresTest, AResultThatThreeWorkingStoresRefusePausesTheJob) {
+  EXPECT_TRUE(refuse(0, true));
+  EXPECT_TRUE(refuse(1, true));
+  EXPECT_EQ(stores.paused_for(), Ids());
+  EXPECT_FALSE(refuse(2, true));
+  EXPECT_EQ(stores.paused_for(), Ids{MachineId(2)});
+  EXPECT_EQ(stores.retry_interval(now), pace::min_store_retry);
+  EXPECT_EQ(stores.retry_interval(now + 1h), pace::max_store_retry);
+
+  machines[0].is_writable = machines[1].is_writable = false;  // they were asked for a replica
+  EXPECT_FALSE(refuse(2, true));
+
+  machines[2].is_failing = false;
+  stores.review(machines, job, now + 1min);
+  EXPECT_EQ(stores.paused_for(), Ids());
+}
+
+TEST_F(FullStoresTest, DisksThatAreSimplyFullAreEvictedUntilNoneIsLeft) {
+  for (std::size_t i = 0; i < 7; ++i) EXPECT_TRUE(refuse(i, false)) << i;
+  EXPECT_FALSE(refuse(7, false));
+  EXPECT_EQ(stores.paused_for(), Ids{MachineId(7)});
+}
+
+TEST_F(FullStoresTest, ALostBlobIsNoWantOfRoom) {
+  machines.resize(1);
+  machines[0].is_failing = true;
+  EXPECT_EQ(stores.review(machines, job, now), Ids());
+  EXPECT_EQ(stores.paused_for(), Ids());
+}
+
+TEST_F(FullStoresTest, RefusedCheckpointsNeverPauseTheJob) {
+  job = {};
+  for (std::size_t i = 0; i < 7; ++i) EXPECT_TRUE(refuse(i, true)) << i;
+  EXPECT_EQ(stores.paused_for(), Ids());
+}
+
+TEST_F(FullStoresTest, RefusalsOfOutputAreForgottenAtEachCommit) {
+  job = {.has_outputs = true};
+  EXPECT_TRUE(refuse(0, true) && refuse(1, true));
+  stores.on_commit();
+  EXPECT_TRUE(refuse(2, true) && refuse(3, true));
+  EXPECT_FALSE(refuse(4, true));
+  EXPECT_EQ(stores.paused_for(), Ids{MachineId(4)});
+}
+
+}  // namespace
+}  // namespace bw
