@@ -99,7 +99,7 @@ class Copies : public Checker {
   void on_second() override {
     const std::optional<Time> calm = truth_.person.calm_since();
     if (!calm || world_.now() < *calm + Operator::patience || needed_.empty()) return;
-    if (world_.ledger.record()->ending || world_.ledger.pulse()->state == JobState::paused) return;
+    if (world_.ledger.record()->ending || !world_.ledger.pulse()->missing.empty()) return;
     if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)
       return;
     world_.event("check:copies-after-calm", nullptr);

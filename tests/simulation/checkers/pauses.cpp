@@ -1,4 +1,5 @@
 // Promise 4: a job that stays paused names the blocks that have no live copy, and no others.
+// It may also pause while there is no room for its blocks or its result.
 // Promise 2: one failed machine is never enough for that.
 
 #include "checkers/checker.hpp"
@@ -13,20 +14,31 @@ class Pauses : public Checker {
  private:
   void on_pulse(const Pulse& pulse) override {
     if (pulse.state != JobState::paused) return;
-    expect(!pulse.missing.empty() || !pulse.no_room.empty(),
+    expect(!pulse.missing.empty() || !pulse.no_room.empty() || !pulse.full_stores.empty(),
            "the job is paused and names no blocks");
     expect(pulse.no_room.empty() || truth_.faults.has_struck("full-disk"),
            "the job waits for room, though no disk has been full");
+    for (const MachineId machine : pulse.full_stores) {
+      expect(disk_of(machine).last_refusal().has_value(),
+             "the job is paused for a store that has refused nothing");
+    }
     expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
   }
 
   void on_stuck(const Pulse& pulse) override {
-    if (pulse.missing.empty()) {
+    if (pulse.missing.empty() && !pulse.no_room.empty()) {
       const auto is_full = [](const Machine& machine) { return machine.disk.full > 0; };
       expect(std::ranges::any_of(world_.machines, is_full), "the job waits for room that it has");
       return;
     }
     const Record& record = *world_.ledger.record();
+    if (pulse.missing.empty()) {
+      for (MachineId machine; machine.value < record.view->members.size(); machine = machine + 1) {
+        expect(!record.view->member(machine).alive || disk_of(machine).full > 0,
+               "the job stays paused for want of room, though a member has some");
+      }
+      return;
+    }
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
     expect(truth_.faults.struck().size() > 1 ||
                truth_.faults.struck()[0].find("cut") != std::string::npos ||
@@ -57,6 +69,10 @@ class Pauses : public Checker {
     expect(intersection(most, pulse.missing) == pulse.missing,
            "the pause names blocks {}, but only {} lack a live copy", describe(pulse.missing),
            describe(most));
+  }
+
+  const Disk& disk_of(MachineId machine) const {
+    return world_.machine_named(world_.ledger.record()->view->member(machine).node.name).disk;
   }
 
   // Damage that has come about under a running node may not have been seen yet.
