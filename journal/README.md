@@ -28,6 +28,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |
 | [slow-machines](slow-machines.md) | A slow machine is found in three laps, and if it is starved, its blocks are replayed elsewhere without waiting for it. |
+| [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if a tenth of the run pays for it, and by Young's interval once machines keep failing. |
 | [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
@@ -41,6 +42,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [private-files](private-files.md) | Files are private by default, a directory that others can write is refused, and a folder's mode says whether it is shared. |
 | [crowded-links](crowded-links.md) | Every wait grows with the measured lag, so that a full link is not taken for a dead machine. |
 | [store](store.md) | Copies go in pack files with no index, not in a file each. |
+| [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Why a huge block got machines evicted. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
 | [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |

@@ -78,3 +78,30 @@ another cluster, an earlier revision or another history of the record; but only 
 
 Four bugs were planted, and the tests caught each: `rename` for `link`, no sync of the directory, no check of the
 log's length, and a client that accepts any history.
+
+## Cached lookups and missing locks (2027-01-05)
+**The problem.** A reviewer ran jobs under a preloaded library that imitates a shared file system. Where absent names were cached, a node that had
+probed for `record-N` too early went on finding it absent. When the coordinator died, the survivors either took the ledger to have gone back and
+exited, or stalled for as long as the cache lasted. Where `fcntl` has no locks, as on Lustre without `flock`, the error was ignored. A second set
+of nodes then started on the same stores, and paused the job when it took over with an old index of them.
+
+| option for lookups | verdict |
+| --- | --- |
+| List the directory at every read | Not built: names are never freed, so the cost grows with the job. |
+| Link a real file to the name, to see if it is taken | Not built: if it is free, that makes a false record. |
+| **Link the directory itself to the name** | It can never succeed, but the client looks the name up afresh and says `EEXIST` if it is taken. |
+| **Make and delete a file before believing that a known version is missing** | NFS trusts its cache for the link above, but drops it when it changes the directory. |
+
+A read now also starts from the version that its caller knows. Safety never rested on these reads, only on `link`.
+
+For locks, refusing to run would have shut out such clusters, and a lock file that must be deleted by hand would have stopped every automatic resume.
+So **a lease** takes the lock's place: numbered files, of which the newest names the holder. A holder on the same machine is looked up in `/proc`.
+One on another machine loses the lease after 4 s without renewing it, and a store checks its lease before it makes or deletes a pack.
+
+| on a busy shared host, one run each | 19c4ca3 | a0a3c41 |
+| --- | --- | --- |
+| absent names cached for 30 s, coordinator killed at 5 s | done at 54 s; both holders wrote the output | done at 12 s |
+| no locks, the same nodes started twice | both sets ran, and the job paused when the first was cancelled | the second set is refused |
+
+**This has not been run on NFS, Lustre or FUSE,** only under `tests/cluster/shared_fs.cpp`, which follows our reading of their clients. A mount whose
+locks work on each machine alone (Lustre's `localflock`) cannot be told from a sound one.
