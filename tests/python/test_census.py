@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from harness import BLOCKWORK, ROOT, blockwork
+from harness import BLOCKWORK, ROOT, blockwork, wait_until
 
 import blockwork as bw
 
@@ -68,3 +68,27 @@ def test_under_blockwork_node_the_machines_run_one_census(jobs, script, tmp_path
 def test_a_node_refuses_a_job_after_a_census(jobs, script, tmp_path):
     (node,) = start_nodes(jobs, tmp_path, "a", script(CENSUS), "again")
     assert node.wait() == 2 and "runs one job" in node.stderr
+
+
+def test_a_script_that_fails_on_one_machine_before_its_job_is_named(jobs, script, tmp_path):
+    fails_on_one = script("""
+        import os, time
+        import blockwork as bw
+        try:
+            os.mkdir("first")
+        except FileExistsError:
+            pass
+        else:
+            while not os.path.exists("begun"):
+                time.sleep(0.01)
+            open("unmounted/ocean.nc")
+        job = bw.Job(cells=4, blocks=4)
+        job.load(lambda block: 0)
+        job.run()
+    """)
+    nodes = start_nodes(jobs, tmp_path, "abc", fails_on_one)
+    wait_until(lambda: any((node.status() or {}).get("coordinator") for node in nodes), "the job to begin")
+    (tmp_path / "begun").touch()
+    assert sorted(node.wait() for node in nodes) == [0, 0, 1]
+    survivor = next(node for node in nodes if node.wait() == 0)
+    assert "the program could not start there (FileNotFoundError" in survivor.stderr

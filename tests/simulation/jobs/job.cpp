@@ -418,4 +418,22 @@ DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief) {
   return Author(shape, mischief).exchange_and_merge();
 }
 
+DeclaredJob long_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load(
+      [bytes = shape.ballast_bytes](const Block& block) {
+        return Tile{.loud = block.id().value, .ballast = std::vector<std::byte>(bytes)};
+      },
+      Rereadable{});
+  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
+    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
+  };
+  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
+    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
+  };
+  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
+  job.repeat(200, [&] { job.exchange<std::uint64_t>(links, send, receive); });
+  return {job.plan()};
+}
+
 }  // namespace bw::sim

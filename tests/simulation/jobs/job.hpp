@@ -65,4 +65,7 @@ DeclaredJob random_job(const JobShape& shape, Mischief& mischief);
 // Two exchanges through faces, a merge, and a step that reads it.
 DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief);
 
+// A row of blocks that keep each other in step, for 200 rounds.
+DeclaredJob long_job(const JobShape& shape, Mischief& mischief);
+
 }  // namespace bw::sim

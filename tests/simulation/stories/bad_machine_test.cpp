@@ -49,24 +49,9 @@ TEST(BadMachine, SeveralThatCrashOrCannotReadAtOnceBlameNoBlock) {
   }
 }
 
-// A row of blocks in a loop, each talking to its neighbors.
-DeclaredJob stencil_job(const JobShape& shape, Mischief& /*mischief*/) {
-  Job<Tile> job(RunOptions{}, shape.grid);
-  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
-  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
-    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
-  };
-  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
-    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
-  };
-  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
-  job.repeat(200, [&] { job.exchange<std::uint64_t>(links, send, receive); });
-  return {job.plan()};
-}
-
-Scenario eight_machines_for_ten_seconds() {
+Scenario eight_machines() {
   Scenario scenario = plain_job(8, 8s);
-  scenario.declare = stencil_job;
+  scenario.declare = long_job;
   scenario.job.grid.blocks = 224;
   return scenario;
 }
@@ -75,7 +60,7 @@ TEST(SlowMachine, OneOfEightAtAQuarterOfItsSpeedCostsAThirdAtMost) {
   for (const double save_bytes_per_second :
        {40e6, 1.0}) {  // commits are cheap, or out of the question
     for (const std::size_t machine : {0, 5}) {
-      Scenario scenario = eight_machines_for_ten_seconds();
+      Scenario scenario = eight_machines();
       scenario.settings.save_bytes_per_second = save_bytes_per_second;
       const Outcome usual = sim::Run(scenario, false).finish();
       EXPECT_FALSE(usual.events.contains("move") || usual.events.contains("move-by-replay"));
@@ -92,7 +77,7 @@ TEST(SlowMachine, OneOfEightAtAQuarterOfItsSpeedCostsAThirdAtMost) {
 }
 
 TEST(SlowMachine, ADeathWhileItsBlocksAreReplayedDoesNoHarm) {
-  Scenario scenario = eight_machines_for_ten_seconds();
+  Scenario scenario = eight_machines();
   scenario.job_time = 4s;
   scenario.job.grid.blocks = 32;
   scenario.settings.save_bytes_per_second = 1;

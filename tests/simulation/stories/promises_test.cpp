@@ -15,21 +15,6 @@ auto loader(const JobShape& shape) {
   };
 }
 
-// A row of blocks that keep each other in step.
-DeclaredJob long_job(const JobShape& shape, Mischief& /*mischief*/) {
-  Job<Tile> job(RunOptions{}, shape.grid);
-  job.load(loader(shape), Rereadable{});
-  const auto send = [](Tile& tile, Outbox<std::uint64_t>& outbox) {
-    for (const BlockId to : outbox.links()) outbox.send(to, tile.loud);
-  };
-  const auto receive = [](Tile& tile, Inbox<std::uint64_t>& inbox) {
-    for (const auto& [from, word] : inbox) tile.loud = mix(tile.loud, word);
-  };
-  const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
-  job.repeat(laps, [&] { job.exchange<std::uint64_t>(links, send, receive); });
-  return {job.plan()};
-}
-
 Scenario one_block_each(std::size_t machines, Declare declare, Duration job_time) {
   Scenario scenario{.seed = 1,
                     .job = {.grid = {.blocks = static_cast<std::int64_t>(machines)}},
