@@ -33,12 +33,21 @@ bool is_unanswered(const tcp_info& info) {
 PathWatch::Path PathWatch::look(Socket& socket, Duration patience) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
   if (!info) return Path::idle;  // a Unix socket cannot be cut
+  return judge(socket.native_handle(), *info, std::chrono::steady_clock::now().time_since_epoch(),
+               patience);
+}
 
+PathWatch::Path PathWatch::judge(int socket, const tcp_info& info, Time now, Duration patience) {
   // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
-  in_flight_ = info->tcpi_unacked > 0 ? in_flight_ + look_interval : Duration();
-  gauge_.measure(std::min<Duration>(std::chrono::microseconds(info->tcpi_rtt), in_flight_));
+  in_flight_ = info.tcpi_unacked > 0 ? in_flight_ + look_interval : Duration();
+  gauge_.measure(std::min<Duration>(std::chrono::microseconds(info.tcpi_rtt), in_flight_));
 
-  if (is_unanswered(*info)) {
+  // A worker that sends between long callbacks looks just after each send, and so finds a packet in
+  // flight every time, though each has been acknowledged in turn.
+  const std::chrono::milliseconds ack_age(info.tcpi_last_ack_recv);
+  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) forgive();
+  if (is_unanswered(info)) {
+    if (unanswered_ == 0s) unanswered_since_ = now;
     unanswered_ += look_interval;
     hear_knocks();
     patience = gauge_.worst().stretched(patience);
@@ -48,7 +57,7 @@ PathWatch::Path PathWatch::look(Socket& socket, Duration patience) {
   }
   forgive();
   int waiting_bytes = 0;
-  ioctl(socket.native_handle(), SIOCOUTQ, &waiting_bytes);
+  ioctl(socket, SIOCOUTQ, &waiting_bytes);
   if (in_flight_ > look_interval && waiting_bytes >= least_backlog_bytes) gauge_.measure_backlog();
   return waiting_bytes > 0 ? Path::busy : Path::idle;
 }

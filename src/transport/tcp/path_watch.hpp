@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/tcp.h>
+
 #include <deque>
 
 #include "transport/crowding_gauge.hpp"
@@ -26,6 +28,9 @@ class PathWatch {
   // `patience` is for packets that go unanswered on a network that is not crowded.
   Path look(Socket& socket, Duration patience);
 
+  // The same, given what the kernel says of `socket` at this moment.
+  Path judge(int socket, const tcp_info& info, Time now, Duration patience);
+
   // The peer has been heard.
   void forgive();
 
@@ -41,9 +46,10 @@ class PathWatch {
 
   Endpoint peer_;
   CrowdingGauge& gauge_;
-  Duration in_flight_{};   // for how long there have been packets on their way
-  Duration unanswered_{};  // and none acknowledged
-  Duration starved_{};     // how much of that the peer is known to have been reachable
+  Duration in_flight_{};     // for how long there have been packets on their way
+  Duration unanswered_{};    // and none acknowledged
+  Duration starved_{};       // how much of that the peer is known to have been reachable
+  Time unanswered_since_{};  // the first of those looks
   std::deque<Knock> knocks_;
 };
 
