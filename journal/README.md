@@ -62,6 +62,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 ## The census
 | page | decision |
 | --- | --- |
+| [windows](windows.md) | A long axis goes by in windows, so memory does not grow with the input and checkpoints are cheap. Merges go along axes. |
 | [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
 | [gather](gather.md) | The catalog's pieces go straight to the two machines that keep them, and not through a merge. |
 | [chunk-cache](chunk-cache.md) | Each chunk is inflated once: shared in a machine's memory, and fetched as cells by other machines while that pays. |

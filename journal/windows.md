@@ -1,0 +1,81 @@
+# A long axis goes by in windows
+
+2027-01-05
+
+**Problem.** At 19c4ca3 the census needed 0.17 to 1.2 times its input in memory, or about 500 GB for the full 3 TB. It never
+committed under `--commit auto` either, because its state was always too large to be worth saving. Trials from outside found
+the cause: the threshold was one merge over all snapshots, so every block kept its candidate cells until the last block had
+been read. But sigma belongs to one slice, and only the tracks tie one snapshot to the next.
+
+## What a window is to the engine
+| option | |
+| --- | --- |
+| The engine keeps all 65,536 blocks, and those outside the present window idle | Not built. Every block takes part in every round, so the 128 windows of the full size would cost some 10^9 empty steps, and the block tables would still grow with the input |
+| **The engine knows only the blocks of one window, and an id stands for other cells in each** (5ad940e) | Links, merges, placement, replay and checkpoints work unchanged. The plan gains one kind of loop |
+| State beyond memory goes to disk, and the plan stays as it was | Measured against windows in the page on the memory limit |
+
+The price of the choice is that the last window may have blocks without cells. We first meant to skip their callbacks, but then a
+merge needs a neutral value and a message can go to a block that never reads it. So their callbacks run, with empty bounds.
+Reading a block's cells outside the loop is refused, since it would quietly give the first window alone.
+
+## Checkpoints between windows
+A checkpoint is agreed as a round number, but nobody knows in which round a window will end if the plan has a loop that runs until
+it is quiet. Our first design let each worker run to the end of its window and only then answer the coordinator. We saw before
+building it that this deadlocks: a worker that has stopped at the end of one window holds up a worker that is already in the next.
+
+Instead, workers answer at once with their furthest round, as before, and every round that ends inside a window is taken to mean the
+last round of that window. Workers report the real number when they get there. No block waits unless the coordinator is a whole
+window late. The first version reported that number for every checkpoint. The extra message changed the order of events in every
+simulated job and broke two stories with fixed seeds, so it is now sent only between windows (2c59a21).
+
+Such checkpoints are priced by the size of the last one, and may take a tenth of the run. The first is not priced at all.
+
+## Merges along axes
+They are rounds like any others: a fixed tree up to each group's first block, and down again. They have no schedule, so the
+coordinator is not involved. The way down is taken even if only the first block wants the result, or in a loop the leaves could run
+ahead without limit. Sigma is now summed along that tree, and not from left to right. That can change the last bit of a float64, but
+the catalog of the full size, with its 43,008 slices, stayed the same to the byte.
+
+## The census
+Inside a window the census takes a **batch** of a few levels at a time, from reading to the runs of cores. The sums over a
+fragment are still made once, over all its levels, so neither windows nor batches change a bit of the catalog. Tracks are resolved
+by pointer jumping among the blocks that collect the snapshots, in log2 of the window's length rounds.
+
+**The full size on one host** of 32 cores, synthetic, with `--memory 32G`, at b5ec3fd, one run: 360 s, a peak of 3.4 GB, and 127
+commits in 128 windows. The catalog has 39,558,295 rows and the same SHA-256 as on 256 machines at 19c4ca3, `fdb36a60f52be31e`.
+
+### How large a window and a batch should be
+Contiguous input of 11 GB (16 x 10 x 2400 x 3600), `--blocks 16,1,8,8`, 16 workers on an idle host, at 576c9f5. Each cell has the
+seconds of two runs. [`sizes.csv`](../bench/windows/sizes.csv) has a second shape, and the processor's time.
+
+| snapshots in a window | 1 level in a batch | 2 | 5 |
+| --- | --- | --- | --- |
+| 1 | 2.39, 2.40 | 2.31, 2.38 | 2.45, 2.36 |
+| **4** | **1.87, 1.81** | 2.05, 2.11 | 2.80, 2.78 |
+| 16 | 2.15, 2.04 | 2.78, 2.68 | 6.23, 5.22 |
+
+The design had asked for windows as large as memory allows. On one host that is the slowest choice, because touching a fresh page
+costs more than analysing it. So a window is as *short* as keeps the workers busy: one snapshot for every four workers.
+
+**That was wrong for a network.** On 16 separate machines of 2 cores it put each snapshot on two machines, so that every batch paid
+three round trips. A reviewer measured 3.5 to 3.7 s for a census that had taken 1.6 to 1.7 s at 19c4ca3. Since 7876759 a window there
+holds whole snapshots on each machine and takes a second or two, and batches are large if there are too few snapshots for that.
+CLUSTER
+
+### What else the batches cost
+- **Blocks now wait for each other in every batch**, so the busiest worker sets the pace. With the default cut it had 1.27 times the
+  mean load. Dealing out the heaviest blocks first brought that to 1.15 (7876759; one run each on a busy shared host).
+- **Workers spun while they waited.** They no longer do after a long callback (b5ec3fd). That saved about 1 s of 20 s of processor
+  time, and changed neither the census's wall time nor that of the drills beyond their noise
+  ([`spinning.csv`](../bench/windows/spinning.csv)).
+- **Joining the rows of several chunks** before the sweep took 8% of the processor. The sweep now reads each where it lies (f1d3a4b).
+- **Copying uncompressed input** into the shared chunk cache made the first version slower than 19c4ca3: 1.64 to 1.82 s against
+  1.24 to 1.41 s with the default cut. Input that is in the page cache is now mapped again (752f61a).
+
+HOST
+
+## A target that is missed: 7 ns for a cell
+The kernels alone, on cells that are already in the processor's cache, take 6.0 ns for a cell with AVX2 on a busy shared host: 4.9 for
+the sweep with eight passes of smoothing, 0.6 to pick the cores and 0.5 to label them. Smoothing is over a third of that, and the rest
+is spread over six loops. A shortcut for charting open sea gained under 1%, and was dropped without being committed. So the target
+leaves about 1 ns for reading, ghosts and everything else, and the whole census takes about twice as long.
