@@ -65,7 +65,8 @@ class Job {
   }
 
   // As each(), for a step that reads input, as a job with windows does in every window. Its time
-  // counts as reading, and the Rereadable files are checked once more when the job ends.
+  // counts as reading, and the Rereadable files are checked again before every commit and at the
+  // end.
   void read(auto work) {
     each(work);
     std::get<detail::Work>(plan_.steps.back()).reads = true;

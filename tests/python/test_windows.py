@@ -1,5 +1,6 @@
 """Windows and merges along axes, against the same work done on the whole array."""
 
+import json
 import operator
 import re
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+from harness import blockwork
 
 import blockwork as bw
 
@@ -89,3 +91,22 @@ def test_the_example_in_the_guide(tmp_path):
     (tmp_path / "mean.py").write_text(re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1])
     xr.concat([SST] * 3, "time").astype("f4").to_dataset(name="sst").to_netcdf(tmp_path / "sst.nc")
     subprocess.run([sys.executable, "mean.py", "--processes", "2", "--dir", "job"], cwd=tmp_path, check=True)
+
+
+def test_nothing_that_was_read_from_a_changed_file_is_committed(run, tmp_path):
+    path = tmp_path / "numbers.txt"
+    path.write_text("1")
+    job = bw.Job(blocks=(9, 2), windows=bw.Windows())
+    job.load(lambda: 0, rereadable=path)
+
+    def add(total, block):
+        if block.window == 3:
+            path.write_text("22")
+        return total + int(path.read_text() or 0)
+
+    with job.each_window():
+        job.read(add)
+    with pytest.raises(bw.BadInput, match="has changed"):
+        run(job, commit="every", dir=tmp_path / "job")
+    status = json.loads(blockwork("status", tmp_path / "job", "--json").stdout)
+    assert status["committed_round"] <= 3  # each window is a round

@@ -76,6 +76,8 @@ bool Worker::pass_cut(Resident& block, const Leg& leg) {
     save(block.id, encode(block), Saved::Kind::state);
     if (block.id == order_.root())
       save(bookmark_id(plan_), to_bytes(leg.start), Saved::Kind::state);
+    // Or a machine whose copy of the input has changed could get wrong cells into a commit.
+    if (blocks_in_cut_ + 1 == residents_.size() && plan_.reads_after_loading()) host_.check_input();
     block.in_cut = true;
     // The next callback may be long, so the host first gets a turn to pass this on.
     if (++blocks_in_cut_ == residents_.size() ||
