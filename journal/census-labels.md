@@ -1,0 +1,62 @@
+# The census's labels, and its map
+
+2027-01-05
+
+## The problem
+Analysts want to average a field inside each eddy, so the census has to write the id of each cell's eddy. As int64 that is as many
+bytes as the input, 3 TB at the full size, and it may add only 50% to the run. The census never has such an array: a block knows
+only runs of cores, and learns which eddy each belongs to only after the snapshot's collector has joined them.
+
+## Who paints
+The collector sends each block one id for each of its fragments, which takes one more exchange in each window. The block has kept its
+runs, and hands them to `write_field` (09ed5b5). A chunk's cells exist only while it is compressed.
+
+`write_field` first took only whole arrays. Where blocks differ in size, nearly every chunk is shared by several of them, and the labels
+would have crossed the network, and entered the replay logs, at 8 bytes a cell. So it now also takes a `SparseArray`, whose shared
+parts travel as runs (c6e012b).
+
+## The codec
+We compressed the reference's labels of a synthetic ocean, in chunks of 4 MB, with numcodecs on a busy shared host. The label changes
+from one cell to the next in 2.7% of them. The census itself took about 15 ns a cell there.
+
+| codec | ns for a cell | bytes for a cell |
+| --- | --- | --- |
+| Blosc, byte shuffle, Zstandard 1 (what `write_field` uses for other arrays) | 12.8 | 0.355 |
+| the same without the shuffle | 7.5 | 0.132 |
+| **the same, and the chunk as one block** | **3.2** | **0.061** |
+| Blosc, LZ4, no shuffle | 2.1 | 0.248 |
+| Blosc, LZ4, byte shuffle | 5.8 | 0.954 |
+
+A shuffle turns each run into as many runs as its value has distinct bytes, and Blosc's own blocks are too short to hold the row before,
+which a row mostly repeats. LZ4 is quicker, but four times as many bytes must then be synced. We did not try to give Zstandard the runs
+directly, since it offers that only in its unstable interface. NetCDF labels keep shuffle and deflate, which every reader has, and are
+slower.
+
+## What was left
+At desk size with 16 workers on an idle AMD EPYC of 32 cores, as the median seconds and the worst
+([raw figures](../bench/model_grids/timings.csv)):
+
+| commit | blocks | without | with `--labels` to Zarr | added |
+| --- | --- | --- | --- | --- |
+| e49c6d3 | 16,1,8,8 on 4 machines | 0.81 (1.02) | 1.24 (1.30) | 52% |
+| e49c6d3 | left to the census | 0.61 (0.62) | 0.96 (1.07) | 58% |
+
+Of that, 0.15 s passed between the end of the job and the store's appearing. Nearly every chunk had a directory of its own to make and to
+sync, so an array's chunks now share one (ed9798e). The same commit erases a chunk's runs after it is compressed, since filling the
+whole buffer had taken up to 0.7 s of the processor. What remains is Zstandard's 2.4 ns a cell, which neither blocks that fit the
+processor's cache nor its faster levels lowered by more than a tenth, and the syncing of each chunk.
+
+The 2-D coordinates of a curvilinear grid need the geometry of every cell. Only the machine that writes the file computes them, on
+several threads, while the analysis goes on.
+
+## The map
+The old map was painted pixel by pixel on 1-D axes, with no axes or legend, from a catalog in memory. Now no machine holds the catalog,
+and the grid may be any shape. Debian has plotting libraries for C++ (MathGL, PLplot), but every worker would load them and their
+dependencies for a picture that one process draws. So the command runs matplotlib in a Python of its own, after the catalog is in place
+(cbb926c). We did not build the alternative. The cost is that `--map` needs a Python with matplotlib, which is looked for before the
+job starts; the bundle does not bring one.
+
+The command itself reads the last 200,000 rows of the catalog and at most 500,000 cells of the last snapshot, so the script needs no
+reader for NetCDF or Zarr, and its time does not grow with the input. A whole census of each of our real files, with its map, took 1.2
+to 1.8 s on a busy shared host. The coasts are a contour of the input's own land, since a coastline from elsewhere would have to be
+downloaded, and would not match a model's.
