@@ -27,17 +27,25 @@ TEST(FetchPolicy, WaitingForSlowStoragePaysButWaitingForASlowNetworkDoesNot) {
     FetchPolicy policy(1500ms);
     for (int chunk = 0; chunk < 20; ++chunk) {
       policy.on_waited(100ms, two_machines);
-      policy.on_saved(storage_is_slow ? 400ms : 10ms);
+      policy.on_cells(10ms, /*in_transit=*/storage_is_slow ? 1ms : 300ms);
     }
     EXPECT_EQ(policy.pays(start + 2s), storage_is_slow);
     EXPECT_TRUE(policy.pays(start + 1min));
   }
 }
 
+TEST(FetchPolicy, EvenASlowNetworkPaysIfTheChunksCostMore) {
+  FetchPolicy policy(1500ms);
+  policy.on_waited(900ms, two_machines);
+  policy.on_cells(1s, 900ms);
+  EXPECT_TRUE(policy.pays(start + 1s));
+}
+
 TEST(FetchPolicy, TheWaitForADeadMachineIsForgottenOnceItIsEvicted) {
   FetchPolicy policy(1500ms);
   policy.on_epoch(1, start);
   policy.on_waited(1s, two_machines);
+  policy.on_cells(1ms, 1s);
   policy.on_epoch(1, start);
   EXPECT_FALSE(policy.pays(start));
   policy.on_epoch(2, start);

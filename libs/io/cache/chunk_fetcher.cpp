@@ -102,8 +102,9 @@ void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const By
   Fetch& fetch = *found->second;
   if (std::ssize(cells) == bytes_of(fetch.order.part)) {
     detail::input_counters().bytes_fetched += std::ssize(cells);
-    policy_.on_saved(
-        Duration(std::llround(fetch.order.share * static_cast<double>(given.cost_ns))));
+    const Duration saved(std::llround(fetch.order.share * static_cast<double>(given.cost_ns)));
+    const Duration taken = std::chrono::steady_clock::now() - fetch.asked_at;
+    policy_.on_cells(saved, taken - std::min(taken, Duration(given.held_ns)));
     fetch.cells = cells;
     fetch.state = State::arrived;
   } else {

@@ -32,6 +32,7 @@ class ChunkFetcher {
     Order order;
     State state = State::asked;
     std::uint32_t epoch = 0;  // in which it was asked for
+    std::chrono::steady_clock::time_point asked_at = std::chrono::steady_clock::now();
     Bytes cells{};
 
     Piece piece(const Box& box) const;  // once it has arrived; `box` lies within the order's

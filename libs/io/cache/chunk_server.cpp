@@ -96,6 +96,8 @@ void ChunkServer::answer(const Request& request, const Cells& decoded) {
     cells = Bytes(wanted.shape.product() * cell_bytes);
     gather(wanted, 0, cell_bytes, decoded.get() + wanted.offset, cells.data());
     given.cost_ns = cache_.cost_of(request.chunk).count();
+    given.held_ns =
+        std::chrono::nanoseconds(std::chrono::steady_clock::now() - request.arrived_at).count();
     cache_.release(request.chunk, wanted.released_cells, {wanted.demand_cells, false});
   }
   worker_.send(request.from, to_bytes(ChunkMessage(given)), std::move(cells));

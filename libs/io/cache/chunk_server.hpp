@@ -30,6 +30,7 @@ class ChunkServer {
     detail::Peer from;
     Chunk chunk;
     CellsWanted wanted;
+    std::chrono::steady_clock::time_point arrived_at = std::chrono::steady_clock::now();
   };
 
   void answer(const Request& request, const Cells& decoded);

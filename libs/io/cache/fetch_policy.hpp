@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <utility>
 
 namespace bw::io {
 
@@ -25,6 +27,7 @@ class FetchPolicy {
     began_at_ = now;
     silence_.clear();
     waited_ = {};
+    latest_wait_ = {};
     saved_ = {};
   }
 
@@ -32,20 +35,24 @@ class FetchPolicy {
     const auto found = silence_.find(machine);
     return found != silence_.end() && found->second >= max_silence_;
   }
-  // Some of the waiting would be done anyway, since rounds wait for the slowest machine. A
-  // twentieth of the time may go on trying again, so that one bad moment does not decide for good.
-  bool pays(Time now) const { return waited_ <= grace_ + 2 * saved_ + (now - began_at_) / 20; }
+  // A twentieth of the time may go on trying again, so that one bad moment does not decide for
+  // good.
+  bool pays(Time now) const { return waited_ <= grace_ + saved_ + (now - began_at_) / 20; }
 
   // The worker has had nothing to do for this long but wait for cells. That counts against every
   // machine that owes it some, so that several dead ones cost no more than one.
   void on_waited(Duration time, const auto& owing_machines) {
-    waited_ += time;
+    latest_wait_ += time;
     for (const std::uint16_t machine : owing_machines) silence_[machine] += time;
   }
   void on_heard(std::uint16_t machine) { silence_.erase(machine); }
   void on_lost(std::uint16_t machine) { silence_[machine] = max_silence_; }
-  // Cells have come that would have taken this worker so long to read and decode.
-  void on_saved(Duration time) { saved_ += time; }
+  // Cells have come that would have taken this worker `saved` to read and decode. The request and
+  // the answer were `in_transit` for so long; the rest of the wait was for the reader's storage.
+  void on_cells(Duration saved, Duration in_transit) {
+    saved_ += saved;
+    waited_ += std::min(std::exchange(latest_wait_, {}), in_transit);
+  }
 
  private:
   Duration max_silence_;
@@ -53,7 +60,8 @@ class FetchPolicy {
   std::uint32_t epoch_ = 0;
   std::map<std::uint16_t, Duration> silence_;
   Time began_at_;
-  Duration waited_{};
+  Duration latest_wait_{};  // since cells last came
+  Duration waited_{};       // before that, for the network
   Duration saved_{};
 };
 

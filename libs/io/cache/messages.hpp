@@ -27,6 +27,7 @@ struct CellsWanted {
 struct CellsGiven {
   std::uint64_t serial = 0;
   std::int64_t cost_ns = 0;  // of reading and decoding the whole chunk
+  std::int64_t held_ns = 0;  // from the request's arrival to this answer
 };
 
 // The reader is getting on with its chunks, though those that were asked for are not ready.
