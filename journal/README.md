@@ -50,6 +50,14 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [operators](operators.md) | `--from-start` acts only on a job that has stood still, and a resume refuses a ledger older than it has seen. |
 | [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |
 
+## Reading input
+| page | decision |
+| --- | --- |
+| [datasets](datasets.md) | Every variable is a grid of chunks that any thread can find and decode; we walk HDF5's B-tree ourselves, and libdeflate beat ISA-L. |
+| [inspecting-once](inspecting-once.md) | Machines share out the headers, and agree on their resources, through write-once registers beside the ledger. |
+| [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output; a machine's own copy, after every read. |
+| [xarray-variables](xarray-variables.md) | A lazy variable is translated into a view of our reader, and xarray's own functions decode it. |
+
 ## What the analyst sees
 | page | decision |
 | --- | --- |

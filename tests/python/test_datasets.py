@@ -2,7 +2,10 @@
 
 import json
 import os
+import re
 import shutil
+import subprocess
+import sys
 
 import blockwork as bw
 import h5py
@@ -12,7 +15,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from harness import blockwork
+from harness import ROOT, blockwork
 from oceans import census, check, swirls
 from zarr import codecs
 
@@ -423,3 +426,14 @@ def test_a_notebook_can_write_its_files_again_and_is_told_if_it_reads_the_old_on
     for seed in 1, 2:
         array[:] = numbers(seed=seed)
         assert_reads(bw.open(tmp_path / "a.zarr", "v"), numbers(seed=seed))
+
+
+def test_the_example_in_the_guide(tmp_path):
+    guide = (ROOT / "docs/datasets.md").read_text()
+    (tmp_path / "fronts.py").write_text(re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1])
+    values = numbers(shape=(4, 300, 400))
+    for day in range(4):
+        xr.Dataset({"sst": (DIMS[1:], values[day])}).to_netcdf(tmp_path / f"sst-{day}.nc")
+    done = subprocess.run([sys.executable, "fronts.py", "--processes", "2", "--dir", "job"], cwd=tmp_path,
+                          capture_output=True, text=True, check=True)
+    assert int(done.stdout) == np.sum(abs(values[:, 2:] - values[:, :-2]) > 1)
