@@ -6,6 +6,8 @@
 #include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
 #include <lz4.h>
+#include <sys/mman.h>
+#include <unistd.h>
 #include <zstd.h>
 
 extern "C" {
@@ -210,6 +212,16 @@ void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Co
   }
   require(stored.size() == out.size(), "it has the wrong size");
   if (stored.data() != out.data()) std::memcpy(out.data(), stored.data(), out.size());
+  for (Scratch& one : scratch) one.finish();
+}
+
+void Scratch::finish() {
+  if (capacity_ <= max_kept_bytes_) return;
+  const auto page_bytes = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  void* pages = data_.get();
+  std::size_t bytes = capacity_;
+  if (std::align(page_bytes, page_bytes, pages, bytes) != nullptr)
+    madvise(pages, bytes / page_bytes * page_bytes, MADV_DONTNEED);
 }
 
 }  // namespace bw::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <blockwork/grid.hpp>
 #include <memory>
 #include <span>
@@ -50,7 +51,14 @@ class Scratch {
     return {data_.get(), bytes};
   }
 
+  // Call when a chunk is done. Where memory is tight, a large buffer's pages go back to the system,
+  // so that only the workers that are decoding have any.
+  void finish();
+  static void keep_at_most(std::size_t bytes) { max_kept_bytes_ = bytes; }
+
  private:
+  static inline std::atomic<std::size_t> max_kept_bytes_ = SIZE_MAX;
+
   std::unique_ptr<std::byte[]> data_;
   std::size_t capacity_ = 0;
 };

@@ -195,6 +195,7 @@ void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
       is_compressed() ? scratch.take(location.bytes) : out.first(location.bytes);
   read(location, stored);
   decode(chunk, stored, location.skipped_codecs, out);
+  scratch.finish();
 }
 
 ChunkLocation StoredArray::locate_cells(std::int64_t chunk) const {

@@ -1,5 +1,6 @@
 #include "io/cache/chunk_reader.hpp"
 
+#include "io/codecs.hpp"
 #include "io/file_index.hpp"
 
 namespace bw::io {
@@ -54,6 +55,7 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
       cache_(memory),
       read_ahead_(cache_, worker != nullptr ? read_threads : 0, max_reading_bytes(worker)) {
   if (worker == nullptr) return;
+  Scratch::keep_at_most(cache_.budget_bytes() / 4 / worker->workers());
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
   network_.emplace(

@@ -63,7 +63,8 @@ class ChunkReader final : public detail::InputService {
   detail::WorkerContext* worker_;
   ChunkCache cache_;
   ReadAhead read_ahead_;
-  MappedChunks mapped_;
+  MappedChunks mapped_{static_cast<std::int64_t>(cache_.budget_bytes()) /
+                       (worker_ != nullptr ? worker_->workers() : 1)};
   ChunkPlanner::Memo memo_;
   std::optional<Network> network_;                                  // if there is a worker
   std::pair<std::uint32_t, std::int64_t> epoch_and_window_{0, -1};  // of the last release

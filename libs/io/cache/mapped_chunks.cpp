@@ -32,7 +32,7 @@ Cells MappedChunks::add(const ChunkPart& part) {
   const std::int64_t bytes = chunk.range_bytes > 0 ? chunk.range_bytes : location.bytes;
   auto mapping = FileMapping::map(location.file, location.offset + chunk.range_offset, bytes);
   if (!mapping) return nullptr;
-  shorten(in_use_, max_in_use_bytes, max_in_use_count);
+  shorten(in_use_, std::min(max_in_use_bytes, share_bytes_ / 4 * 3), max_in_use_count);
   in_use_.oldest_first.push_back({key_of(chunk), std::move(mapping), bytes});
   in_use_.bytes += bytes;
   by_key_[key_of(chunk)] = std::prev(in_use_.oldest_first.end());
@@ -43,7 +43,7 @@ void MappedChunks::release(const Chunk& chunk) {
   const auto found = by_key_.find(key_of(chunk));
   if (found == by_key_.end()) return;
   move_to_back(found->second, /*is_released=*/true);
-  shorten(released_, max_released_bytes, max_released_count);
+  shorten(released_, std::min(max_released_bytes, share_bytes_ / 4), max_released_count);
 }
 
 void MappedChunks::move_to_back(std::list<Mapped>::iterator mapped, bool is_released) {

@@ -13,6 +13,9 @@ namespace bw::io {
 // rather than copy them into the cache. For the worker's own thread.
 class MappedChunks {
  public:
+  // `share_bytes` is this worker's part of the cache's budget, which mapped chunks keep to as well.
+  explicit MappedChunks(std::int64_t share_bytes) : share_bytes_(share_bytes) {}
+
   // Both return null if the chunk has to be read instead.
   Cells find(const ChunkPart& part);
   Cells add(const ChunkPart& part);
@@ -35,6 +38,7 @@ class MappedChunks {
   void move_to_back(std::list<Mapped>::iterator mapped, bool is_released);
   void shorten(Queue& queue, std::int64_t max_bytes, std::size_t max_count);
 
+  std::int64_t share_bytes_;
   Queue in_use_;
   Queue released_;
   std::map<ChunkKey, std::list<Mapped>::iterator> by_key_;

@@ -23,8 +23,9 @@ std::uint64_t workers_on_host(const JobFile& file) {
 
 // It is a limit, of which a job that releases its chunks touches little.
 std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
-  if (options.read_cache_mb) return std::uint64_t{*options.read_cache_mb} << 20;
-  return own_resources(options, file.node).memory_bytes / 3;
+  const std::uint64_t memory = own_resources(options, file.node).memory_bytes;
+  if (!options.read_cache_mb) return memory / 3;
+  return std::min(std::uint64_t{*options.read_cache_mb} << 20, memory / 4 * 3);
 }
 
 JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
