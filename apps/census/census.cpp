@@ -174,10 +174,13 @@ int main(bw::RunOptions options) {
   const Input input = request.open();
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
-  options.announcement = input.summary;
+  if (!input.summary.empty()) options.announcements.push_back(input.summary);
   const Survey survey{*source, request.criteria,
                       choose_layout(*source, request.criteria, request.layout, options.resources()),
                       request.labels};
+  const Layout& layout = survey.layout;
+  if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
+  if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
   run_survey(survey, catalog, std::move(options), [&](bw::Result& result) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <cmath>
 
 #include "census/kernel.hpp"
 
@@ -39,10 +40,21 @@ constexpr std::int64_t batch_cells_across_machines = 1 << 25;
 // The cost of passing compressed chunks or ghosts between machines, where the whole run costs 1.
 constexpr double cost_of_divided_rows = 0.15;
 
-// Measured on the synthetic ocean, of which about a fifth is eddy cores.
-constexpr double bytes_per_process = 8 << 20;
-constexpr double candidate_bytes_per_cell = 2.5;  // of a batch
-constexpr double run_bytes_per_cell = 0.6;        // of a window
+// Measured on the synthetic ocean, of which about a fifth is eddy cores: see journal/memory.md. An
+// ocean with more cores than these allow for makes the engine spill.
+constexpr double machine_bytes = 20 << 20;
+constexpr double worker_bytes = 3 << 20;
+constexpr double coordinate_bytes_per_column = 16;  // of a curvilinear grid
+constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
+constexpr double run_bytes_per_cell = 0.8;          // of a window
+// Uncompressed input is read in bands of rows, of which each worker has a few in hand.
+constexpr double band_bytes_per_worker = 4 << 20;
+// For each byte of the chunks in it, a cache also holds compressed bytes and gaps.
+constexpr double cache_overhead = 1.3;
+// The engine begins to spill a little above this share of the memory.
+constexpr double usable_memory = 0.8;
+
+constexpr double megabyte = 1 << 20;
 
 void check_blocks(const bw::Coords& cells, const bw::Coords& blocks) {
   constexpr std::array names{"time", "depth", "y", "x"};
@@ -91,6 +103,35 @@ struct Portion {
   std::int64_t snapshots() const { return rows * row_snapshots; }
 };
 
+// False if it is down to one unit already.
+bool halve(std::int64_t& count, std::int64_t unit) {
+  if (count <= unit) return false;
+  count = std::max(count / 2 / unit * unit, unit);
+  return true;
+}
+
+// The bytes that one machine needs for a portion.
+struct MemoryNeeds {
+  double fixed = 0;        // processes, their buffers, and ghosts on their way
+  double states = 0;       // of the blocks, which the engine can spill
+  double batch_input = 0;  // in the cache, so that each chunk is read once
+  double min_cache = 0;    // for the chunks that the workers are using at one moment
+  double decoding = 0;     // if every worker decodes a chunk, which takes room for it in the cache
+  double fetched_share = 0;  // of the cache's size, for cells that come from other machines
+
+  double within(double cache) const {
+    return fixed + states + cache * (1 + fetched_share) + std::min(decoding, cache);
+  }
+  double largest_cache_within(double bytes) const {
+    const double room = bytes - fixed - states;
+    return std::max((room - decoding) / (1 + fetched_share), room / (2 + fetched_share));
+  }
+};
+
+std::string memory_option_for(double bytes) {
+  return fmt::format("{:.0f}M", std::floor(bytes / megabyte) + 1);
+}
+
 class Chooser {
  public:
   Chooser(const Source& source, const Criteria& criteria, const LayoutRequest& request,
@@ -105,25 +146,35 @@ class Chooser {
     check_blocks(cells_, grid_.blocks);
     stages_ = Stages::choose(cells_, grid_.blocks, criteria.smooth);
     grid_.ghost = {0, 0, stages_.ghost_width, stages_.ghost_width};
+    chunks_under_block_ = most_chunks_along_block(y_axis) * most_chunks_along_block(x_axis);
   }
 
   Layout choose() {
     const std::int64_t block_levels = longest_between(edges_along(grid_, depth_axis));
     Portion portion = wanted_window();
     portion.levels = request_.batch_levels.value_or(fewest_levels(block_levels));
+    if (!request_.window_snapshots) shrink_to_whole_chunks(portion);
+    const Portion unsplit = portion;
     if (!request_.window_snapshots) {
-      shrink_to_fit(portion);
+      split_chunks_to_fit(portion);
       portion.rows = best_rows(portion);
     }
     if (!request_.batch_levels) portion.levels = best_levels(portion, block_levels);
     portion.levels = std::min(portion.levels, block_levels);
     grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
+    check_memory(portion);
+    const double cache = cache_bytes(portion);
+    const MemoryNeeds needs = needs_of(portion);
     return {grid_,
             stages_,
             portion.levels,
             divide_up(block_levels, portion.levels),
             stripe_for(portion),
-            static_cast<std::uint64_t>(bytes_for(portion))};
+            static_cast<std::uint64_t>(needs.within(std::min(cache, 2 * needs.batch_input))),
+            cache == usual_cache_bytes_
+                ? std::nullopt
+                : std::optional(static_cast<std::uint32_t>(cache / megabyte)),
+            describe_rereading(portion, unsplit)};
   }
 
  private:
@@ -197,16 +248,22 @@ class Chooser {
     return splits ? block_levels : std::min(chunk_[depth_axis], block_levels);
   }
 
-  // First by what only idles some workers, and then by what reads chunks again.
-  void shrink_to_fit(Portion& portion) const {
-    const auto halve = [&](std::int64_t& count, std::int64_t unit) {
-      while (!fits(portion) && count > unit) count = std::max(count / 2 / unit * unit, unit);
+  // This only idles some workers.
+  void shrink_to_whole_chunks(Portion& portion) const {
+    while (!fits(portion) && halve(portion.row_snapshots, chunk_[time_axis])) continue;
+    const std::int64_t rows_in_chunk = divide_up(chunk_[time_axis], portion.row_snapshots);
+    while (!fits(portion) && halve(portion.rows, rows_in_chunk)) continue;
+  }
+
+  // Each halving reads the chunks twice as often, so a cache that is too small is the lesser evil.
+  void split_chunks_to_fit(Portion& portion) const {
+    const auto must_shrink = [&] {
+      const MemoryNeeds needs = needs_of(portion);
+      return needs.within(needs.min_cache) > usable_bytes_;
     };
-    halve(portion.row_snapshots, chunk_[time_axis]);
-    halve(portion.rows, divide_up(chunk_[time_axis], portion.row_snapshots));
-    if (!request_.batch_levels) halve(portion.levels, 1);
-    halve(portion.rows, 1);
-    halve(portion.row_snapshots, 1);
+    while (!request_.batch_levels && must_shrink() && halve(portion.levels, 1)) continue;
+    while (must_shrink() && halve(portion.rows, 1)) continue;
+    while (must_shrink() && halve(portion.row_snapshots, 1)) continue;
   }
 
   // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
@@ -270,29 +327,120 @@ class Chooser {
     const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
     return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
   }
-  double bytes_for(const Portion& portion) const {
+  MemoryNeeds needs_of(const Portion& portion) const {
     const Components<Encoding>& encodings = source_.encodings(0);
     const auto stored = static_cast<double>(encodings[0].cell_bytes() + encodings[1].cell_bytes());
     const double floats = 2 * sizeof(float);
     const double ghosts = Stages::ghost_share(cells_, grid_.blocks, stages_.ghost_width);
-    const double bytes_per_cell = 2 * stored +  // this batch, and the next that is being read
-                                  (stages_.single ? ghosts * stored : (1 + 2 * ghosts) * floats) +
-                                  candidate_bytes_per_cell;
-    const std::int64_t geometry =
-        source_.axes().curvilinear
-            ? cells_[y_axis] * cells_[x_axis] * bw::CurvilinearGrid::metrics_bytes_per_cell
-            : 0;
-    return bytes_per_process * (resources_.workers + 1) + static_cast<double>(geometry) +
-           batch_cells(portion) * bytes_per_cell + window_cells(portion) * run_bytes_per_cell;
+    const auto columns = static_cast<double>(cells_[y_axis] * cells_[x_axis]);
+    const double workers = resources_.workers;
+    MemoryNeeds needs{
+        .fixed =
+            machine_bytes + workers * worker_bytes +
+            (source_.axes().curvilinear ? columns * (bw::CurvilinearGrid::metrics_bytes_per_cell +
+                                                     coordinate_bytes_per_column)
+                                        : 0) +
+            batch_cells(portion) * ghosts * (stages_.single ? stored : 2 * floats),
+        .states =
+            batch_cells(portion) * (candidate_bytes_per_cell + (stages_.single ? 0 : floats)) +
+            window_cells(portion) * run_bytes_per_cell};
+    if (source_.computes_cells()) return needs;
+    if (!is_compressed()) {
+      needs.batch_input = batch_cells(portion) * stored;
+      needs.min_cache = workers * band_bytes_per_worker;
+      return needs;
+    }
+    // Chunks are decoded whole, however little of them a batch has. Each worker decodes into a
+    // buffer of its own, and keeps in hand those under one level of its block.
+    const double chunk_bytes = static_cast<double>(chunk_.product()) * stored * cache_overhead;
+    const double chunks =
+        std::max(batch_cells(portion) * overreach(portion) * machines_per_chunk(portion) /
+                     static_cast<double>(chunk_.product()),
+                 1.0);
+    needs.decoding = workers * chunk_bytes / 2;
+    needs.batch_input = std::ceil(chunks) * chunk_bytes;
+    needs.min_cache = std::min(needs.batch_input,
+                               workers * static_cast<double>(chunks_under_block_) * chunk_bytes);
+    needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
+    return needs;
   }
+  std::int64_t most_chunks_along_block(Axis axis) const {
+    const std::vector<std::int64_t> edges = edges_along(grid_, axis);
+    std::int64_t most = 0;
+    for (std::size_t i = 1; i < edges.size(); ++i) {
+      most = std::max(most, divide_up(edges[i], chunk_[axis]) - edges[i - 1] / chunk_[axis]);
+    }
+    return most;
+  }
+  // Machines that divide a row among them may each have to decode the chunks that they share.
+  double machines_per_chunk(const Portion& portion) const {
+    const std::int64_t sharers =
+        divide_up(resources_.machines, portion.rows * grid_.blocks[depth_axis]);
+    const std::int64_t chunks =
+        divide_up(cells_[y_axis], chunk_[y_axis]) * divide_up(cells_[x_axis], chunk_[x_axis]);
+    return static_cast<double>(round_up(chunks, sharers)) / static_cast<double>(chunks);
+  }
+  // How many cells a batch's chunks have for each of its own.
+  double overreach(const Portion& portion) const {
+    const auto along = [&](Axis axis, std::int64_t length) {
+      const std::int64_t whole = std::min(round_up(length, chunk_[axis]), cells_[axis]);
+      return std::max(static_cast<double>(whole) / static_cast<double>(length), 1.0);
+    };
+    return along(time_axis, portion.snapshots()) *
+           along(depth_axis, portion.levels * grid_.blocks[depth_axis]);
+  }
+
+  // With room for this batch, and for the next that is being read.
   bool fits(const Portion& portion) const {
-    return bytes_for(portion) <= static_cast<double>(resources_.memory_bytes);
+    const MemoryNeeds needs = needs_of(portion);
+    return needs.within(std::max(2 * needs.batch_input, needs.min_cache)) <= usable_bytes_;
   }
+
+  // The engine's usual share of the memory, unless two batches need more, or the rest needs it.
+  double cache_bytes(const Portion& portion) const {
+    const MemoryNeeds needs = needs_of(portion);
+    if (source_.computes_cells()) return usual_cache_bytes_;
+    const double wanted = std::max(2 * needs.batch_input, usual_cache_bytes_);
+    return std::max(std::min(wanted, needs.largest_cache_within(usable_bytes_)), needs.min_cache);
+  }
+
+  // Of the states, only the one that each worker is running cannot be spilled, nor its two copies.
+  void check_memory(const Portion& portion) const {
+    MemoryNeeds needs = needs_of(portion);
+    const double blocks =
+        static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
+    needs.states *= std::min(3 * resources_.workers / blocks, 1.0);
+    if (needs.within(needs.min_cache) <= static_cast<double>(resources_.memory_bytes)) return;
+    throw bw::BadInput(fmt::format(
+        "this census needs --memory {} or more on each machine, but has {:.0f}M; it needs less "
+        "with fewer --processes{}",
+        memory_option_for(needs.within(needs.min_cache)),
+        static_cast<double>(resources_.memory_bytes) / megabyte,
+        request_.window_snapshots || request_.batch_levels ? ", or a smaller --window or --batch"
+                                                           : ""));
+  }
+
+  // A batch that does not stay in the cache is read for its edges, and again for its interior.
+  std::string describe_rereading(const Portion& portion, const Portion& unsplit) const {
+    if (!is_compressed()) return "";
+    const bool stays = cache_bytes(portion) >= needs_of(portion).batch_input;
+    if (stays && overreach(portion) <= overreach(unsplit)) return "";
+    const MemoryNeeds once = needs_of(unsplit);
+    return fmt::format(
+        "to fit in memory, the census reads its chunks about {:.0f} times; --memory {} would avoid "
+        "that",
+        std::ceil(overreach(portion)) * (stays ? 1 : 2),
+        memory_option_for(once.within(once.batch_input) / usable_memory));
+  }
+
+  bool is_compressed() const { return chunk_.product() > 1; }
   bool wants_whole_rows() const { return resources_.over_network || chunk_.product() > 1; }
 
   const Source& source_;
   const LayoutRequest& request_;
   bw::Resources resources_;
+  double usable_bytes_ = usable_memory * static_cast<double>(resources_.memory_bytes);
+  double usual_cache_bytes_ = static_cast<double>(resources_.memory_bytes) / 3;
   std::int64_t workers_ = std::int64_t{resources_.machines} * resources_.workers;
   bw::Coords cells_ = source_.axes().shape();
   bw::Coords chunk_ = source_.grain();
@@ -301,6 +449,7 @@ class Chooser {
                  .blocks = cells_,
                  .periodic = {false, false, false, source_.axes().periodic()}};
   Stages stages_;
+  std::int64_t chunks_under_block_ = 1;  // under one level of it
 };
 
 }  // namespace

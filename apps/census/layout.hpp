@@ -6,6 +6,7 @@
 #include <blockwork/grid.hpp>
 #include <blockwork/options.hpp>
 #include <optional>
+#include <string>
 
 #include "census/analysis/stages.hpp"
 #include "census/criteria.hpp"
@@ -25,15 +26,17 @@ struct Layout {
   Stages stages;
   // A block reads, smooths and labels this many of its levels at a time, in all its snapshots.
   std::int64_t batch_levels = 1;
-  std::int64_t batches = 1;        // in each window
-  std::uint32_t stripe = 0;        // for bw::PlacementHints
-  std::uint64_t memory_bytes = 0;  // an estimate, for each machine
+  std::int64_t batches = 1;                        // in each window
+  std::uint32_t stripe = 0;                        // for bw::PlacementHints
+  std::uint64_t memory_bytes = 0;                  // an estimate, for each machine
+  std::optional<std::uint32_t> cache_megabytes{};  // for --read-cache, if its default will not do
+  std::string warning{};  // a line for the user, if chunks are read more than once
 
   // The cells of a block in one batch, which may be none.
   bw::Box batch_of(const bw::Box& bounds, std::int64_t batch) const;
 };
 
-// Throws bw::BadInput if the request does not fit the grid.
+// Throws bw::BadInput if the request does not fit the grid, or no layout fits the memory.
 Layout choose_layout(const Source& source, const Criteria& criteria, const LayoutRequest& request,
                      const bw::Resources& resources);
 

@@ -52,8 +52,8 @@ struct RunOptions {
   bool json = false;
   bool check = false;  // look for flaws in the job, under layouts that the library chooses
   std::vector<Fault> faults;
-  // A line of the program's own, shown as the job starts. A job that is refused never shows it.
-  std::string announcement;
+  // Lines of the program's own, shown as the job starts. A job that is refused never shows them.
+  std::vector<std::string> announcements;
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats
   std::vector<std::string> arguments;  // those of its words that are the program's own

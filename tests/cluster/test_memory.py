@@ -5,6 +5,7 @@ import resource
 import signal
 import subprocess
 
+import netCDF4
 import pytest
 
 from footprint import Footprint
@@ -25,6 +26,19 @@ def expected_sum(blocks, kilobytes, rounds):
 
 def start(jobs, shape, *options):
     return jobs.start(*shape, *options, program=SPILLING_JOB)
+
+
+def deflated(file, chunks):
+    path = file.with_name("deflated.nc")
+    with netCDF4.Dataset(file) as source, netCDF4.Dataset(path, "w") as copy:
+        for name, dimension in source.dimensions.items():
+            copy.createDimension(name, len(dimension))
+        for name, variable in source.variables.items():
+            storage = dict(zlib=True, complevel=1, chunksizes=chunks) if variable.ndim == 4 else {}
+            made = copy.createVariable(name, variable.dtype, variable.dimensions, **storage)
+            made.setncatts({key: value for key, value in vars(variable).items() if key != "_FillValue"})
+            made[:] = variable[:]
+    return path
 
 
 def workers_of(job, machine):
@@ -156,3 +170,17 @@ def test_the_census_stays_within_the_limit_and_gives_the_same_catalog(jobs, shap
     assert blockwork(*census, *cut, "-o", jobs.folder / "free.csv", "--dir", jobs.folder / "free").returncode == 0
     assert (jobs.folder / "limited.csv").read_bytes() == (jobs.folder / "free.csv").read_bytes()
     assert peak <= limit
+
+
+@pytest.mark.parametrize("chunks", [None, (1, 1, 600, 1200), (4, 1, 67, 100)])
+def test_the_census_of_a_file_stays_within_the_least_that_it_asks_for(jobs, chunks):
+    file = jobs.folder / "ocean.nc"
+    assert blockwork("synth 4,4,600,1200 -o", file).returncode == 0
+    if chunks:
+        file = deflated(file, chunks)
+    census = words("census", file, "--processes 4 -o", jobs.folder / "catalog.csv")
+    needed, = re.findall(r"needs --memory (\d+)M", blockwork(*census, "--memory 1M").stderr)
+    job = jobs.start(*census, f"--memory {needed}M")
+    peak = Footprint(job.process).peak_mb()
+    assert job.outcome()["eddies"] > 0 and peak <= int(needed)
+    assert ("reads its chunks about" in job.stderr) == (chunks is not None and chunks[0] > 1)

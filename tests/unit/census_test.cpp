@@ -98,7 +98,9 @@ TEST(CensusLayout, MemoryDoesNotGrowWithTheSnapshots) {
 
 TEST(CensusLayout, ShrinksToFitTheMemory) {
   for (const bw::Coords& chunk : usual_chunks) {
-    for (const std::uint64_t megabytes : {600, 2000, 32'000}) {
+    // Chunks are decoded whole, so those that span levels or snapshots need more.
+    const std::uint64_t least = chunk[time_axis] > 1 ? 12'000 : chunk[depth_axis] > 1 ? 2000 : 600;
+    for (const std::uint64_t megabytes : {least, 3 * least, std::uint64_t{32'000}}) {
       const bw::Resources host{.workers = 16, .memory_bytes = megabytes << 20};
       EXPECT_LE(choose_layout(Chunked(full_size, chunk), {}, {}, host).memory_bytes,
                 host.memory_bytes);
@@ -113,6 +115,29 @@ TEST(CensusLayout, OverANetworkEachMachineHasWholeSnapshots) {
   for (const auto& blocks : {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}}) {
     const bw::Decomposition window(choose_layout(source, {}, {blocks}, cluster).grid);
     EXPECT_EQ(window.blocks()[time_axis] % cluster.machines, 0);
+  }
+}
+
+TEST(CensusLayout, SaysWhatItNeedsAndWhenItReadsChunksAgain) {
+  const auto choose = [](const bw::Coords& chunk, std::uint64_t megabytes) {
+    return choose_layout(Chunked(full_size, chunk), {}, {},
+                         {.workers = 16, .memory_bytes = megabytes << 20});
+  };
+  const auto figure_in = [](const std::string& text) {
+    return std::stoull(text.substr(text.find("--memory ") + 9));
+  };
+  for (const bw::Coords& chunk : usual_chunks) {
+    try {
+      choose(chunk, 50);
+      ADD_FAILURE() << "it was not refused";
+    } catch (const bw::BadInput& refusal) {
+      EXPECT_THROW(choose(chunk, figure_in(refusal.what()) - 2), bw::BadInput);
+      const std::string warning = choose(chunk, figure_in(refusal.what())).warning;
+      EXPECT_TRUE(chunk[time_axis] == 1 || !warning.empty());
+      if (warning.empty()) continue;
+      EXPECT_EQ(choose(chunk, figure_in(warning)).warning, "");
+    }
+    EXPECT_EQ(choose(chunk, 32'000).warning, "");
   }
 }
 

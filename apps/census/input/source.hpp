@@ -93,6 +93,9 @@ class Source {
   // The first snapshot of each of those but the first. With several files they may be uneven.
   virtual std::vector<std::int64_t> chunk_starts() const;
 
+  // Whether it reads no input, and so needs no cache.
+  virtual bool computes_cells() const { return false; }
+
   virtual bw::Rereadable rereadable() const { return {}; }
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;

@@ -349,6 +349,7 @@ class Synthetic : public Source {
       : ocean_{make_axes(shape), Terrain(shape, seed), Currents(shape, seed)} {}
 
   const Axes& axes() const override { return ocean_.axes; }
+  bool computes_cells() const override { return true; }
   const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const override {
     return encodings_;
   }

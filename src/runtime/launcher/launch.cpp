@@ -32,7 +32,7 @@ void point_elsewhere(const Record& record, const RunOptions& options) {
 // Runs the job's machines on this host: stand-ins for all of them, or the one real one.
 // Returns nothing if another machine writes the output.
 std::optional<Result> run(const PreparedJob& job, const RunOptions& options, const Finish& finish) {
-  if (!options.announcement.empty()) say(options.announcement);
+  for (const std::string& line : options.announcements) say(line);
   if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
   EventLog log(job.dir.log("launcher"), "launcher");
   log.write(job.resumed ? "resumed" : "launched", "");
