@@ -37,6 +37,19 @@ so its limit grows eightfold with each move.
 **Quarantine alone does not stop a machine that flaps fast.** Even without blocks, each eviction and admission begins a new
 generation and drops the open checkpoint. So its new workers must first last through a probation.
 
+## The same trials afterwards
+
+At 166509b, once each, side by side on a busy shared host. Every answer was right.
+
+| the machine | now |
+| --- | --- |
+| loses a worker every 8 s | done in 75 s, with 2 rollbacks; 58 s with that machine dead for good |
+| crashes in every callback | done in 1 s, with one replay |
+| cannot read the input | done in 14 s |
+| hangs in a read | done in 43 s |
+
+The simulator passed 105,000 seeds at that commit, 65,000 of them with a bad machine.
+
 ## What failed
 
 The simulator now has a range of seeds with a machine that flaps, crashes, throws or hangs, mostly for good, and the job must end in

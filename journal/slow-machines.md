@@ -25,6 +25,21 @@ another 0.75 s, so there are about two seconds to find the machine and act.
    second copy would need every message twice and a rule for whose messages count. The second option is the same idea with the first
    copy stopped, and needed no new protocol.
 
+## Figures
+
+`bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
+log, which leaves the first option (95fb96a) of the second (7b64d49). On a busy shared host, with a load of 40 to 60 on 32 cores, at 7959014,
+`--synthetic 96,16,1200,1800 --smooth 8` on 8 machines of one worker took, in seconds:
+
+| | three runs, in turn | three more, a minute later |
+| --- | --- | --- |
+| no slow machine | 11.6, 9.8, 7.6 | 7.4 (one run) |
+| moving only at commits | 15.8, 15.7, 17.6 | |
+| **also by replay** | 18.0, 17.1, 8.7 | 8.1, 9.2, 10.3; the blocks left after 1.0 to 1.3 s |
+
+The first column's logs were not kept, so we do not know whether its two long runs were noise or missed the slow machine.
+In the simulator a job of 5.4 s takes under 1.33 times as long, whether commits are cheap or not (`SlowMachine.*`).
+
 ## What failed
 
 | wrong guess | what happened | now |
