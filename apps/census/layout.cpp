@@ -29,6 +29,7 @@ constexpr std::int64_t stripes_per_worker = 8;
 constexpr std::int64_t workers_per_snapshot = 4;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
+constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 24;
 
 // Over a network, every round that crosses machines takes milliseconds. So a window takes a second
 // or two, and holds whole snapshots on each machine, whose batches then stay inside it. If there
@@ -299,7 +300,8 @@ class Chooser {
                                           ? batch_cells_per_networked_worker
                                           : batch_cells_across_machines;
     const auto wanted =
-        static_cast<double>(resources_.workers * std::max(worker_cells, chunk_.product() / 2));
+        static_cast<double>(resources_.workers * std::max({worker_cells, chunk_.product() / 2,
+                                                           cells_to_reuse_geometry()}));
     Portion larger = portion;
     for (larger.levels += unit;
          batch_cells(portion) < wanted && portion.levels < block_levels && fits(larger);
@@ -307,6 +309,16 @@ class Chooser {
       portion = larger;
     }
     return round_up(divide_up(block_levels, divide_up(block_levels, portion.levels)), unit);
+  }
+
+  // The geometry of a large block comes from main memory once in each batch, so more levels pay.
+  // Small blocks gained nothing from them, and compressed input would need a larger cache.
+  std::int64_t cells_to_reuse_geometry() const {
+    const std::int64_t block_cells =
+        cells_[y_axis] / grid_.blocks[y_axis] * (cells_[x_axis] / grid_.blocks[x_axis]);
+    const bool pays =
+        source_.axes().curvilinear && !is_compressed() && block_cells >= min_block_cells;
+    return pays ? batch_cells_per_curvilinear_worker : 0;
   }
 
   // Blocks wait for their neighbors in every batch, so the busiest worker sets the pace. A worker
