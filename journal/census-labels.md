@@ -40,9 +40,12 @@ At desk size with 16 workers on an idle AMD EPYC of 32 cores, as the median seco
 | --- | --- | --- | --- | --- |
 | e49c6d3 | 16,1,8,8 on 4 machines | 0.81 (1.02) | 1.24 (1.30) | 52% |
 | e49c6d3 | left to the census | 0.61 (0.62) | 0.96 (1.07) | 58% |
+| 0a0df51 | 16,1,8,8 on 4 machines | 1.17 (1.18) | 1.70 (1.96) | 46% |
+| 0a0df51 | left to the census | 0.55 (0.64) | 0.89 (0.93) | 61% |
 
-Of that, 0.15 s passed between the end of the job and the store's appearing. Nearly every chunk had a directory of its own to make and to
-sync, so an array's chunks now share one (ed9798e). The same commit erases a chunk's runs after it is compressed, since filling the
+**The target of 50% is met in one cut and missed in the other.** The two commits ran on different hosts, and the reading of plain files
+changed between them. At e49c6d3, 0.15 s passed between the end of the job and the store's appearing. Nearly every chunk had a directory of its own to make and to
+sync, so an array's chunks now share one (ed9798e), which left 0.05 to 0.10 s. The same commit erases a chunk's runs after it is compressed, since filling the
 whole buffer had taken up to 0.7 s of the processor. What remains is Zstandard's 2.4 ns a cell, which neither blocks that fit the
 processor's cache nor its faster levels lowered by more than a tenth, and the syncing of each chunk.
 

@@ -51,9 +51,17 @@ Whole runs at desk size with 16 workers on an idle AMD EPYC of 32 cores, as the 
 | --- | --- | --- | --- | --- |
 | e49c6d3 | 16,1,8,8 on 4 machines | 0.81 (1.02) | 1.24 (1.35) | 1.52 |
 | e49c6d3 | left to the census | 0.61 (0.62) | 0.84 (0.97) | 1.38 |
+| 0a0df51 | 16,1,8,8 on 4 machines | 1.17 (1.18) | 1.53 (1.63) | 1.31 |
+| 0a0df51 | left to the census | 0.55 (0.64) | 0.84 (0.90) | 1.52 |
+| 0a0df51, the C-grid with `--batch 16` | left to the census | 0.55 (0.64) | 0.78 (0.79) | 1.41 |
 
-With those two, half of that size on the busy shared host took 1.40 and 1.33 times the rectilinear grid's processor time in user mode
-(medians of five: 3.54 s against 2.53 s, and 2.56 s against 1.93 s).
+**So the target is missed.** The two commits ran on different hosts, and between them the reading of plain files changed too, which made
+the rectilinear grid quicker in its own blocks and slower in the small ones. The better ratio in small blocks owes much to that. The
+census now takes the deeper batches by itself on an uncompressed curvilinear grid with large blocks.
+
+In the blocks that the census chose, a profile at 0a0df51 had about 3 s more of the processor than a rectilinear run's 7. About 1 s went to
+clearing pages, far more than small pages had cost, perhaps because a virtual machine must first get huge ones from its host. About 0.6 s
+went to the moments of the cores, and 0.8 s to turning. Small pages for wide blocks are the next thing to try.
 
 ## What failed
 - We expected the geometry of a small block to stay in the processor's cache from one level to the next. Small blocks were the slower:
