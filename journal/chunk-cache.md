@@ -60,7 +60,14 @@ it sends twice the bytes that sending cells does.
 
 The last column showed that the first design was wrong for slow networks: a core inflates 600 MB/s. So each answer says what its chunk
 cost to read and inflate, and a worker that has waited for twice what it was spared reads for itself (7c7d04b). Finding that out
-costs about 2 s, and then a twentieth of the time may go on trying again.
+cost about 2 s, and then a twentieth of the time may go on trying again.
+
+That rule blamed the network for slow storage. The first answers came after 0.6 s and were too small to show a saving, so long
+with `--blocks 228,1,8,8` inflated 1.07 to 1.24 times its input. Forgiving any wait that ended with the reader's "still reading" cured
+that, but seemed to hide a slow network too, and was not kept. Now each answer says how long the reader held the request, only the rest
+counts, and the factor of two is gone (e3420d6). Those runs inflate exactly the input. The slow network is still not handled well:
+at a load of 75 the same census took 8.0 and 8.5 s (8.8 and 11.2 s under the old rule), since two batches are asked for before
+anything is known, and what has been asked for is not called off.
 
 Requests travel on the workers' ordinary connections, so they are encrypted and need no further port or thread. A callback that
 waits for a chunk runs the worker's event loop, and the protocol's events are put off until it returns. The price is that a
@@ -95,3 +102,21 @@ that are filled just in time were not built: the census looks at each box twice,
 A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
 stamp with the usual line. So a file is mapped only in a job that checks its stamps, and [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory
 a moment before, the worker does die of the signal, and that is handled like any crash.
+
+## Where it stands
+From [`reading.py`](../bench/reading.py). On slow storage (500 MB/s, 2 ms for a request), at 2dfc2fb, on a busy shared host at a load of 45
+to 60. The target is 1.15 times the floor. Across the chunks means `--blocks T,1,8,8` on four machines.
+
+| | floor | default cut | across the chunks |
+| --- | --- | --- | --- |
+| wide, contiguous | 11.62 | 12.39 (13.01) | 12.21 (12.66) |
+| wide, slices | 5.64 | 5.88 (6.05) | 5.93 (6.17) |
+| wide, default chunks | 5.58 | **6.49 (7.18)** | **6.42 (8.01)** |
+| long, contiguous | 9.40 | 9.86 (9.89) | 9.95 (10.03) |
+| long, slices | 4.63 | 5.07 (5.24) | **5.85 (5.99)** |
+| long, chunks of 57 snapshots | 4.69 | **6.68 (6.84)** | **9.34 (9.46)** |
+
+Where chunks are deep, a batch is a large part of the input, so the computing of the last one is not hidden.
+
+A machine that stops silently at 80% of the run, with 125 MB/s for each machine, adds 3.5 s (5.5 at worst; 4.7 allowed) to wide,
+which is one window, and 1.7 s (2.2 at worst; 2.04 allowed) to long. They read 22% and 12% of the input again.
