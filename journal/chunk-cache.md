@@ -96,6 +96,10 @@ wide, twice each, on a busy shared host:
 | copied into the cache just in time | 8.8, 8.8 | 8.9, 9.7 | 9.0, 9.5 |
 | **mapped by each worker (752f61a)** | 6.7, 6.6 | 7.7, 8.8 | 8.9, 8.7 |
 
+That host hid a cost. On the idle one, a reviewer found that mapping took `--blocks 16,1,8,8` of 4.3 GB from 2.4 s of system time to 5.6,
+since the workers of a row each map all of it, and each block went over the pages again. So blocks that are narrower than a fifth of a
+row share a copy after all. On the busy host that costs 2.7 s of system time against 2.1.
+
 Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 

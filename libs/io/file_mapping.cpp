@@ -46,8 +46,12 @@ bool FileMapping::prepare(std::int64_t offset, std::int64_t bytes) {
   const std::int64_t begin = offset + (data_ - pages_.data());
   const std::int64_t end = begin + bytes;
   if (begin >= prepared_begin_ && end <= prepared_end_) return true;
-  const std::int64_t first = page_start(begin);
-  if (madvise(&pages_[first], end - first, populate_read) != 0 && errno != EINVAL) return false;
+  // The next block of a row adds only a few bytes, and going over the rest again is not free.
+  const bool extends = begin >= prepared_begin_ && begin <= prepared_end_;
+  const bool precedes = end >= prepared_begin_ && end <= prepared_end_;
+  const std::int64_t first = page_start(extends ? prepared_end_ : begin);
+  const std::int64_t last = precedes ? prepared_begin_ : end;
+  if (madvise(&pages_[first], last - first, populate_read) != 0 && errno != EINVAL) return false;
 
   const std::int64_t common = std::min(end, prepared_end_) - std::max(begin, prepared_begin_);
   detail::input_counters().bytes_mapped += bytes - std::max<std::int64_t>(common, 0);

@@ -6,6 +6,10 @@ namespace {
 // Copying a smaller chunk costs less than the system calls.
 constexpr std::int64_t min_mapped_bytes = 256 << 10;
 
+// A narrow block would map whole rows, as would the workers beside it. They had better share a
+// copy.
+constexpr std::int64_t max_mapped_per_used_byte = 5;
+
 // Mapped pages count as the worker's memory, and each mapping may hold a descriptor.
 constexpr std::int64_t max_in_use_bytes = 256 << 20;
 constexpr std::int64_t max_released_bytes = 16 << 20;
@@ -27,6 +31,8 @@ Cells MappedChunks::add(const ChunkPart& part) {
   const Chunk& chunk = part.chunk;
   if (chunk.array->decoded_bytes() < min_mapped_bytes || by_key_.contains(key_of(chunk)))
     return nullptr;
+  const std::int64_t used_bytes = part.box.cells() * chunk.array->encoding().cell_bytes();
+  if (part.span_bytes() > max_mapped_per_used_byte * used_bytes) return nullptr;
   const ChunkLocation location = chunk.array->locate_cells(chunk.index);
   if (!location.file) return nullptr;
   const std::int64_t bytes = chunk.range_bytes > 0 ? chunk.range_bytes : location.bytes;
