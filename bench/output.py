@@ -19,6 +19,7 @@ import netCDF4
 import numpy
 
 from harness import BLOCKWORK, REPEATS, ROOT, SCRATCH, Figures, expect, row, timed
+from scale.disk_floor import disk_floor
 
 sys.path.append(str(ROOT / "tests/cluster"))
 from zarr_reader import read_zarr_array  # noqa: E402
@@ -53,18 +54,6 @@ class Run:
     tail: float  # from then until the catalog has its name
     exit: float  # from then until the last machine has ended
     floor: float  # to write and sync as many bytes, once
-
-
-def disk_floor(size):
-    """The disk is started on each piece at once, as the writer starts it."""
-    piece, path = os.urandom(4 << 20), FOLDER / "floor"
-    start = time.monotonic()
-    with open(path, "wb", buffering=0) as file:
-        for offset in range(0, size, len(piece)):
-            file.write(piece)
-            os.posix_fadvise(file.fileno(), offset, len(piece), os.POSIX_FADV_DONTNEED)
-        os.fsync(file.fileno())
-    return time.monotonic() - start
 
 
 def check(catalog, rows, digests):
@@ -122,7 +111,7 @@ def run(name, machines, digests):
     FOLDER.mkdir()
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
     result = Run(events["pieces"] - start, events["delivered"] - events["pieces"], end - events["delivered"],
-                 disk_floor(size))
+                 disk_floor(FOLDER / "floor", size))
     shutil.rmtree(FOLDER)
     print(f"{name}, {machines} machines, {rows} rows, {size} bytes: {result}", file=sys.stderr)
     return result

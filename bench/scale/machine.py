@@ -1,8 +1,8 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
 A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5; with
-`+m0@result`, as it begins to save its share of the result; with `+m0@fetching`, once it has half of the others'.
-With `+writer@output`, whichever machine writes the catalog stops as it begins to.
+`+m0@result`, as it first saves anything. With `+writer@fetching`, the machine that is to write the catalog stops once it
+has fetched half of it; with `+writer@output`, as it begins to write it. The machine that did write it then times its disk.
 The machine named by --founder starts a second before the others, and so is the first coordinator.
 """
 import argparse
@@ -20,9 +20,9 @@ from pathlib import Path
 
 import barrier
 import loads
+from disk_floor import disk_floor
 
-FETCHING_BYTES_PER_MACHINE = 200_000  # about half of the packed catalog
-SECOND_WRITER_AFTER_SECONDS = 1.9  # a machine that begins to write so long after the end is the second to try
+FETCHING_BYTES_PER_MACHINE = 280_000  # about half of the compressed catalog
 STOPPED_SECONDS = 8  # long after the others have given it up
 
 
@@ -62,17 +62,16 @@ def bytes_in(folder, pattern):
     return sum(path.stat().st_size for path in folder.glob(pattern))
 
 
-def is_first_writer(folder):
-    if bytes_in(folder, ".blockwork-*.part") == 0:
-        return False
-    return time.time() - (folder / "store/logs/launcher.jsonl").stat().st_mtime < SECOND_WRITER_AFTER_SECONDS
+def is_first_writer(options, folder):
+    """One that takes its place says more in this note."""
+    return 'is to write the output"' in (folder / f"store/logs/m{options.index}.jsonl").read_text()
 
 
 def moments_to_stop(options, folder):
     packs, half = "store/*/pack-*", FETCHING_BYTES_PER_MACHINE * options.machines
     return {f"+m{options.index}@result": lambda: bytes_in(folder, packs) > 0,
-            f"+m{options.index}@fetching": lambda: bytes_in(folder, packs) > half,
-            "+writer@output": lambda: is_first_writer(folder)}
+            "+writer@fetching": lambda: bytes_in(folder, packs) > half and is_first_writer(options, folder),
+            "+writer@output": lambda: bytes_in(folder, ".blockwork-*.part") > 0 and is_first_writer(options, folder)}
 
 
 def stop_once(process, has_come):
@@ -113,6 +112,8 @@ def take_part(options, job, run, folder):
             digest = hashlib.file_digest(file, "sha256").hexdigest()
         events.append(event("catalog", sha256=digest, bytes=catalog.stat().st_size))
         catalog.replace(options.scratch / f"{run.split('+')[0]}.csv")  # the last of each load is kept
+        events.append(event("disk-floor", seconds=round(disk_floor(folder / "floor", events[-1]["bytes"]), 2),
+                            stored_bytes=bytes_in(folder, "store/*/pack-*")))
     for log in (folder / "store/logs").glob("*.jsonl"):
         # A kill or a loss of power may leave a note cut short, and the next on the same line.
         notes = (line[line.rfind('{"time":'):] for line in log.read_text().splitlines())

@@ -53,6 +53,8 @@ def row_of(job, events):
         "commits": outcome.get("commits", ""),
         "failed_machines": sum(end["status"] != 0 for end in ends),
         "events": " ".join(f"{name}={counts[name]}" for name in WARNINGS if counts[name]),
+        "to_last_exit": round(ends[-1]["time"] - last_start(events), 2) if ends else "",
+        "disk_floor": " ".join(str(event["seconds"]) for event in named(events, "disk-floor")),
     }
 
 

@@ -40,7 +40,10 @@ bool OutputReplica::is_listed() const {
 void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignment) {
   const auto is_first = [](const auto& one) { return one && one->rank == 0; };
   if (is_first(assignment) && !is_first(assignment_)) {
-    context_.host.note("output-writer", "this machine is to write the output");
+    context_.host.note("output-writer",
+                       record_.tally.recoveries == 0
+                           ? "this machine is to write the output"
+                           : "this machine is to write the output, after a recovery");
   }
   assignment_ = assignment;
   fetcher_.set_committed_sources(assignment ? assignment->committed_on : std::vector<Address>());

@@ -81,7 +81,13 @@ class Author {
 
   DeclaredJob exchange_and_merge() {
     const Links faces = Links::adjacent(job_.decomposition(), Neighbors::faces);
-    job_.repeat(2, [&] { exchange_over(faces); });
+    job_.repeat(2, [&] {
+      exchange_over(faces);
+      if (!shape_.writes_output) return;
+      job_.write_table(tables_[0], [](Tile& tile, const Block& block) {
+        return Words(block.id().value % 64 == 0 ? 1 : 0, tile.loud);
+      });
+    });
     affine_merge();
     read_merged();
     affine_merge();

@@ -62,7 +62,8 @@ Schedule draw_schedule(Random& random, std::uint32_t blocks);
 // A random plan. To cover a new kind of step, add it to the table in job.cpp and to model.cpp.
 DeclaredJob random_job(const JobShape& shape, Mischief& mischief);
 
-// Two exchanges through faces, a merge, and a step that reads it.
+// Two exchanges through faces, a merge, and a step that reads it. If it writes output, one block
+// in 64 gives a row after each exchange.
 DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief);
 
 // A row of blocks that keep each other in step, for 200 rounds.

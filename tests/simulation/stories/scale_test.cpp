@@ -107,5 +107,23 @@ void expect_to_scale(std::uint32_t machines) {
 TEST(Scale, On256Machines) { expect_to_scale(256); }
 TEST(Scale, On1000Machines) { expect_to_scale(1000); }
 
+// 1,024 blocks emit, each on another machine or nearly so. Only the replicas hear from them all.
+TEST(Scale, OutputOn1000Machines) {
+  Scenario scenario = death_in_a_merge(1000, {64, 32, 32}, {16, 16, 16, 16});
+  scenario.job.writes_output = true;
+  sim::Run run(scenario, false);
+  const Outcome outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  const Record& record = *run.world().ledger.record();
+  EXPECT_EQ(record.tally.recoveries, 1);
+  EXPECT_NE(record.commit->output.manifest, Hash());
+
+  const auto has_many_peers = [](Machine& machine) {
+    return machine.node()->traffic.peers.size() > 128;
+  };
+  constexpr int coordinators_and_replicas = 2 + 3;
+  EXPECT_LE(std::ranges::count_if(run.world().machines, has_many_peers), coordinators_and_replicas);
+}
+
 }  // namespace
 }  // namespace bw::sim

@@ -1,0 +1,124 @@
+// The parts of the output that need no job: the log's index, and a reader of growing stores.
+
+#include "protocol/output_log.hpp"
+
+#include <gtest/gtest.h>
+
+#include "runtime/launcher/output_files.hpp"
+#include "storage/pack_set.hpp"
+#include "storage_rig.hpp"
+
+namespace bw {
+namespace {
+
+// A log whose rounds each have one piece, which is a letter.
+struct Letters {
+  explicit Letters(std::string_view text) {
+    for (const char letter : text) {
+      const Bytes piece = Bytes::copy_of({&letter, 1});
+      const Bytes segment = log.append({{{Round(log.pieces().size() + 1)}, 0, hash_of(piece), 1}});
+      blobs[hash_of(piece)] = piece;
+      blobs[log.head()] = segment;
+    }
+  }
+
+  OutputLog log;
+  std::map<Hash, Bytes> blobs;
+};
+
+// Returns how many segments it had to be given.
+int follow(OutputLog& log, const Letters& to) {
+  int supplied = 0;
+  for (; const std::optional<Hash> segment = log.seek(to.log.head()); ++supplied) {
+    log.supply(*segment, to.blobs.at(*segment));
+  }
+  EXPECT_EQ(log.pieces(), to.log.pieces());
+  return supplied;
+}
+
+TEST(OutputLog, ReadsOnlyTheSegmentsThatItLacks) {
+  OutputLog log;
+  EXPECT_EQ(follow(log, Letters("abc")), 3);
+  EXPECT_EQ(follow(log, Letters("abcde")), 2);
+  EXPECT_EQ(follow(log, Letters("ab")), 0);
+  EXPECT_EQ(follow(log, Letters("axc")), 2);
+  EXPECT_EQ(log.kept(), 1);
+  EXPECT_EQ(follow(log, Letters("")), 0);
+}
+
+// Records what its writers are given.
+struct Recorder final : Output {
+  struct Writer final : OutputWriter {
+    explicit Writer(Recorder& recorder) : recorder(recorder) {}
+    void write(const Bytes& piece) override {
+      text += piece.text();
+      ++recorder.writes;
+      recorder.writes.notify_all();
+    }
+    void publish() override { recorder.published = text; }
+
+    Recorder& recorder;
+    std::string text;
+  };
+
+  const std::string& path() const override { return published; }
+  void prepare(const OutputContext& /*context*/) override {}
+  std::unique_ptr<OutputWriter> open() override { return std::make_unique<Writer>(*this); }
+  void clean_up(bool /*is_over*/) noexcept override {}
+
+  void wait_for_writes(int count) {
+    for (int seen = writes; seen < count; seen = writes) writes.wait(seen);
+  }
+
+  std::atomic<int> writes = 0;
+  std::string published = "nothing";
+};
+
+class OutputFilesTest : public testing::Test {
+ protected:
+  Hash store(std::string_view text) {
+    const Letters letters(text);
+    for (const auto& [hash, blob] : letters.blobs) EXPECT_TRUE(packs_.put({{hash, blob}}));
+    return letters.log.head();
+  }
+
+  const storage_rig::Scratch scratch_;
+  storage::PackSet packs_{scratch_ / "store", 200};
+  std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>();
+  OutputFiles files_{{recorder_}, {scratch_ / "store"}};
+};
+
+TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
+  files_.follow(Letters("abc").log.head());
+  store("abc");
+  recorder_->wait_for_writes(3);
+  files_.follow(store("a"));  // as during a replay
+  ASSERT_TRUE(files_.publish(store("abcde")));
+  EXPECT_EQ(recorder_->published, "abcde");
+  EXPECT_EQ(recorder_->writes, 5);
+}
+
+TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutDifferently) {
+  files_.follow(store("abc"));
+  recorder_->wait_for_writes(3);
+  ASSERT_TRUE(files_.publish(store("axcd")));
+  EXPECT_EQ(recorder_->published, "axcd");
+}
+
+TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {
+  files_.follow(store("abc"));
+  recorder_->wait_for_writes(3);
+  ASSERT_TRUE(files_.publish(store("ab")));
+  EXPECT_EQ(recorder_->published, "ab");
+}
+
+TEST_F(OutputFilesTest, PublishesNothingIfAPieceIsMissing) {
+  Letters letters("abc");
+  letters.blobs.erase(letters.log.pieces()[1].hash);
+  for (const auto& [hash, blob] : letters.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
+  EXPECT_FALSE(files_.publish(letters.log.head()));
+  EXPECT_EQ(recorder_->published, "nothing");
+}
+
+}  // namespace
+}  // namespace bw
