@@ -260,3 +260,20 @@ def test_the_other_replica_writes_if_the_first_has_no_room(cluster):
     resource.prlimit(writer.node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
     cluster.finish(without=[writer])
     assert writer.node.wait() == 1 and load.is_absent(writer.home)
+
+
+def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
+    writer = writer_of(cluster.build(Writing(cells=(40, 21, 30))).start())
+    advance = cluster.wait_for_commit
+    wait_until(lambda: advance() and drafts_in(writer.home) and advance() and advance(), "a commit with rows")
+    coordinator = cluster.coordinator()
+    replicas = [machine for machine in cluster if machine is not coordinator]
+    for machine in replicas:
+        machine.signal(signal.SIGSTOP)
+    for machine in replicas:
+        machine.kill()
+    status = cluster.wait_for(lambda status: status["missing_blocks"])
+    assert status["missing_blocks"] == [[0, 11]]
+    assert status["missing_held_by"] == [machine.name for machine in replicas]
+    replicas[1].start()
+    assert len(givers_of(cluster)) == 1

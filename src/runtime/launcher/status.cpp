@@ -12,12 +12,23 @@
 namespace bw {
 namespace {
 
-std::vector<std::string> holders_of(const BlockRanges& blocks, const Record& record) {
-  if (!record.commit) return {};
+// Every block is missing if the output is, and then it is one of its replicas that must return.
+std::vector<std::string> holders_of_missing(const Pulse& pulse, const Record& record) {
+  if (!record.commit || pulse.missing.empty()) return {};
   std::set<std::string> names;
-  for (const Part& part : record.commit->parts) {
-    if (intersection(part.blocks, blocks).empty()) continue;
+  const auto add = [&](const Part& part) {
     for (const MachineId holder : part.holders) names.insert(record.view->member(holder).node.name);
+  };
+  const auto is_away = [&](MachineId machine) {
+    return !record.view->member(machine).alive || std::ranges::count(pulse.silent, machine) > 0;
+  };
+  const Part& output = record.commit->output;
+  if (output.manifest != Hash() && std::ranges::all_of(output.holders, is_away)) {
+    add(output);
+  } else {
+    for (const Part& part : record.commit->parts) {
+      if (!intersection(part.blocks, pulse.missing).empty()) add(part);
+    }
   }
   return {names.begin(), names.end()};
 }
@@ -51,7 +62,7 @@ void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
         pulse.no_room + "; the job goes on when that disk has room, or a machine joins";
   }
   status.missing = pulse.missing;
-  status.missing_holders = holders_of(pulse.missing, record);
+  status.missing_holders = holders_of_missing(pulse, record);
   for (const MachineId silent : pulse.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
   }
