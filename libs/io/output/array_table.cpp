@@ -49,7 +49,6 @@ class ArrayTable final : public TableBase, private RowChunker {
   }
 
   const RowChunker* row_chunker() const override {
-    if (std::getenv("TRIAL_ONE_ZARR_WRITER") != nullptr) return nullptr;
     return destination().format() == Format::zarr ? this : nullptr;
   }
 

@@ -39,10 +39,6 @@ class CsvWriter final : public OutputWriter {
     const auto piece = from_bytes<TextPiece>(bytes);
     pool_.add([this, piece, offset = size_] {
       const std::span<char> text = text_buffer(piece.text_bytes);
-      if (piece.compressed.size() == text.size()) {
-        file_.write(offset, piece.compressed.text());
-        return file_.keep_disk_near(offset);
-      }
       decompress_text(piece.compressed, text);
       file_.write(offset, {text.data(), text.size()});
       file_.keep_disk_near(offset);
@@ -84,9 +80,7 @@ class CsvTable final : public TableBase {
       const std::size_t rows = std::min(max_rows, count - first);
       char* const begin = text_buffer(rows * printer_.max_row_chars()).data();
       const std::string_view text(begin, printer_.print(from_row(values, first), rows, begin));
-      emit(to_bytes(TextPiece{static_cast<std::int64_t>(rows), text.size(),
-                              std::getenv("TRIAL_PLAIN_TEXT") != nullptr ? Bytes::copy_of(text)
-                                                                         : compress_text(text)}));
+      emit(to_bytes(TextPiece{static_cast<std::int64_t>(rows), text.size(), compress_text(text)}));
     }
   }
 
