@@ -174,12 +174,13 @@ struct Pulse {
   Epoch epoch;
   std::uint64_t beat = 0;
   JobState state = JobState::starting;
-  Round round;                    // the slowest block's
-  float progress = 0;             // a guess, from 0 to 1
-  bool saving = true;             // false while no commit can be made
-  BlockRanges missing;            // blocks with no live copy
-  std::vector<MachineId> silent;  // members not heard from, and not evicted yet
-  std::uint32_t reached = 0;      // machines that the coordinator hears
+  Round round;                     // the slowest block's
+  float progress = 0;              // a guess, from 0 to 1
+  bool saving = true;              // false while no commit can be made
+  BlockRanges missing;             // blocks with no live copy
+  bool output_is_missing = false;  // then all blocks are, since none can go on without it
+  std::vector<MachineId> silent;   // members not heard from, and not evicted yet
+  std::uint32_t reached = 0;       // machines that the coordinator hears
   CheckpointHistory checkpoints;
   std::vector<MachineId> full_stores;        // the job is paused until these can store its result
   std::vector<LongCallback> long_callbacks;  // the longest few

@@ -16,7 +16,7 @@ from pathlib import Path
 from ambush import Ambush
 from harness import Jobs
 from namespaces import why_unavailable
-from storm import Storm
+from storm import OutputStorm, Storm
 
 MOST_FAILURES = 10
 
@@ -40,7 +40,9 @@ def main():
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--jobs", type=int, default=6, help="at the same time")
     parser.add_argument("--stand-ins", action="store_true", help="in place of separate machines")
+    parser.add_argument("--output", action="store_true", help="on jobs that write tables and fields as they run")
     options = parser.parse_args()
+    kind = Ambush if options.stand_ins else OutputStorm if options.output else Storm
     if not options.stand_ins and (reason := why_unavailable()):
         sys.exit(f"The campaign {reason}")
 
@@ -48,7 +50,7 @@ def main():
     with futures.ProcessPoolExecutor(options.jobs) as pool:
         while running or tally['faults'] < options.faults and failures < MOST_FAILURES:
             while failures < MOST_FAILURES and len(running) < min(options.jobs, options.faults - tally['faults']):
-                running.add(pool.submit(run_trial, Ambush if options.stand_ins else Storm, seed))
+                running.add(pool.submit(run_trial, kind, seed))
                 seed += 1
             ended, running = futures.wait(running, return_when=futures.FIRST_COMPLETED)
             for its_tally, failure in (one.result() for one in ended):

@@ -7,6 +7,7 @@ import disks
 import faults
 from cluster import Cluster
 from loads import Census, Drill
+from outputs import Writing
 
 MOST_FAULTS_AT_ONCE = 3
 PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-support", "rejoin",
@@ -39,7 +40,7 @@ class Storm:
         with (self.cluster.jobs.folder / "faults.log").open("a") as log:
             print(f"{time.time():.3f} {text}", file=log)
 
-    def begin(self):
+    def draw_load(self):
         choice, folder = self.random.choice, self.cluster.jobs.folder
         if self.random.random() < 0.5:
             load = Census(folder, seed=self.random.randrange(1000))
@@ -49,6 +50,10 @@ class Storm:
                          f"--hot {choice(['none', 'moving'])} --seed {self.random.randrange(1000)}")
             load.commits = f"--commit {choice(['auto', 'every', 4, 25])}"
             self.pace = 0.6
+        return load
+
+    def begin(self):
+        choice, load = self.random.choice, self.draw_load()
         self.tally[f"jobs: {type(load).__name__.lower()}"] += 1
         self.cluster.build(load, self.random.randint(3, 5),
                            f"--recovery {choice(['replay', 'replay', 'rollback'])}").start()
@@ -133,3 +138,16 @@ class Storm:
         elif run.stdout:
             return self.cluster.load.check(json.loads(run.stdout), machine.home)
         return False
+
+
+class OutputStorm(Storm):
+    """The same faults, on a job that writes a table and a field in every window, and rolls dice for them."""
+
+    def draw_load(self):
+        choice = self.random.choice
+        names = [choice(["table.csv", "table.nc", "table.zarr"]), choice(["field.nc", "field.zarr"])]
+        paths = [self.cluster.jobs.folder / name for name in names] if choice([False, True]) else names
+        load = Writing(*paths, cells=(30, 21, 30), rows=choice([5, 2000]), flaw=choice(["", "dice"]))
+        load.commits = f"--commit {choice(['auto', 'every', 4, 25])}"
+        self.pace = 0.6
+        return load

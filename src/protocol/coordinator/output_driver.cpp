@@ -36,9 +36,11 @@ void OutputDriver::update(const Situation& situation) {
 
   holders_.clear();
   damaged_holders_.clear();
+  is_missing_ = false;
   const Part& committed = situation.record.commit ? situation.record.commit->output : Part();
   if (committed.manifest == Hash()) return;
   const std::vector<MachineId>& whole = situation.copies.holders(committed.manifest);
+  is_missing_ = whole.empty();
   for (const MachineId machine : whole.empty() ? committed.holders : whole) {
     const Contact* contact = situation.copies.contact(machine);
     if (contact == nullptr) continue;

@@ -30,6 +30,7 @@ class OutputDriver {
   void update(const Situation& situation);
 
   const std::vector<MachineId>& replicas() const { return replicas_; }  // by rank
+  bool is_committed_log_missing() const { return is_missing_; }  // no live machine has it whole
   std::optional<OutputAssignment> assignment_of(MachineId machine) const;
 
   // The log through exactly this round, with the machines that have synced it: first the replicas,
@@ -49,6 +50,7 @@ class OutputDriver {
   OutputAssignment assignment_;             // but for its rank
   std::map<MachineId, Address> holders_;    // of the commit's log, or of what is left of it
   std::vector<MachineId> damaged_holders_;  // if there is no whole one: they complete each other
+  bool is_missing_ = false;
 };
 
 }  // namespace bw

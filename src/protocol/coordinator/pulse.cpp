@@ -50,6 +50,7 @@ void Coordinator::beat() {
   if (!was_paused_for_room && !pulse_.full_stores.empty()) {
     context_.host.note("no-room", "the job is paused, since no store takes its result");
   }
+  pulse_.output_is_missing = !missing_.empty() && output_.is_committed_log_missing();
   pulse_.long_callbacks.clear();
   for (const LongCall& call : long_calls()) {
     if (pulse_.long_callbacks.size() == max_long_callbacks_shown) break;

@@ -19,12 +19,8 @@ std::vector<std::string> holders_of_missing(const Pulse& pulse, const Record& re
   const auto add = [&](const Part& part) {
     for (const MachineId holder : part.holders) names.insert(record.view->member(holder).node.name);
   };
-  const auto is_away = [&](MachineId machine) {
-    return !record.view->member(machine).alive || std::ranges::count(pulse.silent, machine) > 0;
-  };
-  const Part& output = record.commit->output;
-  if (output.manifest != Hash() && std::ranges::all_of(output.holders, is_away)) {
-    add(output);
+  if (pulse.output_is_missing) {
+    add(record.commit->output);
   } else {
     for (const Part& part : record.commit->parts) {
       if (!intersection(part.blocks, pulse.missing).empty()) add(part);
