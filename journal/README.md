@@ -72,7 +72,8 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | --- | --- |
 | [windows](windows.md) | A long axis goes by in windows, so memory does not grow with the input and checkpoints are cheap. Merges go along axes. |
 | [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
-| [gather](gather.md) | The catalog's pieces go straight to the two machines that keep them, and not through a merge. |
+| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. The catalog no longer does: see the next. |
+| [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
 | [chunk-cache](chunk-cache.md) | Each chunk is inflated once: shared in a machine's memory, and fetched as cells by other machines while that pays. |
 | [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
 | [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |

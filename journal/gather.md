@@ -1,5 +1,7 @@
 # The catalog is gathered, not merged
 
+The census now writes its catalog as a table: see [output.md](output.md). `gather` itself is still as described here.
+
 ## The problem
 The *catalog* is the census's output, with a row for each eddy. On [256 machines](scale.md) a census spent 4.1 of its 8.9 s in its
 *tail*, after the analysis, in three steps that ran one after another
