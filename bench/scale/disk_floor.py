@@ -3,7 +3,7 @@ import time
 
 
 def disk_floor(path, size):
-    """The seconds to write and sync so many bytes. The disk is started on each piece at once, as a job's writer does."""
+    """The seconds to write and sync so many bytes. The disk is started on each piece at once."""
     piece = os.urandom(4 << 20)
     start = time.monotonic()
     with open(path, "wb", buffering=0) as file:

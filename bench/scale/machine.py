@@ -1,8 +1,9 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
 A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5; with
-`+m0@result`, as it first saves anything. With `+writer@fetching`, the machine that is to write the catalog stops once it
-has fetched half of it; with `+writer@output`, as it begins to write it. The machine that did write it then times its disk.
+`+m0@result`, as it first saves anything. With `+writer@fetching`, the machine that is to write the catalog stops
+once it has fetched half of it; with `+writer@output`, as it begins to write it. The machine that did write it then
+times its disk.
 The machine named by --founder starts a second before the others, and so is the first coordinator.
 """
 import argparse
