@@ -92,7 +92,7 @@ def limited():
 
 def rivals():
     census, limit = synthetic(), f"--memory {LIMIT_MB}M"
-    whole = f"--window {SNAPSHOTS} --batch {LEVELS}"
+    whole = f"--window {SNAPSHOTS} --batch 1"  # the ghosts of a larger batch cannot be spilled
     ways = {"windows": limit, "one window, spilled": f"{limit} {whole}", "one window, with no limit": whole}
     for (name, options), figures in zip(ways.items(), census.compare(*ways.values())):
         peak = census.peak_mb(options)

@@ -104,7 +104,7 @@ class Job:
     def block_memory(self, nbytes: int) -> None:
         """Declares the most memory that one block takes: its state and its callbacks' arrays.
 
-        Then run() refuses a `memory` that has no room for it, and says how much is needed.
+        Then run() refuses a --memory that has no room for it, and says how much is needed.
         """
         self._plan.block_memory(operator.index(nbytes))
 
