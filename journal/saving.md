@@ -44,6 +44,20 @@ Processor seconds of the whole job for each GiB in each round, with `--commit ev
 | 8 MiB | 4.6, 4.7, 5.0 | 3.6, 3.7, 3.7 |
 | 64 MiB | 10.8, 10.9, 11.1 | 8.8, 9.3, 9.3 |
 
+To see what the changes cost elsewhere, we switched them off in 5b845ea by four one-line edits (no shared memory, no emptying of the queue, no
+turn after a save, no early answer), and ran the two builds in turn on the same busy host. These are processor seconds of the whole drill;
+[bench/saving.txt](../bench/saving.txt) has every run.
+
+| drill | off | on |
+| --- | --- | --- |
+| FINE, 200 rounds | 17.8, 17.8, 18.6 | 17.0, 18.5, 18.7 |
+| the same, `--commit 50` | 22.5, 23.2, 25.5 | 22.7, 23.7, 28.5 |
+| PLAIN, `--commit 10`, median of 8 | 49.1 | 48.7 |
+| 512 MiB in blocks of 2 MiB, 4 commits | 10.8, 11.6, 12.9 | 9.1, 9.3, 11.6 |
+
+PLAIN's wall time, which ranged from 6 to 13 s, was longer with the changes in seven of those eight pairs. So we ran a smaller PLAIN, which had cores to
+itself more often, 24 times each: the medians were 2.18 s off and 2.21 s on, and the worst runs 3.9 and 5.5 s.
+
 **We had expected more of shared memory.** The target is 1.5 s for each GiB, and it is **missed**. In a profile of the whole job with blocks of
 1 MiB, the largest item was the kernel clearing fresh pages (19%). Both replicas are written through the page cache, and the second is also read
 back, hashed twice, encrypted and sent. Writing packs with `O_DIRECT` is the next thing to try.
