@@ -28,16 +28,18 @@ another 0.75 s, so there are about two seconds to find the machine and act.
 ## Figures
 
 `bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
-log, which leaves the first option (95fb96a) of the second (7b64d49). On a busy shared host, with a load of 40 to 60 on 32 cores, at 7959014,
+log, which leaves the first option (95fb96a) of the second (7b64d49). On a busy shared host, at 7959014,
 `--synthetic 96,16,1200,1800 --smooth 8` on 8 machines of one worker took, in seconds:
 
-| | three runs, in turn | three more, a minute later |
+| | three runs in turn, at a load of 50 to 60 | again, at about 30 |
 | --- | --- | --- |
-| no slow machine | 11.6, 9.8, 7.6 | 7.4 (one run) |
-| moving only at commits | 15.8, 15.7, 17.6 | |
-| **also by replay** | 18.0, 17.1, 8.7 | 8.1, 9.2, 10.3; the blocks left after 1.0 to 1.3 s |
+| no slow machine | 11.6, 9.8, 7.6 | 8.2, 8.1, 6.6 |
+| moving only at commits | 15.8, 15.7, 17.6 | 13.7, 12.7, 13.4 |
+| **also by replay** | 18.0, 17.1, 8.7 | 10.7, 9.3, 8.5 |
 
-The first column's logs were not kept, so we do not know whether its two long runs were noise or missed the slow machine.
+In the second series, each run with replay took 1.30, 1.15 and 1.30 times as long as the undisturbed one before it. The first series' logs were
+not kept, so we do not know whether its two long runs were noise or missed the slow machine. In eight further runs, of 7.9 to 10.3 s, the blocks
+always left after 1.0 to 1.3 s.
 In the simulator a job of 5.4 s takes under 1.33 times as long, whether commits are cheap or not (`SlowMachine.*`).
 
 ## What failed
