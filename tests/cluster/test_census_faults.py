@@ -49,6 +49,11 @@ def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, 
     assert not [note for note in job.events() if note["event"].endswith("-differs")]
 
 
+def test_the_rounds_above_are_all_that_there_are(jobs, ocean):
+    job = jobs.start("census", ocean, CUT, "-o", jobs.folder / "catalog.csv", LAYOUT, f"--kill m2@{ROUNDS + 1}")
+    assert job.outcome()["recoveries"] == 0 and f"m2@{ROUNDS + 1} did nothing" in job.stderr
+
+
 @pytest.mark.parametrize("round", [1, 6])
 def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
     ocean = swirls((6, 3, 40, 60), storage=dict(zlib=True, chunksizes=(2, 1, 40, 60)))
@@ -59,24 +64,27 @@ def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
 @pytest.mark.parametrize("how", ["", "--commit 7", "--commit 7 --recovery rollback"])
 @pytest.mark.parametrize("round", [2, 13, 25])
 def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
-    cut = "--smooth 50 --blocks 1,1,4,4"  # so that ghosts cross machines
+    """Each batch takes 13 ghost swaps and two rounds for sigma, so the last death is in the second batch."""
+    cut = "--smooth 50 --blocks 1,1,4,4 --batch 1"  # so that ghosts cross machines
     expected = census(jobs, ocean, cut, name="expected.csv", layout="--processes 1")
     assert check(expected, ocean, "--smooth 50")
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", ocean, cut, "-o", catalog, "--machines 4 --processes 2", how,
                      f"--kill m2@{round}")
-    assert job.outcome()["recoveries"] >= 1
+    assert job.outcome()["recoveries"] >= 1 and job.status()["round"] > 3 * 15
     assert catalog.read_bytes() == expected.read_bytes()
     assert not [note for note in job.events() if note["event"].endswith("-differs")]
 
 
 @pytest.mark.parametrize("option, is_replayed", [("", True), ("--replay-log 0", False)])
-def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, option, is_replayed):
+@pytest.mark.parametrize("round, division", [(3, ""), (27, "--window 3 --batch 2 --commit 100000")])
+def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, division, option, is_replayed):
+    """Round 27 is the first ghost swap of the third window, so two windows of snapshots must be read again."""
     ocean = "--synthetic 7,4,1024,1024 --smooth 3"
     expected, catalog = jobs.folder / "expected.csv", jobs.folder / "catalog.csv"
     jobs.start("census", ocean, "--blocks 7,1,3,1 --processes 2 -o", expected).outcome()
-    job = jobs.start("census", ocean, "--blocks 1,1,3,1 --machines 3 --processes 1 --kill m1@3", option,
-                     "-o", catalog)
+    job = jobs.start("census", ocean, "--blocks 1,1,3,1 --machines 3 --processes 1", f"--kill m1@{round}",
+                     division, option, "-o", catalog)
     assert job.outcome()["recoveries"] >= 1
     assert catalog.read_bytes() == expected.read_bytes()
     assert any(note["event"] == "rollback" for note in job.events()) != is_replayed
@@ -87,12 +95,18 @@ def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
     """Or a loss of power could take back the rename, and leave an older catalog or none."""
     catalog = jobs.folder / "output/catalog.csv"
     catalog.parent.mkdir()
-    shim = Shim.create(jobs.folder / "dials")
-    shim.allow(FOR_EVER)
-    shim.slow_syncs(10, "/output")
-    command = [*shim.prefix, BLOCKWORK, *words("census", ocean, CUT, "--processes 1 --json -o", catalog)]
-    assert jobs.spawn([*command, "--dir", jobs.folder / "job"], jobs.folder / "job").outcome()["eddies"] > 0
-    assert shim.syncs_delayed >= 2, "one for the file, and one for its folder"
+
+    def count_syncs(name, part_of_path):
+        shim = Shim.create(jobs.folder / f"{name}-dials")
+        shim.allow(FOR_EVER)
+        shim.slow_syncs(10, part_of_path)
+        command = [*shim.prefix, BLOCKWORK, *words("census", ocean, CUT, "--processes 1 --json -o", catalog)]
+        assert jobs.spawn([*command, "--dir", jobs.folder / name], jobs.folder / name).outcome()["eddies"] > 0
+        catalog.unlink()
+        return shim.syncs_delayed
+
+    # The file may be synced more than once, so only the difference shows that its folder was.
+    assert 0 < count_syncs("file", "/output/") < count_syncs("file-and-folder", "/output")
 
 
 @pytest.mark.parametrize("storage", [dict(contiguous=True), dict(zlib=True, chunksizes=(1, 3, 175, 24))])
