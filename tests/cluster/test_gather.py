@@ -1,10 +1,31 @@
-"""The catalog's pieces on their way from the machines that made them to the two that keep them."""
+"""A result's pieces on their way from the machines that made them to the two that keep them.
+
+The census's pieces go to the replicas of its output. Those of a gathered list take a path of their own, on which
+a third machine fetches them too if the job has five.
+"""
 
 import pytest
-from harness import wait_until
+from harness import BLOCKWORK, wait_until, words
+from loads import Census
 from shim import FOR_EVER
+from test_merges import expected
 
-pytestmark = pytest.mark.parametrize("load", ["census"], indirect=True)
+
+class GatheredList:
+    """A load, like those of loads.py."""
+
+    shape = (64, 100, 27)
+    command = words(BLOCKWORK.parent / "merge_job", *shape)
+
+    def check(self, outcome, cwd):
+        if "gathered" in outcome:
+            assert {name: outcome[name] for name in expected(*self.shape)} == expected(*self.shape)
+        return "gathered" in outcome
+
+
+@pytest.fixture(params=["census", "list"])
+def load(jobs, request):
+    return Census(jobs.folder) if request.param == "census" else GatheredList()
 
 
 def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
@@ -22,7 +43,7 @@ def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
 
 
 def finish_without(cluster, dead):
-    """Two of the others can then give the catalog, each alone."""
+    """Two of the others can then give the result, each alone."""
     dead.lose_power()
     survivors = [machine for machine in cluster if machine is not dead]
     for machine in survivors:
@@ -41,6 +62,6 @@ def test_a_death_with_pieces_that_nobody_has_fetched(cluster, load, victim, reco
 
 
 @pytest.mark.parametrize("victim", ["m0", "m1", "m3"])
-def test_a_death_among_three_that_fetch_the_pieces(cluster, load, victim):
+def test_a_death_among_five_while_some_fetch_the_pieces(cluster, load, victim):
     hold_up_the_gathering(cluster, load, 5, ["m1", "m2", "m3", "m4"])
     finish_without(cluster, cluster.machines[victim])
