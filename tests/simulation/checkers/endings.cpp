@@ -32,7 +32,10 @@ class Endings : public Checker {
   // The job cannot be expected to try a machine that it has no touch with, or whose disk fails.
   bool has_another_machine(const View& view) const {
     const std::vector<std::string>& struck = truth_.faults.struck();
-    const auto is_local = [](const std::string& kind) { return is_death(kind) || is_defect(kind); };
+    const auto is_local = [](const std::string& kind) {
+      return is_death(kind) || is_defect(kind) || kind == "worker-crash" || kind == "clock-jump" ||
+             kind == "save-soon";
+    };
     if (!std::ranges::all_of(struck, is_local)) return false;
     return std::ranges::any_of(view.members, [&](const Member& member) {
       Machine& machine = world_.machine_named(member.node.name);

@@ -26,12 +26,15 @@ class Pauses : public Checker {
   }
 
   void on_stuck(const Pulse& pulse) override {
+    const Record& record = *world_.ledger.record();
     if (pulse.missing.empty() && !pulse.no_room.empty()) {
-      const auto is_full = [](const Machine& machine) { return machine.disk.full > 0; };
-      expect(std::ranges::any_of(world_.machines, is_full), "the job waits for room that it has");
+      const auto is_full = [&](const Member& member) {
+        return member.alive && world_.machine_named(member.node.name).disk.full > 0;
+      };
+      expect(std::ranges::any_of(record.view->members, is_full),
+             "the job waits for room that it has");
       return;
     }
-    const Record& record = *world_.ledger.record();
     if (pulse.missing.empty()) {
       for (MachineId machine; machine.value < record.view->members.size(); machine = machine + 1) {
         expect(!record.view->member(machine).alive || disk_of(machine).full > 0,
