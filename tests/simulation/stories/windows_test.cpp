@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::uint64_t exchanges_in_window = 20;
 constexpr std::uint64_t rounds_in_window = exchanges_in_window + 1;  // its last work takes one
-constexpr std::size_t window_bytes = 10'000;
+// So large that what is left between windows is cheap to save, even where a window is not.
+constexpr std::size_t window_bytes = 100'000;
 
 // The blocks hold much inside a window, and next to nothing between two.
 DeclaredJob windowed_job(const JobShape& shape, Mischief& /*mischief*/) {
@@ -55,7 +56,7 @@ std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration windo
 }
 
 TEST(Story, AutoCommitsAfterEveryWindowThoughTheInsideOfOneIsCostly) {
-  const std::vector<std::uint64_t> rounds = committed_rounds(10, 4s, 2);
+  const std::vector<std::uint64_t> rounds = committed_rounds(10, 4s, 10);
   ASSERT_GE(rounds.size(), 9);
   for (std::size_t i = 0; i < rounds.size(); ++i) EXPECT_EQ(rounds[i], (i + 1) * rounds_in_window);
 }
