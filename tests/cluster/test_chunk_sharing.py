@@ -71,13 +71,14 @@ def test_also_when_blocks_read_their_ghosts(jobs, chunks):
 
 @pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize("how", ["own", "batches"])
-def test_a_machine_takes_only_its_rows_of_an_uncompressed_chunk(jobs, how, is_cached):
+@pytest.mark.parametrize("blocks", ["1,1,8,1", "1,1,8,2"])
+def test_a_machine_takes_only_its_rows_of_an_uncompressed_chunk(jobs, blocks, how, is_cached):
     file = write(jobs, (1, 1, 400, 300), shape=(2, 3, 400, 300), zlib=False)
     if not is_cached:
         with file.path.open("rb") as opened:
             os.fsync(opened.fileno())
             os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    outcome = start(jobs, file, "1,1,8,1", how, "--machines 4 --processes 2").outcome()
+    outcome = start(jobs, file, blocks, how, "--machines 4 --processes 2").outcome()
     assert outcome["sum"] == file.weighted.sum()
     assert outcome["input"]["bytes_read"] + outcome["input"]["bytes_mapped"] < 1.1 * file.path.stat().st_size
 
