@@ -169,3 +169,64 @@ only a reading of the clock before the shim has loaded goes unshifted, as before
 missing. Two small programs built with Clang's address sanitizer both hung under the shim of before (stopped after 4 s), and both end under this one, with the
 wall clock shifted by exactly the dial. `time` and `gettimeofday` are shifted too, and the monotonic clock is left alone. The three tests of clocks pass in the ordinary build.
 No test in the tree is known to fail with the change undone, as only those programs met the hang.
+
+## The round of real data, from 19c4ca3 (2027-01-05)
+
+A reviewer who wrote none of these changes read every modification of a test since 19c4ca3, up to d82d1a4, and
+the reported changes to tests that are newer than that. No test file was deleted. The first table has the changes to fault
+tests and to the simulator.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| The model's count of rounds | 23e34a0, 5ad940e | A condition is now broadcast in a round of its own, and jobs have windows and merges along axes. | It is as strict. It still predicts the round and state of every callback, and the old seeds draw the same plans and faults. |
+| The checker of recoveries | 755811c | A machine on which a callback throws is now evicted, as issue 12 asks. | It is as strict. Only a machine on which a callback really threw counts as a victim, and it counts as one death. |
+| The checker of endings | 755811c | A job may fail if a bad machine is the only one that it can use. | It is stricter for the old seeds. In the new ones, even a clock jump excused a sound job for failing on one machine. That excuse is narrower now. |
+| The checker of liveness, and the operator | 755811c, 997793e | A hang is noticed after 30 s at the soonest. | They are as strict. The extra time and the extra repair apply only with the new faults, and the operator still waits 18 s. |
+| The checkers of commits, merges and copies | 21a0760, 676a146 | Output is now part of a commit and of an ending. | They are stricter. The count of copies is now also checked during a pause that names no blocks. |
+| The checker of pauses, for a result that fits no store | 676a146 | Issue 12 asks for this pause. | It is as strict. The pause may last only while the disk of every live member is full. |
+| The checker of pauses, for blocks that cannot be spilled | 0434981 | Issue 13 adds spilling. | It was too lax, since the full disk of a dead machine excused the pause. It now has to be a live member's. |
+| The planted bug `restore-without-a-window` | 5ad940e | Its name matched a new rule by accident, which moved it to other seeds. | Its seeds should not have changed. It has its old ones again, and is caught in seed 33. |
+| The planted bugs `mislabel-a-commit` and `fold-a-restored-partial-twice` | 3f9aa84, f40d75b | The code that they edit had changed. | They are the same bugs, and the same checkers must catch them. |
+| Damaged frames, and frames of another job | 5c4a1b8 | TLS replaced the frames' checksums, as issue 12 asks. | They are as strict for damage on the wire. Damage in the sender's memory before encryption is now caught only for replicas. |
+| A large frame lets other work run | 5c4a1b8 | No checksum is computed before the first write. | The old limit is obsolete. The new one allows 8 MiB to be written first, which is the size of one former segment. |
+| A death in each round of the census | d366530 | The plan has 14 rounds, where it had 11. | It is as strict. A new test shows that there is no round 15, and fails if the plan grows again. |
+| A cut while machines share chunks | eb24789 | The machine that is cut off may be the coordinator, and finish alone. | The old test was wrong. The new one is stricter, since all three machines must end well. |
+| The order of dimensions on a restored block | b075de8 | Its two deaths could take both copies of a commit. | The old test was wrong. The new one also shows that the block moved. |
+| Lost Zarr chunks and drafts, and the tests' Zarr reader | 0eebf1f, 9fc1589 | The files have new names. | They do the same harm and demand the same outcome. A failed job need no longer leave a draft. |
+| The fault campaign's choice of a load | 423127b | It gained jobs that write output. | It is as strict, and draws the same numbers in the same order. |
+
+These tests had not been edited, but the census's new plan and output had taken away what they tested.
+
+| test | what had happened | what was done |
+| --- | --- | --- |
+| The catalog is reported only once its name is synced | It asked for two syncs, and the draft alone now has two. With the folder's sync removed from the library, it still passed. | It counts the file's syncs apart from the folder's, and fails on that change. |
+| A death while smoothing in stages | There were 16 batches and there is now one, so round 25 had become the end of the last merge. | It asks for three batches, so that round 25 is inside the second, and it asserts that the job is that long. |
+| A death while blocks take their snapshots in batches | Round 3 used to follow two batches of snapshots. It now comes before any snapshot is finished. | That case stays, and a new one kills a machine after two windows. |
+| `test_gather.py` | The census no longer gathers, so no real machine died during a gathering, and the spare machine was never used. | Each case now also runs on a job that gathers a list. |
+
+The other changes are to tests without faults.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| `auto` spends a fiftieth of the run on commits | 54d8feb, ffdc7f8 | Issue 12 forbids its gaps of 200 s. | It is as strict. The factors are the same, and the slack is 3.1 laps, as before. A new test holds the old prices to a minute. |
+| `auto` commits after every costly window | 2c59a21 | The price of a window fell from 10 s to 2 s, and no reason was given. | It had grown lax. At 10 s it failed, because its window was so small that the state between windows was dear too. It has 10 s again, with a window ten times as large. |
+| Each chunk is inflated once | ceeb854 | It gained a failure timeout of 60 s for busy hosts. | Its counts are unchanged, but it no longer shows that they hold at the default timeout. |
+| A machine takes only its rows of a chunk | 752f61a | Input may now be mapped, and its cut no longer divides rows. | The limit was the same, but the workload was easier. Both cuts now run. |
+| The opens and stats of each file | 4ccb89d | Reads of a machine's own copy are now checked each time. | It is stricter on one host, and no longer bounds `fstat` on several, as the new design requires. |
+| The first fault among many files, and a file that changes | d4f2139, 4ccb89d | All headers are read before grids are compared, and the check of files moved into the library. | They are as strict, except that a bad header is now named before an earlier grid that does not match. |
+| Refusals of model grids, unset arrays, one thread in a worker, the catalog's pages, the census's fetcher, and the map | cbb926c, b02e718, a262ea8, 2b27179, d4f2139 | The behavior or the class that each tested was replaced on purpose. | They are obsolete, and the new behavior has tests of its own. The map's margins are a few pixels wider. |
+
+**What was run.** Each restored test and each new case ran once, and passed. With the narrower excuses, the simulator passed all 67,000 seeds of its six campaigns.
+The restorations have not yet been checked by anyone but their author.
+
+**One fault test failed, and its steps are unchanged.** In `test_gather.py`, the census on five machines with the death of m0 left one
+survivor that could give the catalog, where the test demands two. We reproduced it by making m1 the coordinator. The output's replicas are then m3 and m0, and m0 has the
+only disk that the test does not stall. So m0 syncs the catalog and dies, m3 syncs it a moment later, and the job ends with those two as its holders before the death
+can be noticed. The catalog was right and both copies had been synced, so we think that the test is wrong for the census. The proposed replacement waits for the
+eviction of such a victim before it frees the other disks. It needs a reviewer of its own.
+
+**What is still open.**
+
+- The checker of endings still excuses a sound job that fails on a bad machine if the run also had a cut, a pause or a fault of a disk or of the ledger, even one that ended long before.
+- The checker of pauses does not ask whether another machine had room for blocks that could not be spilled.
+- The output has a third replica only from 16 machines on, and no test in `tests/cluster` kills one of three.
