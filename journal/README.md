@@ -88,6 +88,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | --- | --- |
 | [simulator](simulator.md) | Judge by a serial model and by the disks, never by the protocol's own account of itself. |
 | [fault-campaigns](fault-campaigns.md) | Faults on real processes in namespaces, and the defects that only they found. |
+| [memory](memory.md) | Measure what the processes use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 | [flaky-tests](flaky-tests.md) | Crowd the tests onto two cores, and bring about a suspected cause before curing it. |
 | [changed-tests](changed-tests.md) | Each change to a fault test is checked by someone else, and several had to be made strict again. |
 | [second-reading](second-reading.md) | One reviewer reads the whole and others a folder each. The wrong answers lay around the protocol, not in it. |
