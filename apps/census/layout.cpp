@@ -6,6 +6,7 @@
 #include <blockwork/errors.hpp>
 #include <cmath>
 
+#include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -29,6 +30,7 @@ constexpr std::int64_t stripes_per_worker = 8;
 constexpr std::int64_t workers_per_snapshot = 4;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
+constexpr std::int64_t computed_batch_cells_per_worker = 1 << 23;  // which are never all in memory
 constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 24;
 
 // Over a network, every round that crosses machines takes milliseconds. So a window takes a second
@@ -299,9 +301,10 @@ class Chooser {
                                       : portion.rows % resources_.machines == 0
                                           ? batch_cells_per_networked_worker
                                           : batch_cells_across_machines;
-    const auto wanted =
-        static_cast<double>(resources_.workers * std::max({worker_cells, chunk_.product() / 2,
-                                                           cells_to_reuse_geometry()}));
+    const std::int64_t computed = source_.computes_cells() ? computed_batch_cells_per_worker : 0;
+    const auto wanted = static_cast<double>(
+        resources_.workers *
+        std::max({worker_cells, computed, chunk_.product() / 2, cells_to_reuse_geometry()}));
     Portion larger = portion;
     for (larger.levels += unit;
          batch_cells(portion) < wanted && portion.levels < block_levels && fits(larger);
@@ -356,7 +359,12 @@ class Chooser {
         .states =
             batch_cells(portion) * (candidate_bytes_per_cell + (stages_.single ? 0 : floats)) +
             window_cells(portion) * run_bytes_per_cell};
-    if (source_.computes_cells()) return needs;
+    if (source_.computes_cells()) {
+      const double ground =
+          sizeof(float) * columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
+      needs.fixed += std::min(ground / resources_.machines, workers * synthetic_cache_bytes);
+      return needs;
+    }
     if (!is_compressed()) {
       needs.batch_input = batch_cells(portion) * stored;
       needs.min_cache = workers * band_bytes_per_worker;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <mutex>
 #include <numeric>
 
 #include "census/kernel.hpp"
@@ -262,14 +264,42 @@ struct Ocean {
   Currents currents;
 };
 
+// With room for a whole vector past the end.
+using Heights = std::shared_ptr<const std::vector<float>>;
+
+// A block is opened twice for each batch, and its ground takes longer to make than a level does.
+class HeightCache {
+ public:
+  Heights of(const Terrain& terrain, const Rect& rect) {
+    const std::array key{rect.first_row, rect.first_column, rect.rows, rect.columns};
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = by_rect_.find(key); found != by_rect_.end()) return found->second;
+    std::vector<float> heights = terrain.heights(rect);
+    heights.resize(heights.size() + lanes);
+    heights.shrink_to_fit();
+    const auto bytes = static_cast<std::int64_t>(heights.size() * sizeof(float));
+    Heights made = std::make_shared<const std::vector<float>>(std::move(heights));
+    // Blocks come round in turn, so evicting one for another would leave none to be found.
+    if (bytes_ + bytes <= synthetic_cache_bytes) {
+      bytes_ += bytes;
+      by_rect_.emplace(key, made);
+    }
+    return made;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::array<std::int64_t, 4>, Heights> by_rect_;
+  std::int64_t bytes_ = 0;
+};
+
 class Painter : public Reader {
  public:
-  Painter(const Ocean& ocean, const Rect& bounds, std::int64_t snapshot)
+  Painter(const Ocean& ocean, const Rect& bounds, std::int64_t snapshot, Heights heights)
       : ocean_(ocean),
         bounds_(bounds),
-        heights_(ocean.terrain.heights(bounds)),
+        heights_(std::move(heights)),
         vortices_(ocean.currents.vortices_near(bounds, snapshot)) {
-    heights_.resize(heights_.size() + lanes);
     // Scaling u by the shape of a cell keeps the flow free of divergence.
     const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
                           (latitudes * static_cast<double>(ocean.axes.x.values.size()));
@@ -297,7 +327,7 @@ class Painter : public Reader {
     for (std::int64_t j = 0; j < rect.rows; ++j) {
       const std::int64_t row = rect.first_row - bounds_.first_row + j;
       const float* heights =
-          &heights_[row * bounds_.columns + rect.first_column - bounds_.first_column];
+          heights_->data() + row * bounds_.columns + rect.first_column - bounds_.first_column;
       finish_row(&canvas_.u[j * canvas_.stride], strength * narrowing_[row], flow_[row], heights,
                  sea_level, count);
       finish_row(&canvas_.v[j * canvas_.stride], strength, 0, heights, sea_level, count);
@@ -315,7 +345,7 @@ class Painter : public Reader {
 
   const Ocean& ocean_;
   Rect bounds_;
-  std::vector<float> heights_;
+  Heights heights_;
   std::vector<Vortex> vortices_;
   std::vector<float> narrowing_;  // of each row
   std::vector<float> flow_;       // of the jets, in each row
@@ -354,11 +384,13 @@ class Synthetic : public Source {
     return encodings_;
   }
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
-    return std::make_unique<Painter>(ocean_, Rect::of(box), snapshot);
+    const Rect rect = Rect::of(box);
+    return std::make_unique<Painter>(ocean_, rect, snapshot, heights_.of(ocean_.terrain, rect));
   }
 
  private:
   Ocean ocean_;
+  HeightCache heights_;
   Components<Encoding> encodings_;
 };
 
