@@ -127,7 +127,9 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
     if (may_map) pending.mapped = mapped_.find(part);
-    const bool is_at_hand = !pending.mapped && read_ahead_.is_at_hand(part.chunk);
+    // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
+    const bool is_at_hand =
+        !pending.mapped && MappedChunks::is_wide_enough(part) && read_ahead_.is_at_hand(part.chunk);
     if (may_map && is_at_hand && worker_->checks_file(part.chunk.array->file().path)) {
       pending.mapped = mapped_.add(part);
     }

@@ -18,6 +18,11 @@ constexpr std::size_t max_released_count = 64;
 
 }  // namespace
 
+bool MappedChunks::is_wide_enough(const ChunkPart& part) {
+  const std::int64_t used_bytes = part.box.cells() * part.chunk.array->encoding().cell_bytes();
+  return part.span_bytes() <= max_mapped_per_used_byte * used_bytes;
+}
+
 Cells MappedChunks::find(const ChunkPart& part) {
   const auto found = by_key_.find(key_of(part.chunk));
   if (found == by_key_.end()) return nullptr;
@@ -31,8 +36,6 @@ Cells MappedChunks::add(const ChunkPart& part) {
   const Chunk& chunk = part.chunk;
   if (chunk.array->decoded_bytes() < min_mapped_bytes || by_key_.contains(key_of(chunk)))
     return nullptr;
-  const std::int64_t used_bytes = part.box.cells() * chunk.array->encoding().cell_bytes();
-  if (part.span_bytes() > max_mapped_per_used_byte * used_bytes) return nullptr;
   const ChunkLocation location = chunk.array->locate_cells(chunk.index);
   if (!location.file) return nullptr;
   const std::int64_t bytes = chunk.range_bytes > 0 ? chunk.range_bytes : location.bytes;
