@@ -98,7 +98,8 @@ wide, twice each, on a busy shared host:
 
 That host hid a cost. On the idle one, a reviewer found that mapping took `--blocks 16,1,8,8` of 4.3 GB from 2.4 s of system time to 5.6,
 since the workers of a row each map all of it, and each block went over the pages again. So blocks that are narrower than a fifth of a
-row share a copy after all. On the busy host that costs 2.7 s of system time against 2.1.
+row share a copy after all. On the busy host that costs 2.7 s of system time against 2.1. They must also still read ahead:
+without that, all workers waited for the one that copied a chunk, and long with `1,1,8,8` took 2.8 s (3.0) against 1.6 (1.6).
 
 Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
@@ -108,7 +109,25 @@ stamp with the usual line. So a file is mapped only in a job that checks its sta
 a moment before, the worker does die of the signal, and that is handled like any crash.
 
 ## Where it stands
-From [`reading.py`](../bench/reading.py). On slow storage (500 MB/s, 2 ms for a request), at 2dfc2fb, on a busy shared host at a load of 45
+From [`reading.py`](../bench/reading.py), at c50c22e, on a busy shared host at a load of 15 to 30. Every compressed input is read
+and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed**: 1.5 floors with the default cut, and 2
+across the chunks. These are the worst runs over the floor, on one machine of 16 workers and on four of four:
+
+| | floor | default cut | `T,1,8,8` | `1,1,8,8` |
+| --- | --- | --- | --- | --- |
+| wide, slices | 0.75 | 3.0; 2.7 | 3.0; 2.7 | 2.7; 3.3 |
+| wide, default chunks | 0.67 | 2.6; 2.4 | 2.3; 2.5 | 2.8; 2.9 |
+| wide, zstd slices | 0.45 | 3.3; 2.9 | 3.1; 2.7 | 4.0; 5.3 |
+| long, slices | 0.53 | 2.9; 2.7 | 3.8; 3.3 | 3.6; 5.8 |
+| long, chunks of 57 snapshots | 0.53 | 3.5; 2.5 | 3.3; 4.8 | 3.4; 3.5 |
+| wide, contiguous: ns of processor for a cell (target 7) | | 10; 11 | 15; 13 | 14; 15 |
+| long, contiguous: the same | | 11; 11 | 33; 25 | 35; 32 |
+
+The floor leaves out unshuffling and the census itself, which takes 0.6 to 0.7 s on contiguous input. So floor and census together are
+already about 2 floors, and no reader can reach 1.5 until the analysis costs less. In long, a slice of an 8 x 8 block has only 6,700
+cells, and the cost of each block dominates.
+
+On slow storage (500 MB/s, 2 ms for a request), at 2dfc2fb, on a busy shared host at a load of 45
 to 60. The target is 1.15 times the floor. Across the chunks means `--blocks T,1,8,8` on four machines.
 
 | | floor | default cut | across the chunks |
