@@ -23,6 +23,19 @@ An absent directory reads as version 0, as for a new job. A machine that came up
 ledger under the mount point and ran from the start, in the stores that held the commit. It is now refused if its `last-record`
 has a commit and a later version than the ledger. That copy is not synced, so this catches the accident and is no promise.
 
+## A ledger that is slow to answer (2027-01-05)
+In a reviewer's fault run, `blockwork node` was run again on the second holder of a finished job's result, and was paused for 15 s as it began.
+It exited with status 0 and wrote nothing. Its one first read of the ledger had timed out, and it took that silence for a job that had not ended.
+When it then saw the ending, it left the output to the machine that had written it the first time. The same silence skipped the refusal of a
+ledger that has gone back, so such a job ran from the start. We reproduced both with a record that cannot be read for a while, and both are now tests.
+
+A machine that has been in the job before now waits for an answer, as a resume already did. It says so, and SIGINT or SIGTERM ends the wait with status 1.
+We could instead have taken the first record that the launcher sees later. But by then its node has started, and may have begun a new ledger and deleted its copies.
+The price is that such a machine starts its workers only once the ledger answers.
+
+`--from-start` had a similar flaw, which we found by reading and have no test for: reads that timed out looked like a pulse that stood still.
+A node now compares the pulse once more after a read that did get an answer.
+
 ## Two limits, tried
 [The promises](../docs/promises.md#not-promised) named these from a reading of the code. A reviewer tried them on three nodes of one host.
 

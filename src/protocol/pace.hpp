@@ -109,6 +109,9 @@ inline constexpr Duration idle_memory_reading = 250ms;
 inline constexpr Duration spill_retry = 250ms;
 inline constexpr Duration spill_failure_lasts = 1s;
 
+// How long a launcher that cannot go on without the ledger waits after a read that got no answer.
+inline constexpr Duration ledger_retry = 500ms;
+
 }  // namespace pace
 
 // The durations that follow from `--failure-timeout`.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import sys
 
 import pytest
@@ -87,3 +88,33 @@ def test_a_resume_waits_for_a_silent_ledger(jobs, start_node):
     newest.write_bytes(sound)
     probe.clear("slow")
     assert resumed.outcome()["answer"] == probe.answer()
+
+
+@pytest.fixture
+def holder_without_ledger(jobs, start_node):
+    """The same command again on the second holder of a result, while the ledger cannot be read.
+
+    Gives that node, the job's answer, and a function that repairs the ledger.
+    """
+    probe = Probe(jobs, 20)
+    command = probe.command("--json")
+    given = answers({name: start_node(name, command, machines=2) for name in NAMES[:2]})
+    newest = max(jobs.folder.glob("ledger/record-????????"))
+    sound = newest.read_bytes()
+    newest.write_bytes(b"")
+    node = start_node(min(given, key=lambda name: bool(given[name])), command, machines=2)
+    wait_until(lambda: "the ledger does not answer; waiting" in node.stderr, "a complaint")
+    return node, probe.answer(), lambda: newest.write_bytes(sound)
+
+
+def test_a_holder_gives_the_result_again_after_a_silent_ledger(holder_without_ledger):
+    node, answer, repair_ledger = holder_without_ledger
+    repair_ledger()
+    assert node.outcome().get("answer") == answer, node.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_signal_ends_the_wait_for_the_ledger(holder_without_ledger, number):
+    node, _, _ = holder_without_ledger
+    node.process.send_signal(number)
+    assert "stopped by a signal" in node.outcome(exit_status=1)["reason"]

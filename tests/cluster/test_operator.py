@@ -87,6 +87,23 @@ def test_a_machine_that_is_up_before_its_ledger_is_mounted_keeps_its_copies(jobs
     assert (outcome["answer"], outcome["recoveries"] > 0) == (probe.answer(), True)
 
 
+def test_a_ledger_that_has_gone_back_is_refused_even_if_it_answers_late(jobs, probe, start_node):
+    command = probe.command("--json --commit 3")
+    node = start_node("ash", command, machines=1)
+    node.wait_for(lambda status: status["commits"] > 0)
+    node.process.terminate()
+    assert node.wait() == 1
+    ledger = jobs.folder / "ledger"
+    ledger.rename(jobs.folder / "away")
+    ledger.mkdir(mode=0o700)
+    (unreadable := ledger / "record-00000001").touch()
+    probe.clear("slow")
+    early = start_node("ash", command, machines=1)
+    wait_until(lambda: "the ledger does not answer" in early.stderr, "a complaint")
+    unreadable.unlink()
+    assert "the ledger has gone back" in early.outcome(exit_status=1)["reason"]
+
+
 def test_a_job_whose_ledger_is_lost_runs_again_only_from_the_start(jobs, probe):
     job = probe.start(LAYOUT, "--commit 3")
     wait_until(lambda: ", committed" in job.stderr, "the launcher to see a commit")

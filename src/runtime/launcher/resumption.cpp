@@ -6,6 +6,7 @@
 
 #include "protocol/pace.hpp"
 #include "runtime/launcher/status.hpp"
+#include "runtime/launcher/stop_signals.hpp"
 
 namespace bw {
 namespace {
@@ -14,11 +15,32 @@ bool is_done(const Record& record) {
   return record.ending && record.ending->verdict == Verdict::done;
 }
 
-// After a loss of power, a machine may well be up before the ledger is.
-void wait_for_an_answer(LedgerClient& ledger) {
+// After a loss of power, a machine may well be up before the ledger is. Silence says nothing about
+// the job, so it must never be taken for an empty ledger or a stopped coordinator.
+void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
   if (ledger.refresh()) return;
+  const StopSignals signals;  // Python's own handler would not run until the wait was over
   say("the ledger does not answer; waiting for it");
-  while (!ledger.refresh()) std::this_thread::sleep_for(500ms);
+  for (bool answered = false; !answered;) {
+    std::this_thread::sleep_for(pace::ledger_retry);
+    answered = ledger.refresh();
+    if (StopSignals::count() == 0) continue;
+    throw JobFailed(fmt::format(
+        "stopped by a signal while waiting for the ledger; continue with: blockwork resume {}{}",
+        job.from_start ? "--from-start " : "", job.dir.path().string()));
+  }
+}
+
+// Whether a coordinator is at work. A node has waited for the ledger's first answer already.
+bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
+  ledger.refresh();
+  if (!ledger.latest().record || ledger.latest().ended()) return false;
+  const Bytes first_pulse = to_bytes(ledger.latest().pulse);
+  const Duration timeout =
+      std::max(job.setup.settings.timeouts.failure, pace::default_failure_timeout);
+  if (pulse_moves(ledger, Clock::now() + timeout)) return true;
+  if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
+  return to_bytes(ledger.latest().pulse) != first_pulse;
 }
 
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
@@ -63,10 +85,7 @@ void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
 // Returns false if the job has not.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  const bool is_running =
-      ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
-      pulse_moves(ledger, Clock::now() + std::max(job.setup.settings.timeouts.failure,
-                                                  pace::default_failure_timeout));
+  const bool is_running = is_job_running(job, ledger);
   bool has_moved = false;
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
@@ -85,17 +104,13 @@ LedgerReading take_up_ledger(const PreparedJob& job) {
   // A machine that is new to the job holds no result, and leaves the first look to its node.
   if (!job.resumed && !job.was_here_before) return {};
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
-  if (job.resumed && job.file.node) wait_for_an_answer(ledger);
+  if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {
     if (start_over(job, ledger)) return ledger.latest();
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");
   }
-  if (job.resumed) {
-    take_back_failure(job, ledger);
-  } else if (!ledger.refresh()) {
-    return {};
-  }
+  if (job.resumed) take_back_failure(job, ledger);
   if (!job.from_start) check_not_gone_back(job, ledger.latest());
   return ledger.latest();
 }
