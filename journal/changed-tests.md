@@ -223,7 +223,13 @@ The restorations have not yet been checked by anyone but their author.
 survivor that could give the catalog, where the test demands two. We reproduced it by making m1 the coordinator. The output's replicas are then m3 and m0, and m0 has the
 only disk that the test does not stall. So m0 syncs the catalog and dies, m3 syncs it a moment later, and the job ends with those two as its holders before the death
 can be noticed. The catalog was right and both copies had been synced, so we think that the test is wrong for the census. The proposed replacement waits for the
-eviction of such a victim before it frees the other disks. It needs a reviewer of its own.
+eviction of such a victim before it frees the other disks.
+
+**A second reviewer checked that proposal: the old test is wrong for the census, but the proposal is not as strict.** The reviewer made m1 the coordinator,
+and ran the old steps three times on each load. Each census ended on m3 and m0 with no recovery, and each of the two then wrote the right catalog alone, m0 once it
+had power again. That is what is promised, so it is wrong to demand two holders among the survivors. But the gathered list left two survivors with the result each time,
+so nothing shows that its case is wrong, and the proposal changes its timing too. With either load, no case would be left in which the other disks come back
+while the only machine that could sync is dead and not yet evicted. A replacement must leave the list's steps alone, and keep that order of events for the census.
 
 **What is still open.**
 
