@@ -1,13 +1,15 @@
 // A job that writes down everything its callbacks are given and give back. See README.md.
 //
-//   audit_job RECORD LAPS steady|fickle|one-off [BLOCKS] [run options]
+//   audit_job RECORD LAPS steady|fickle|one-off [BLOCKS [windows]] [run options]
 //
 // fickle: callbacks are not deterministic. one-off: the input is different each time it is read.
 // BLOCKS is 30 times a power of two. The last lap waits while RECORD/hold exists, and all work
-// takes longer while RECORD/slow does.
+// takes longer while RECORD/slow does. With `windows`, another plan runs: each lap is a window,
+// with merges along axes, and rows for the table catalog.csv.
 
 #include <bit>
 #include <blockwork/blockwork.hpp>
+#include <blockwork/io/table.hpp>
 #include <cmath>
 #include <filesystem>
 #include <fstream>
@@ -29,6 +31,8 @@ constexpr Word array_length = 37;  // which no group divides evenly
 constexpr Word flood_bytes = 1 << 20;
 constexpr std::int64_t turns_in_a_hot_spell = 30;
 constexpr Word laps_in_one_place = 3;  // then other blocks are the hot ones
+constexpr Word windows_in_one_place = 20;
+constexpr Word max_table_rows = 8;  // of one block in one step
 
 Word blocks = least_blocks;
 bool is_fickle = false;
@@ -155,18 +159,23 @@ void declare_hot_spell(bw::Job<Cell>& job, const auto& exchange) {
            [&] { job.repeat(turns_in_a_hot_spell, turn); });
 }
 
-void declare_exchanges(bw::Job<Cell>& job) {
-  // Links that are one-way, far, and to the block itself.
-  const bw::Links links(blocks, [](bw::BlockId id) {
+// Links that are one-way, far, and to the block itself.
+bw::Links odd_links() {
+  return bw::Links(blocks, [](bw::BlockId id) {
     return std::vector{id, bw::BlockId((id.value + 1) % blocks),
                        bw::BlockId((id.value * 7 + 11) % blocks)};
   });
-  const auto talk = [](Cell& cell, bw::Outbox<Words>& outbox, const bw::Block& block) {
-    Entry entry("talk", cell, block);
-    for (const bw::BlockId to : outbox.links()) {
-      for (Word n = cell.absorb(1) % 3; n > 0; --n) post(entry, cell, outbox, to.value, block);
-    }
-  };
+}
+
+const auto talk = [](Cell& cell, bw::Outbox<Words>& outbox, const bw::Block& block) {
+  Entry entry("talk", cell, block);
+  for (const bw::BlockId to : outbox.links()) {
+    for (Word n = cell.absorb(1) % 3; n > 0; --n) post(entry, cell, outbox, to.value, block);
+  }
+};
+
+void declare_exchanges(bw::Job<Cell>& job) {
+  const bw::Links links = odd_links();
   const auto converse = [&] { job.exchange<Words>(links, talk, receiver("hear")); };
   job.repeat(2, converse);
   if (is_wide()) declare_hot_spell(job, converse);
@@ -279,9 +288,9 @@ void declare_flood(bw::Job<Cell>& job) {
   });
 }
 
-void work(Cell& cell, const bw::Block& block, Word laps) {
+void work(Cell& cell, const bw::Block& block, Word laps, Word hot_laps) {
   const Word id = block.id().value;
-  cell.is_hot = is_wide() ? id * 5 / blocks == cell.lap / laps_in_one_place % 5 : id < 4;
+  cell.is_hot = is_wide() ? id * 5 / blocks == cell.lap / hot_laps % 5 : id < 4;
   toil(cell);
   while (cell.lap + 1 == laps && std::filesystem::exists(record + "/hold")) {
     std::this_thread::sleep_for(10ms);
@@ -289,6 +298,68 @@ void work(Cell& cell, const bw::Block& block, Word laps) {
   const Entry entry("work", cell, block);
   ++cell.lap;
   cell.hops = cell.absorb(4) % 7;
+}
+
+void declare_laps(bw::Job<Cell>& job, Word laps) {
+  job.repeat(laps, [&] {
+    job.each(
+        [=](Cell& cell, const bw::Block& block) { work(cell, block, laps, laps_in_one_place); });
+    declare_exchanges(job);
+    declare_merges(job);
+    if (is_wide()) declare_flood(job);
+  });
+}
+
+bw::Grid ring_grid() {
+  const auto count = static_cast<std::int64_t>(blocks);
+  return {.cells = count, .blocks = count, .ghost = 1, .periodic = {true}};
+}
+
+// A window has 3 x 5 blocks in each of its rows. The last row of the last window has no cells.
+bw::Grid windowed_grid(Word windows) {
+  const auto rows = static_cast<std::int64_t>(blocks / 15);
+  const auto all_rows = rows * static_cast<std::int64_t>(windows) - 1;
+  return {.cells = {2 * all_rows, 3, 5},
+          .blocks = {all_rows, 3, 5},
+          .windows = {{.axis = 0, .blocks = rows}}};
+}
+
+void declare_group_merge(bw::Job<Cell>& job, const char* offered, const char* taken,
+                         std::vector<int> axes, bw::GroupMergeOptions options) {
+  const auto receive = [taken](Cell& cell, const Rows& rows, const bw::Block& block) {
+    take(taken, cell, block, rows);
+  };
+  job.merge_along(std::move(axes), offer(offered), concatenate, receive, options);
+}
+
+// The diary has one word for each call, from which the checker works out its rows.
+Rows table_rows(Cell& cell, const bw::Block& block) {
+  const Word word = offer("emit")(cell, block)[0][1] >> 2;
+  Rows rows;
+  for (Word i = 0; i < word % max_table_rows; ++i) rows.push_back({block.id().value, word + i});
+  return rows;
+}
+
+void declare_windows(bw::Job<Cell>& job, Word windows) {
+  bw::TableOutput<Words> table("catalog.csv");
+  table.column("block", [](const Words& row) { return static_cast<std::int64_t>(row[0]); });
+  table.column("word", [](const Words& row) { return static_cast<std::int64_t>(row[1]); });
+  job.each_window([&] {
+    job.read([=](Cell& cell, const bw::Block& block) {
+      work(cell, block, windows, windows_in_one_place);
+      const bw::Box box = block.bounds();
+      Words row{static_cast<Word>(block.window()), static_cast<Word>(box.cells())};
+      for (int axis = 0; axis < 3 && box.cells() > 0; ++axis) row.push_back(box.lower[axis]);
+      take("bounds", cell, block, {row});
+    });
+    job.write_table(table, table_rows);
+    job.exchange<Words>(odd_links(), talk, receiver("hear"));
+    declare_group_merge(job, "give-row", "take-row", {1, 2}, {});
+    declare_group_merge(job, "give-plane", "take-plane", {0, 2}, {.ways = 2});
+    declare_group_merge(job, "give-column", "take-column", {0},
+                        {.receivers = bw::Receivers::first});
+    job.write_table(table, table_rows);
+  });
 }
 
 void run(int argc, char** argv) {
@@ -300,8 +371,8 @@ void run(int argc, char** argv) {
   if (options.arguments.size() > 3) blocks = std::stoull(options.arguments[3]);
   Diary::keep_in(record);
 
-  const auto count = static_cast<std::int64_t>(blocks);
-  bw::Job<Cell> job(options, {.cells = count, .blocks = count, .ghost = 1, .periodic = {true}});
+  const bool has_windows = options.arguments.size() > 4;
+  bw::Job<Cell> job(options, has_windows ? windowed_grid(laps) : ring_grid());
   std::vector<bw::BlockId> order;
   for (Word i = 0; i < blocks; ++i) order.emplace_back((i * 13 + 5) % blocks);
   job.order(order);
@@ -312,12 +383,7 @@ void run(int argc, char** argv) {
     return cell;
   };
   job.load(load, is_one_off ? std::nullopt : std::optional(bw::Rereadable{}));
-  job.repeat(laps, [&] {
-    job.each([=](Cell& cell, const bw::Block& block) { work(cell, block, laps); });
-    declare_exchanges(job);
-    declare_merges(job);
-    if (is_wide()) declare_flood(job);
-  });
+  (has_windows ? declare_windows : declare_laps)(job, laps);
   const auto last = job.merge(offer("offer-last"), concatenate);
   const auto gathered = job.gather([](Cell& cell, const bw::Block& block) {
     if (cell.is_hot) std::this_thread::sleep_for(400ms);  // so that faults land here too

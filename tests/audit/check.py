@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 import histories
+import windows
 from record import Record
 
 REFERENCE = Path(__file__).resolve().parents[2] / "reference"
@@ -36,7 +37,17 @@ def has_lost_the_result(run):
 
 
 def has_one_off_input(record):
-    return record.job["program"] == "audit" and record.job["arguments"][1] == "one-off"
+    return record.job["program"] in ["audit", "windows"] and record.job["arguments"][1] == "one-off"
+
+
+def reports_a_catalog(record, outcome):
+    return "eddies" in outcome or (record.job["program"] == "windows" and "answer" in outcome)
+
+
+def catalogs_of(record, key="catalog"):
+    """Every one that was seen on any machine, and one for each launcher that claimed to have written it."""
+    seen = {note.get(key) for note in record.of("launcher") + record.of("appeared")} - {None}
+    return seen | {run.get(key) for run, outcome in record.outcomes() if reports_a_catalog(record, outcome)}
 
 
 class Commits:
@@ -128,7 +139,7 @@ def check_output_stays(record):
     """A catalog that a launcher reported is still there at the very end, whatever lost power."""
     left = {note["machine"]: note["catalog"] for note in record.of("left")}
     for run, outcome in record.outcomes():
-        if "eddies" in outcome and left.get(run["machine"], run["catalog"]) != run["catalog"]:
+        if reports_a_catalog(record, outcome) and left.get(run["machine"], run["catalog"]) != run["catalog"]:
             yield f"{run['machine']} reported a catalog, and was left with {left[run['machine']]}"
 
 
@@ -149,6 +160,13 @@ def check_pauses(record):
         last = [status for status in record.statuses() if status["time"] < fault["until"]][-1]
         if last["state"] != "done" and last["missing_blocks"] != [[0, record.blocks - 1]]:
             yield f"no disk had any copy, but status showed {last}"
+
+
+def check_output_waits_for_the_end(record, skew):
+    appeared_at = min((note["time"] for note in record.of("appeared")), default=float("inf"))
+    for status in record.statuses():
+        if status["asked"] > appeared_at + skew and status["state"] != "done":
+            yield f"an output had its final name at {appeared_at}, and then status showed {status}"
 
 
 def check_launchers(record):
@@ -197,27 +215,49 @@ def check_drill(record):
 
 
 def check_catalogs(record):
-    """Every one that was left on any machine, and one for each launcher that claimed to have written it."""
-    catalogs = {run["catalog"] for run in record.of("launcher")} - {None}
-    for catalog in catalogs | {run["catalog"] for run, outcome in record.outcomes() if "eddies" in outcome}:
+    script = "census_grids.py" if record.job["program"] == "model-census" else "census.py"
+    for catalog in catalogs_of(record):
         if catalog not in record.catalogs:
             yield "a launcher claimed a catalog that is not there"
-        elif (done := ask_reference("census.py", *record.job["arguments"], "--check",
+        elif record.job["program"] == "windows":
+            yield from windows.check_table(record, record.catalogs[catalog])
+        elif (done := ask_reference(script, *record.job["arguments"], "--check",
                                     record.catalogs[catalog])).returncode != 0:
             yield f"a catalog differs from the reference: {done.stdout}{done.stderr}"
 
 
+def check_labels(record):
+    """The reference checks them only beside a catalog."""
+    for catalog in sorted(catalogs_of(record) & record.catalogs.keys())[:1]:
+        for labels in catalogs_of(record, "labels"):
+            if labels not in record.catalogs or ask_reference(
+                    "census_grids.py", *record.job["arguments"], "--check", record.catalogs[catalog],
+                    "--labels", record.catalogs[labels]).returncode != 0:
+                yield f"the labels {labels} are missing, or differ from the reference"
+
+
 def check(record, skew=0):
     """The first few breaches of each promise that was broken, by its number."""
-    checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record), check_processes(record)],
+    checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record), check_processes(record),
+                                check_output_waits_for_the_end(record, skew)],
               2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
                   check_rereadable_input_is_no_commit(record), check_one_failure_never_pauses(record),
                   check_job_outlives_a_machine(record), check_result_has_two_copies(record),
                   check_output_stays(record)]}
     if record.job["program"] == "census":
         checks[1].append(check_catalogs(record))
+    elif record.job["program"] == "model-census":
+        checks[1] += [check_catalogs(record), check_labels(record)]
     elif record.job["program"] == "drill":
         checks[1].append(check_drill(record))
+    elif record.job["program"] == "windows":
+        surviving = histories.surviving(record)
+        checks[1] += [histories.check_merges(record, surviving), histories.check_gathered(record, surviving),
+                      windows.check_group_merges(record, surviving), windows.check_bounds(record),
+                      check_catalogs(record)]
+        checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
+        checks[3] += [histories.check_exchanges(surviving), histories.check_discarded_exchanges(record)]
+        checks[4].append(windows.check_complete(record, surviving))
     else:
         surviving = histories.surviving(record)
         checks[1] += [check(record, surviving) for check in

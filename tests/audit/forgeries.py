@@ -2,6 +2,9 @@
 
 import collections
 import json
+import shutil
+
+import netCDF4
 
 from check import Commits, committed
 from histories import surviving
@@ -10,7 +13,11 @@ FORGERIES = collections.defaultdict(list)
 
 
 def forgery(promise, words, program="audit"):
-    return lambda forge: FORGERIES[program].append((forge, promise, words))
+    def register(forge):
+        FORGERIES[program].append((forge, promise, words))
+        return forge
+
+    return register
 
 
 def first_entry(record, step, rows=2):
@@ -278,6 +285,7 @@ def worker_runs_out_of_memory(record):
 
 
 @forgery(1, "a catalog differs", "census")
+@forgery(1, "a catalog differs", "model-census")
 def eddy_is_left_out(record):
     path = record.catalogs[name := record.of("launcher")[0]["catalog"]]
     record.catalogs[name] = path.with_name("doctored")
@@ -285,11 +293,13 @@ def eddy_is_left_out(record):
 
 
 @forgery(1, "not there", "census")
+@forgery(1, "not there", "windows")
 def catalog_is_never_written(record):
     record.of("launcher")[0]["catalog"] = None
 
 
 @forgery(2, "was left with", "census")
+@forgery(2, "was left with", "windows")
 def catalog_is_lost_with_the_power(record):
     add_launcher(record, kind="left", catalog=None)
 
@@ -297,3 +307,90 @@ def catalog_is_lost_with_the_power(record):
 @forgery(1, "a drill's answer differs", "drill")
 def answer_of_another_drill(record):
     record.job["arguments"] += ["--seed", "2"]
+
+
+@forgery(1, "a catalog differs", "census")
+def catalog_is_seen_half_written(record):
+    path = record.catalogs[record.of("launcher")[0]["catalog"]]
+    record.catalogs["half"] = path.with_name("half")
+    record.catalogs["half"].write_bytes(path.read_bytes()[:path.stat().st_size // 2])
+    add_launcher(record, kind="appeared", catalog="half")
+
+
+@forgery(1, "are missing, or differ", "model-census")
+def labels_are_never_written(record):
+    record.of("launcher")[0]["labels"] = None
+
+
+@forgery(1, "are missing, or differ", "model-census")
+def cell_gets_the_label_of_another_eddy(record):
+    path = record.catalogs[name := record.of("launcher")[0]["labels"]]
+    record.catalogs[name] = shutil.copy(path, path.with_name("doctored-labels"))
+    with netCDF4.Dataset(record.catalogs[name], "r+") as labels:
+        labels["eddy"][0, 0, 5, 5] = labels["eddy"][:].max()
+
+
+def change_table(record, change):
+    path = record.catalogs[name := record.of("launcher")[0]["catalog"]]
+    record.catalogs[name] = path.with_name("doctored")
+    record.catalogs[name].write_text("".join(change(path.read_text().splitlines(keepends=True))))
+
+
+@forgery(1, "the table is not", "windows")
+def row_is_written_twice(record):
+    change_table(record, lambda lines: lines[:10] + lines[9:])
+
+
+@forgery(1, "the table is not", "windows")
+def piece_is_left_compressed(record):
+    change_table(record, lambda lines: lines)
+    path = record.catalogs[record.of("launcher")[0]["catalog"]]
+    path.write_bytes(path.read_bytes()[:-4] + b"\x28\xb5\x2f\xfd")
+
+
+@forgery(1, "the table is not", "windows")
+def last_row_is_lost(record):
+    change_table(record, lambda lines: lines[:-1])
+
+
+@forgery(1, "the table is not", "windows")
+def rows_change_places(record):
+    change_table(record, lambda lines: [lines[0], lines[2], lines[1], *lines[3:]])
+
+
+@forgery(1, "the table is not", "windows")
+def row_comes_from_work_that_was_thrown_away(record):
+    first_entry(record, "emit", 1)["rows"][0][1] += 4
+
+
+@forgery(1, "what its group offered", "windows")
+def group_takes_a_value_of_another_window(record):
+    first_entry(record, "take-plane")["rows"][1][1] += 1
+
+
+@forgery(1, "its group's blocks once", "windows")
+def discarded_group_merge_counts_a_block_twice(record):
+    entry = first_entry(record, "take-row")
+    record.entries.append({**entry, "after": 0, "rows": entry["rows"] + entry["rows"][-1:]})
+
+
+@forgery(1, "cells of another window", "windows")
+def restored_block_is_a_window_behind(record):
+    first_entry(record, "bounds", 1)["rows"][0][2] += 4
+
+
+@forgery(3, "was sent", "windows")
+def message_is_lost_in_a_window(record):
+    first_entry(record, "hear", 1)["rows"].pop()
+
+
+@forgery(4, "gone through every window", "windows")
+def block_skips_a_step_of_a_window(record):
+    entry = first_entry(record, "emit", 1)
+    record.entries.remove(entry)
+    next(later for later in record.entries if later.get("before") == entry["after"])["before"] = entry["before"]
+
+
+@forgery(4, "had its final name", "windows")
+def table_appears_while_the_job_runs(record):
+    add_launcher(record, kind="appeared", time=record.job["time"])

@@ -2,6 +2,7 @@
 
 Time is cut into slots. All machines draw the same fault for a slot, and so know without a word whose turn it is.
 Few of those meet a move, so one machine spends the rest of each slot waiting for one, with an extra fault.
+In the lane `files`, the extra fault is for the machine that writes the output.
 """
 
 import contextlib
@@ -15,7 +16,9 @@ import disks
 from harness import children, send_signal
 from record import Recorder, spans, whole_lines
 
+LANES_WITHOUT_MOVES = ["bulk", "files"]
 SLOTS_BETWEEN_RUINS = 3
+SLOTS_BETWEEN_WRITERS = 3
 INTO_A_MOVE_SECONDS = 0.05  # any sooner, and the clocks' skew could hide that the move had begun
 LASTS_SECONDS = [0.3, 1, 1, 2, 2, 3, 4, 4, 15]
 RUINS = ["empty_disk", "old_disk", "old_disk", "corrupt_disk", "gone_for_good"]
@@ -55,7 +58,11 @@ class Harms:
         self.random = random.Random(f"{self.options.seed} {self.options.lane} {slot} extra")
         name = self.random.choice([name for name in self.kinds if name not in ["two_deaths", "partition"]])
         self.side = [self.random.choice(self.names)]
-        if self.options.lane == "bulk" or self.options.machine not in self.side:
+        if self.options.lane == "files" and slot % SLOTS_BETWEEN_WRITERS == 1:
+            self.side = [self.options.machine]
+            if self.machine.wait(deadline, self.writes_output(self.random.choice(["running", "done"]))):
+                self.strike(name, slot, label=f"writer {name}")
+        if self.options.lane in LANES_WITHOUT_MOVES or self.options.machine not in self.side:
             return
         if self.machine.wait(deadline, self.blocks_move()):
             time.sleep(INTO_A_MOVE_SECONDS)
@@ -68,7 +75,7 @@ class Harms:
         self.side = self.random.sample(self.names, group or 1)
         role = self.random.choice(["any", "coordinator", "receiver"])
         at_random = time.time() + self.random.uniform(0, 0.5) * self.options.gap_seconds
-        aims_at_move = self.options.lane != "bulk" and not group
+        aims_at_move = self.options.lane not in LANES_WITHOUT_MOVES and not group
         if not group and role == "coordinator":
             self.side = [self.machine.share.ask().get("coordinator")]
         if aims_at_move and role == "receiver":
@@ -96,7 +103,7 @@ class Harms:
             return status["commits"] == 0 or status["commits"] >= first_commits[share] + 2
 
         if self.machine.wait(deadline, is_safe):
-            if self.options.lane != "bulk":
+            if self.options.lane not in LANES_WITHOUT_MOVES:
                 self.machine.wait(min(deadline, time.time() + self.options.gap_seconds), self.blocks_move())
             if self.machine.share in self.backups:
                 self.strike(name, slot)
@@ -111,6 +118,13 @@ class Harms:
                 last["recoveries"] == before["recoveries"])
 
         return moves
+
+    def writes_output(self, state):
+        def writes():
+            share = self.machine.share
+            return any(share.home.glob(".*.part")) and share.ask().get("state") == state
+
+        return writes
 
     def block_arrives(self):
         def arrives():

@@ -12,11 +12,12 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
 from check import check  # noqa: E402
+from harms import LANES_WITHOUT_MOVES  # noqa: E402
 from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS, longest_stall  # noqa: E402
 
-EPOCHS = ["replay", "rollback", "move", "takeover", "takeover-with-support"]
+EPOCHS = ["replay", "rollback", "move", "move-by-replay", "takeover", "takeover-with-support"]
 ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
 LONGEST_STATUS_SECONDS = 2
@@ -72,9 +73,10 @@ def faults_met(record, lane, skew):
 
 def use_ocean_file(record, folder):
     size = record.job["arguments"][0]
-    record.job["arguments"][0] = ocean = Path(folder, f"{size}.nc")
+    grid = "curvilinear" if record.job["program"] == "model-census" else "rectilinear"
+    record.job["arguments"][0] = ocean = Path(folder, f"{grid}-{size}.nc")
     if not ocean.exists():
-        subprocess.run([BLOCKWORK, "synth", size, "-o", ocean], check=True, capture_output=True)
+        subprocess.run([BLOCKWORK, "synth", size, "--grid", grid, "-o", ocean], check=True, capture_output=True)
 
 
 def longest_wait_for_status(record):
@@ -98,7 +100,7 @@ def judge(names, gathered, skew):
     with tempfile.TemporaryDirectory() as scratch:
         for name in names:
             lane, record = lane_of(name), record_of(name, gathered)
-            if record.job["program"] == "census":
+            if record.job["program"] in ["census", "model-census"]:
                 use_ocean_file(record, scratch)
             trouble += [f"{name}: promise {promise}: {breach[:1500]}"
                         for promise, breaches in check(record, skew).items() for breach in breaches]
@@ -116,8 +118,8 @@ def report(gathered, skew, processes, least=LEAST):
     """Prints the verdict, and returns whether every promise was kept under enough faults."""
     names = sorted({path.parent.name for path in gathered.glob("*/*-[0-9]*/*.notes")})
     # The censuses go together, so that the reference sees each distinct catalog once.
-    batches = [[name for name in names if name.startswith("bulk")]]
-    batches += [[name] for name in names if name not in batches[0]]
+    batches = [[name for name in names if lane_of(name) == lane] for lane in LANES_WITHOUT_MOVES]
+    batches += [[name] for name in names if lane_of(name) not in LANES_WITHOUT_MOVES]
     tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
     with futures.ProcessPoolExecutor(processes) as pool:
         for part in pool.map(judge, batches, itertools.repeat(gathered), itertools.repeat(skew)):

@@ -51,14 +51,14 @@ class Recorder:
 
     def launcher(self, machine, exit_status, stdout, stderr, cwd, survivors=()):
         self.note("launcher", machine=machine, exit_status=exit_status, stdout=stdout, stderr=stderr[-2000:],
-                  catalog=self.keep_catalog(cwd), survivors=survivors)
+                  catalog=self.keep_catalog(cwd), labels=self.keep_catalog(cwd, "labels.nc"), survivors=survivors)
 
-    def keep_catalog(self, cwd):
+    def keep_catalog(self, cwd, name="catalog.csv"):
         """Its name, if there is one. Many jobs write the same, so it is kept beside the folder, by its hash."""
-        if not Path(cwd, "catalog.csv").exists():
+        if not Path(cwd, name).exists():
             return None
-        content = Path(cwd, "catalog.csv").read_bytes()
-        kept = self.folder.parent / f"{hashlib.sha256(content).hexdigest()}.csv"
+        content = Path(cwd, name).read_bytes()
+        kept = self.folder.parent / f"{hashlib.sha256(content).hexdigest()}{Path(name).suffix}"
         if not kept.exists() or kept.stat().st_size != len(content):
             kept.write_bytes(content)
         return kept.name
@@ -98,7 +98,8 @@ class Record:
 
         self.notes = by_time("*.notes")
         self.events = by_time("*.jsonl")  # the system's own logs, which are never taken as proof of a promise
-        self.catalogs = {path.name: path for folder in folders for path in Path(folder).parent.glob("*.csv")}
+        self.catalogs = {path.name: path.resolve() for folder in folders for path in Path(folder).parent.glob("*")
+                         if path.suffix in [".csv", ".nc"]}
         self.entries, self.restores = [], []
         for lines in map(whole_lines, files("*.diary")):
             for entry in lines[1:]:

@@ -23,22 +23,38 @@ from record import Recorder, whole_lines  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS  # noqa: E402
 
 LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each other's load
+WINDOW_LANES = ["windows", "more-windows", "files"]  # another such set
+ALL_LANES = LANES + WINDOW_LANES
 PORTS_IN_A_LANE = 10
+WINDOWS_IN_A_LAP = 4
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
 LATECOMER_SECONDS = 4
 DESK_WAITS_SECONDS = 15
 
 
+def describe_census_of_files(options, turn, recovery):
+    """Its blocks lie across the files' chunks, so machines fetch cells from each other."""
+    grid = ["rectilinear", "curvilinear"][turn // 2 % 2]
+    program, labels = ("census", "") if grid == "rectilinear" else ("model-census", "--labels labels.nc")
+    blocks = f"--blocks {options.file_ocean.split(',')[0]},1,4,8 --window 2"
+    return (words(BLOCKWORK, "census", options.inputs / f"{grid}-{options.file_ocean}.nc", "--smooth 8", blocks,
+                  "-o catalog.csv", labels, "--commit", ["auto", "auto", 6][turn % 3], recovery),
+            [program, 64, options.file_ocean, "--smooth", 8])
+
+
 def describe_job(options, number, folder):
     """Its program, and what the record says of it."""
-    turn = number + options.seed + LANES.index(options.lane) * 3
+    turn = number + options.seed + ALL_LANES.index(options.lane) * 3
     recovery = f"--recovery {['replay', 'rollback'][turn % 2]}"
+    if options.lane == "files":
+        return describe_census_of_files(options, turn, recovery)
     if options.lane != "bulk":
-        about = [options.laps, ["steady", "fickle", "one-off"][turn % 3]]
+        plan = ["windows"] * (options.lane in WINDOW_LANES)
+        about = [options.laps * (WINDOWS_IN_A_LAP if plan else 1), ["steady", "fickle", "one-off"][turn % 3]]
         commits = f"--commit {['auto', 'auto', 7, 'auto', 40][turn % 5]}"
-        return (words(BLOCKWORK.parent / "audit_job", folder, *about, AUDIT_BLOCKS, commits, recovery),
-                ["audit", AUDIT_BLOCKS, *about])
+        return (words(BLOCKWORK.parent / "audit_job", folder, *about, AUDIT_BLOCKS, *plan, commits, recovery),
+                [*(plan or ["audit"]), AUDIT_BLOCKS, *about])
     if turn % 5 == 4:  # every machine sends to one
         return words(BLOCKWORK, "drill", FLOOD, "--schedule 32", recovery), ["drill", 32, *words(FLOOD)]
     return (words(BLOCKWORK, "census --synthetic", options.ocean, "--smooth 8 --blocks 4,1,8,8 -o catalog.csv",
@@ -61,7 +77,7 @@ class Share:
         self.store, self.desk = self.home / "store", self.recorder.folder / "desk"
         self.home.mkdir(parents=True, exist_ok=True)
         self.program, self.about = describe_job(options, number, self.recorder.folder)
-        self.launcher = None
+        self.launcher, self.appeared = None, set()
         if random.Random(f"{options.seed} {self.name}").choice(options.hosts) == options.host:
             (self.recorder.folder / "slow").touch()
 
@@ -112,6 +128,13 @@ class Share:
         self.note_end(self.launcher.process.returncode)
         self.launcher = None
 
+    def note_new_outputs(self):
+        """What each held when it was first seen under its final name."""
+        for key, name in [("catalog", "catalog.csv"), ("labels", "labels.nc")]:
+            if name not in self.appeared and (kept := self.recorder.keep_catalog(self.home, name)):
+                self.appeared.add(name)
+                self.recorder.note("appeared", machine=self.options.machine, **{key: kept})
+
     def is_over(self):
         """A launcher that ends by itself is run once more, to see whether this machine can give the result."""
         if not self.launcher or (exit_status := self.launcher.process.poll()) is None:
@@ -153,6 +176,7 @@ class Machine:
     def wait(self, until, condition=lambda: False):
         """Whether the condition was met in time."""
         while time.time() < until:
+            self.share.note_new_outputs()
             if self.share.is_over():
                 finished = self.share
                 self._take_next()
@@ -191,21 +215,23 @@ def watch(options):
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("lane", choices=LANES)
+    parser.add_argument("lane", choices=ALL_LANES)
     parser.add_argument("--host", required=True, help="by which the others reach this one")
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="of m0,m1,...")
     parser.add_argument("--record", type=Path, required=True, help="the same path everywhere, which no fault touches")
     parser.add_argument("--disk", type=Path, required=True, help="for the stores and the output")
     parser.add_argument("--until", type=float, required=True, help="the Unix time after which nothing new begins")
     parser.add_argument("--seed", type=int, required=True, help="one that this ledger has not seen")
-    parser.add_argument("--first-port", type=int, default=7000, help=f"of {len(LANES) * PORTS_IN_A_LANE}")
+    parser.add_argument("--first-port", type=int, default=7000, help=f"of {len(ALL_LANES) * PORTS_IN_A_LANE}")
     parser.add_argument("--laps", type=int, default=15, help="of the audit's own job")
     parser.add_argument("--ocean", default="4,16,1024,2048", help="the size of the census")
+    parser.add_argument("--inputs", type=Path, default=".", help="what bench/scale/inputs.sh has made")
+    parser.add_argument("--file-ocean", default="24,8,512,1024", help="the size of the census of files")
     parser.add_argument("--gap-seconds", type=float, default=7, help="between the faults of one lane")
     parser.add_argument("--without-cuts", action="store_true", help="where nft does not work")
     parser.add_argument("node_options", nargs="+", help="after --: --secret, --ledger and its certificates")
     options = parser.parse_intermixed_args()
-    options.port = options.first_port + LANES.index(options.lane) * PORTS_IN_A_LANE
+    options.port = options.first_port + ALL_LANES.index(options.lane) * PORTS_IN_A_LANE
     options.last_port = options.port + PORTS_IN_A_LANE - 1
     options.machine = f"m{options.hosts.index(options.host)}" if options.host in options.hosts else "desk"
     return options

@@ -11,7 +11,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
 from check import check, committed  # noqa: E402
 from forgeries import FORGERIES  # noqa: E402
-from harness import BLOCKWORK, Jobs, wait_until  # noqa: E402
+from harness import BLOCKWORK, Jobs, blockwork, wait_until  # noqa: E402
 from loads import Census  # noqa: E402
 from record import Record, Recorder  # noqa: E402
 
@@ -25,12 +25,12 @@ def jobs(tmp_path):
     started.end_all()
 
 
-def record_of_a_death(jobs):
+def record_of_a_death(jobs, program="audit", plan=""):
     """Three stand-in machines, of which one is destroyed with its store after a commit."""
     recorder = Recorder(jobs.folder / "record")
-    recorder.job("audit", 30, LAPS, "fickle")
+    recorder.job(program, 30, LAPS, "fickle")
     (recorder.folder / "hold").touch()
-    job = jobs.start(recorder.folder, LAPS, "fickle --machines 3 --processes 2 --commit 7",
+    job = jobs.start(recorder.folder, LAPS, "fickle", plan, "--machines 3 --processes 2 --commit 7",
                      program=BLOCKWORK.parent / "audit_job")
 
     def ask():
@@ -73,11 +73,24 @@ def test_the_record_of_a_census_is_accepted_unless_it_is_doctored(jobs):
     check_forgeries(record_of_command(jobs, census.command[1:], "census", 64, census.input, "--smooth", 8))
 
 
+def test_the_record_of_a_death_in_windows_is_accepted_unless_it_is_doctored(jobs):
+    record = record_of_a_death(jobs, "windows", "30 windows")
+    assert record.statuses()[-1]["recoveries"] > 0
+    check_forgeries(record)
+
+
+def test_the_record_of_a_census_on_a_model_grid_is_accepted_unless_it_is_doctored(jobs):
+    ocean = jobs.folder / "ocean.nc"
+    assert blockwork("synth 3,2,64,128 --grid curvilinear -o", ocean).returncode == 0
+    command = ["census", ocean, "--window 2 -o catalog.csv --labels labels.nc"]
+    check_forgeries(record_of_command(jobs, command, "model-census", 0, ocean))
+
+
 def test_the_record_of_a_drill_is_accepted_unless_it_is_doctored(jobs):
     check_forgeries(record_of_command(jobs, ["drill --blocks 1,2,4"], "drill", 8, "--blocks", "1,2,4"))
 
 
-@pytest.mark.parametrize("name", ["check.py", "histories.py"])
+@pytest.mark.parametrize("name", ["check.py", "histories.py", "windows.py"])
 def test_every_breach_that_the_checker_can_name_has_a_forgery_of_its_own(name):
     tree = ast.parse(Path(__file__).with_name(name).read_text())
     breaches = ["".join(part.value for part in ast.walk(node) if isinstance(part, ast.Constant)
