@@ -1,11 +1,26 @@
-"""The jobs, sized so that each machine has 256 blocks and, in the census, 1 GiB of input."""
+"""The jobs, sized so that each machine has 256 blocks and, in the census, 1 GiB of input.
+
+Those that read files have a fixed size. inputs.sh makes the files, in the folder `inputs` of --scratch.
+"""
 
 
 def command(load, machines):
     snapshots = max(machines // 4, 1)
     census = f"census --synthetic {snapshots},16,4096,8192 --smooth 8 -o catalog.csv"
     drill = f"drill --blocks {snapshots},32,32"
+    deflated = "census ../inputs/rectilinear-16,16,1024,2048.nc -o catalog.csv"
+    model = "census ../inputs/curvilinear-8,8,1024,2048.nc -o catalog.csv"
     return {
+        "default": f"census --synthetic {snapshots},16,4096,8192 -o catalog.csv",
+        "default-long": f"census --synthetic {4 * machines},10,2400,3600 -o catalog.csv",
+        "default-window-4": f"census --synthetic {4 * machines},10,2400,3600 --window 4 -o catalog.csv",
+        "huge": "census --synthetic 512,21,2400,3600 --smooth 8 --blocks 512,1,8,8 -o catalog.csv",
+        "deflated": deflated,
+        "deflated-across": f"{deflated} --blocks 16,1,8,8",
+        "deflated-window-2": f"{deflated} --blocks 16,1,8,8 --window 2",
+        "deflated-twin": "census --synthetic 16,16,1024,2048 -o catalog.csv",
+        "model": model,
+        "model-labels": f"{model} --blocks 8,1,8,8 --window 2 --labels labels.nc",
         "census": f"{census} --blocks {snapshots},1,32,32",
         "census-recut": f"{census} --blocks {max(snapshots // 2, 1)},2,16,24",
         "census-flat": f"{census} --blocks {snapshots},1,32,32 --schedule 1024,{snapshots}",

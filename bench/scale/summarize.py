@@ -9,7 +9,8 @@ from pathlib import Path
 
 # Counted in the column "events". A run in which nothing goes wrong has none of them.
 WARNINGS = ["takeover", "takeover-with-support", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
-            "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget"]
+            "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget", "quarantine", "piece-lost",
+            "output-damaged", "store-stalled", "move-by-replay"]
 
 
 def read_jobs(folder, pattern):
@@ -51,6 +52,7 @@ def row_of(job, events):
         "answer": outcome.get("answer") or " ".join({event["sha256"][:16] for event in named(events, "catalog")}),
         "eddies": outcome.get("eddies", ""),
         "commits": outcome.get("commits", ""),
+        "input": " ".join(f"{name}={count}" for name, count in outcome.get("input", {}).items() if count),
         "failed_machines": sum(end["status"] != 0 for end in ends),
         "events": " ".join(f"{name}={counts[name]}" for name in WARNINGS if counts[name]),
         "to_last_exit": round(ends[-1]["time"] - last_start(events), 2) if ends else "",
