@@ -93,4 +93,5 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [changed-tests](changed-tests.md) | Each change to a fault test is checked by someone else, and several had to be made strict again. |
 | [second-reading](second-reading.md) | One reviewer reads the whole and others a folder each. The wrong answers lay around the protocol, not in it. |
 | [audit](audit.md) | Judge a record of what blocks saw by walking back from the answer, with no model of the job. |
+| [interim-audit](interim-audit.md) | The new data path on 16 separate machines: three defects, one of them a wrong table, and slower short jobs. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and an estimate for the full run. |

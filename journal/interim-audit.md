@@ -1,0 +1,120 @@
+# An interim audit of the new data path
+
+2027-01-05
+
+## The problem
+
+In one day Blockwork gained TLS, quarantine, windows, merges along axes, a shared chunk cache, model grids, labels and streamed
+output. None of it had run on separate machines. A reviewer who wrote none of it ran it on 16 virtual machines of two cores, with three
+more for etcd and one that only watched. Each had two workers for a job, and its own copy of the input. Their traffic goes through
+tunnels that use their cores, so compare the times only with each other.
+
+This is not the round's final audit. The code kept changing, so each result names its commit. **Two of the three series failed.**
+
+## What was found
+
+1. **A wrong CSV with exit status 0** (c50c22e). In one job, both replicas wrote a raw Zstandard frame in place of two rows. The writer took a
+   piece for uncompressed if it was as long as its text, and 46 bytes had compressed to exactly 46. That branch came in add8794, to time a rival, and
+   6abc6e1 removed it. The audit was not repeated after that. Only tables with very small pieces could meet it, which is why no census did.
+2. **A holder of the result exited with status 0 without writing it again** (2dfc2fb). The command of a finished job was repeated on its
+   second holder, which was paused for 15 s as it began. It then named itself as a machine on which the same command writes the output again.
+   Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended. It was open when this page was written.
+3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a machine "cut off
+   from another" while no fault was in force, mostly after about 4 s. `PathWatch` counted each look that found a packet in flight, and did not ask whether
+   an acknowledgement had come since the last look. With windows of 0.27 s and a look every 0.25 s, a busy worker looked just after each send.
+   Loopback acknowledges at once, so no test on one host saw it. 7959014 fixes it: with no faults, one of four jobs had such an eviction on 0a0df51,
+   and none of six on c50c22e. The third series had none that a fault did not explain. The judge did not find this, since an eviction costs only time.
+4. **Short censuses are slower than at 19c4ca3**; see the timings.
+
+Three smaller things were seen on the way. A machine whose blocks are hot because they *wait*, as the recording job's do, can be taken for a slow
+machine and evicted (`move-by-replay`, three times in six jobs without faults). During a replay, a machine inflated 54 to 85 chunks where it otherwise inflates 32.
+Under `blockwork node`, the counts of input in `--json` are those of one machine.
+
+## The series
+
+The [recording job](../tests/audit/README.md) has a second plan now, with windows, three merges along axes, an exchange and two steps that write a table.
+A third of these jobs are not deterministic, so a row that survives from discarded work would show. Beside them ran censuses of deflated files, in twelve
+windows and cut across the chunks, half of them on a curvilinear C-grid with labels. The second series is the earlier audit's, with its workload unchanged.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| commit | 2dfc2fb | 2dfc2fb | c50c22e |
+| lanes | windows, files | cells, bulk | windows, files |
+| recording jobs, censuses, drills | 26, 103, 0 | 10, 226, 57 | 15, 50, 0 |
+| callbacks recorded | 1,112,570 | 487,447 | 626,856 |
+| **faults** | **145** | **137** | **96** |
+| deaths: a kill, a silent one, or two at once | 29 | 26 | 24 |
+| pauses | 10 | 12 | 11 |
+| a worker killed or stopped | 14 | 13 | 11 |
+| cuts: one way, both ways, or between workers | 38 | 31 | 24 |
+| partitions | 9 | 12 | 3 |
+| a disk that is empty, old, corrupt or gone | 38 | 39 | 21 |
+| power lost: one machine, all, or etcd | 6 | 4 | 2 |
+| a slow disk | 1 | 0 | 0 |
+| of these, while blocks moved | 31 | 37 | 26 |
+| of these, aimed at the output's writer | 10 | 0 | 6 |
+| longest stall, and wait for status (s) | 17.3, 1.5 | 22.0, 1.5 | 13.0, 1.5 |
+| the judge's verdict | passed | **failed**: finding 2 | **failed**: finding 1, and under 100 faults |
+
+In the last part of the second series, every link was capped at 100 Mbit/s. In the first, the watcher lacked the input files for three minutes, so
+about 45 censuses were seen only by the statuses that the other machines asked for.
+
+Three more jobs on c50c22e were made to end badly. With a damaged chunk on every machine, all 16 exited with status 2 and left no file. With damage on one
+machine only, the job recovered once and wrote the right catalog. With 12 machines killed, the job paused and no machine had a catalog; when they
+returned it wrote the right one and removed its drafts.
+
+## The promises
+
+| promise | from | verdict |
+| --- | --- | --- |
+| A merge takes every block once and in order | promises 1 | kept |
+| A committed round has two copies, survives one failure, and is not run again; a bad disk's copies do not count | promises 2 | kept |
+| Either of two machines can write the result again | promises | **broken once**: finding 2 |
+| A block gets exactly the messages of its round | promises 3 | kept |
+| A job without some blocks pauses, names them, and gives no partial answer | promises 4 | kept, in 49 pauses |
+| Status answers within 2 s, and no process outlives its launcher | command line | kept |
+| A block keeps its state and gets each window's cells once; the last window may be empty | windows | kept |
+| A merge along axes gives each group its own blocks once and in order, to all or to the first | windows | kept |
+| Windows, cuts and faults change no byte of the catalog | windows | kept: on each commit an input gave one catalog, which passed the reference. The model grid's last digits differ between the two commits |
+| A table has each row once, in order, whatever fails | output | **broken once**: finding 1. No fault lost, repeated or moved a row |
+| A file has its name only when it is whole and the job is done, and outlasts a loss of power | output | kept |
+| A job that ends well removes its drafts | output | kept: none was left on any machine |
+| Labels give each cell's eddy | model grids | kept: 226 files had the same values, which passed the reference. Their bytes differ |
+| A damaged file gives status 2, one line and no output; one machine's bad copy does not fail the job | datasets | kept, in one trial each |
+| Each chunk is inflated once, however the blocks cut it | datasets | the one machine that reports its counts inflated its sixteenth |
+| A machine that keeps losing its workers is quarantined | bad machines | seen 48 times; the lengths were not checked |
+| Only a fault gets a machine evicted | implied | **broken**: finding 3, since fixed |
+
+## Timings
+
+Seconds from the last machine's launch to the catalog, as the range of three runs. The two versions alternated, but for the column add8794, which ran earlier
+(19c4ca3 was then 10 to 20% faster than here). The death is a silent one, in round 2, or in round 20 for `deflated-window-2`.
+[`timings-windows.csv`](../bench/scale/timings-windows.csv) has all 98 runs: the batches `old*` and `earlier*` are of 19c4ca3,
+`later*` and `huge*` of 0a0df51, and the rest of add8794. [`loads.py`](../bench/scale/loads.py) has the commands.
+
+| load | input | 19c4ca3 | add8794 | 0a0df51 | with a death: 19c4ca3 | 0a0df51 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `census` | 17 GB, made up | 1.25 to 1.34 | 1.91 to 2.42 | 1.60 to 1.76 | 2.26 to 2.39 | 2.90 to 3.08 |
+| `default` | the same, default options | | 1.38 to 1.48 | 1.41 to 1.48 | | |
+| `default-long` | 44 GB, made up | 1.73 to 2.13 | 3.53 to 3.65 | 2.96 to 3.02 | 2.52 to 2.73 | 3.24 to 3.33 |
+| `deflated-across` | 4.3 GB, deflated | 1.02 to 1.16 | 1.00 to 1.13 | 1.24 to 1.37 | | |
+| `deflated-window-2` | the same, fetched between machines | | 2.40 to 2.88 | 2.68 to 3.25 | | 5.30 to 5.46 |
+| `model` | 1.1 GB, deflated C-grid | | 0.73 to 0.92 | | | |
+| `model-labels` | the same, with labels | | 1.69 to 1.76 | | | |
+| `drill` | | | 2.17 to 2.25 | | | |
+| `huge`, one run each | 743 GB, made up | | | 49.5 | | 54.8, in round 280 |
+
+None of the 71 undisturbed runs had an eviction or a quarantine. From the last piece of the result to the catalog took at most 0.2 s (0.55 s for `huge`), and the
+last machine exited about 0.1 s later. On `default-long`, a machine's processor time is 3.6 s against 2.2 s at 19c4ca3; we did not find out why. With files, the job
+begins after 0.4 s against 0.15 s.
+
+Every load gave the same bytes on every commit and with every death. The drills and `model` passed the reference whole, and `default-long` and the deflated
+loads in two snapshots. `census`, `default` and `huge` were compared only with other runs.
+
+## Not checked
+
+- Any commit after c50c22e, and so the fix of finding 1.
+- Zarr, as input or output; NetCDF tables; `write_field` except for the labels; a shared file system; Python; Slurm.
+- Spilling, a lack of memory, a full disk, hung or crashing callbacks, and input that changes during a run.
+- The promises about other accounts and the network. TLS carried all traffic, but nobody attacked it.
+- Real models' files, more than 16 machines, and how much work a failure loses in a job with windows.
