@@ -18,7 +18,8 @@ This is not the round's final audit. The code kept changing, so each result name
    6abc6e1 removed it. The audit was not repeated after that. Only tables with very small pieces could meet it, which is why no census did.
 2. **A holder of the result exited with status 0 without writing it again** (2dfc2fb). The command of a finished job was repeated on its
    second holder, which was paused for 15 s as it began. It then named itself as a machine on which the same command writes the output again.
-   Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended. It was open when this page was written.
+   Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended.
+   17ba10f makes it wait for the ledger; the audit was not repeated after that.
 3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a machine "cut off
    from another" while no fault was in force, mostly after about 4 s. `PathWatch` counted each look that found a packet in flight, and did not ask whether
    an acknowledgement had come since the last look. With windows of 0.27 s and a look every 0.25 s, a busy worker looked just after each send.
@@ -113,7 +114,7 @@ loads in two snapshots. `census`, `default` and `huge` were compared only with o
 
 ## Not checked
 
-- Any commit after c50c22e, and so the fix of finding 1.
+- Any commit after c50c22e, and so the fixes of findings 1 and 2.
 - Zarr, as input or output; NetCDF tables; `write_field` except for the labels; a shared file system; Python; Slurm.
 - Spilling, a lack of memory, a full disk, hung or crashing callbacks, and input that changes during a run.
 - The promises about other accounts and the network. TLS carried all traffic, but nobody attacked it.
