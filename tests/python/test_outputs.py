@@ -150,3 +150,13 @@ def test_a_field_is_written_window_by_window(run, tmp_path, name):
         job.write_field(tmp_path / name, sst="cells")
     assert run(job, machines=3, kill="m1@2").recoveries >= 1
     xr.testing.assert_equal(opened(tmp_path / name)["sst"], sst)
+
+
+def test_rows_that_compress_to_their_own_size_are_not_taken_for_plain_text(run, tmp_path):
+    """The 46 bytes of these two rows are also 46 bytes long as zstd, which once reached the file."""
+    ids = np.array([4444423474529154082, 4444423474529154083])
+    job = bw.Job(blocks=1)
+    job.load(lambda: 0, rereadable=True)
+    job.write_table(bw.Table(tmp_path / "out.csv", {"lap": "i8", "id": "i8"}), lambda _: {"lap": [46, 46], "id": ids})
+    run(job)
+    assert (tmp_path / "out.csv").read_bytes() == b"lap,id\n46,%d\n46,%d\n" % tuple(ids)
