@@ -5,6 +5,7 @@ a third machine fetches them too if the job has five.
 """
 
 import pytest
+from cluster import alive
 from harness import BLOCKWORK, wait_until, words
 from loads import Census
 from shim import FOR_EVER
@@ -42,15 +43,22 @@ def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
     assert not any((machine.home / "catalog.csv").exists() for machine in cluster)
 
 
-def finish_without(cluster, dead):
-    """Two of the others can then give the result, each alone."""
-    dead.lose_power()
+def free_the_disks_and_finish(cluster, dead):
+    """Returns the survivors that can then give the result, each alone."""
     survivors = [machine for machine in cluster if machine is not dead]
     for machine in survivors:
         machine.shim.slow_syncs(0)
     cluster.finish()
-    givers = cluster.answers_again(survivors)
-    assert len(givers) == 2
+    return cluster.answers_again(survivors)
+
+
+def finish_without(cluster, dead):
+    """Two of the others can then give the result."""
+    may_hold_the_catalog = isinstance(cluster.load, Census) and dead.shim.sync_delay_ms == 0
+    dead.lose_power()
+    if may_hold_the_catalog:  # its copy rightly counts until its death has been noticed
+        cluster.wait_for(lambda status: dead.name not in alive(status))
+    assert len(free_the_disks_and_finish(cluster, dead)) == 2
 
 
 @pytest.mark.parametrize("recovery", ["replay", "rollback"])
@@ -65,3 +73,13 @@ def test_a_death_with_pieces_that_nobody_has_fetched(cluster, load, victim, reco
 def test_a_death_among_five_while_some_fetch_the_pieces(cluster, load, victim):
     hold_up_the_gathering(cluster, load, 5, ["m1", "m2", "m3", "m4"])
     finish_without(cluster, cluster.machines[victim])
+
+
+def test_a_dead_machine_counts_as_a_holder_only_if_it_has_the_catalog(jobs, cluster):
+    """The job may end before the death is noticed."""
+    hold_up_the_gathering(cluster, Census(jobs.folder), 5, ["m1", "m2", "m3", "m4"])
+    dead = cluster.machines["m0"]
+    plug_in = dead.lose_power()
+    givers = free_the_disks_and_finish(cluster, dead)
+    plug_in()
+    assert len(givers + cluster.answers_again([dead])) == 2
