@@ -231,6 +231,9 @@ had power again. That is what is promised, so it is wrong to demand two holders 
 so nothing shows that its case is wrong, and the proposal changes its timing too. With either load, no case would be left in which the other disks come back
 while the only machine that could sync is dead and not yet evicted. A replacement must leave the list's steps alone, and keep that order of events for the census.
 
+A third reviewer checked the replacement that went in. Only the census waits for the eviction, and it still demands two survivors that can
+each give the catalog. A new case keeps the old steps and timing, and demands two holders once the dead machine is back. So no order of events was lost.
+
 **What is still open.**
 
 - The checker of endings still excuses a sound job that fails on a bad machine if the run also had a cut, a pause or a fault of a disk or of the ledger, even one that ended long before.
