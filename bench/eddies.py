@@ -72,7 +72,7 @@ def reference():
     judge(SMALL).check()
     gain = theirs.median / ours.median
     row("census of 537 MB, 2 machines of 1 worker", f"{ours}; reference {theirs}; {gain:.0f} times",
-        "24 times", gain >= 24)
+        "60 times, which is 30 for each process", gain >= 60)
 
 
 def dask():

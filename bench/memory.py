@@ -98,3 +98,15 @@ def rivals():
         peak = census.peak_mb(options)
         row(f"a synthetic census of {INPUT_MB} MB by {name}",
             f"{figures} in {peak:.0f} MB; {census.outcome.get('spilled_bytes', 0) >> 20} MB spilled")
+
+
+def full_size():
+    """The 3 TB, once: it takes minutes and 8 GB of disk. Its digest is that of the run on 256 machines."""
+    peaks = []
+    seconds, _ = run_job(["census", "--synthetic", "1024,42,2400,3600", "--seed", 91, "--smooth", 8, "--blocks",
+                          "1024,1,8,8", "--memory", "32G", "-o", CATALOG], watch_memory(peaks))
+    with CATALOG.open("rb") as file:
+        expect(hashlib.file_digest(file, "sha256").hexdigest().startswith("fdb36a60f52be31e"), "the catalog")
+    CATALOG.unlink()
+    peak_gb = peaks[0][0] / 2**30
+    row("the full synthetic 3 TB on one host", f"{seconds:.0f} s, {peak_gb:.1f} GB", "right, in 32 GB", peak_gb <= 32)

@@ -27,6 +27,7 @@ def script(name):
 BENCHMARKS = {
     "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
+    "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
