@@ -28,18 +28,22 @@ another 0.75 s, so there are about two seconds to find the machine and act.
 ## Figures
 
 `bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
-log, which leaves the first option (95fb96a) of the second (7b64d49). On a busy shared host, at 7959014,
-`--synthetic 96,16,1200,1800 --smooth 8` on 8 machines of one worker took, in seconds:
+log, which leaves the first option (95fb96a) without the second (7b64d49). These are all the runs, in seconds and taken in turn, of
+`--synthetic 192,16,1200,1800 --smooth 8` on 8 machines of 2 workers, on an idle host of 32 cores.
 
-| | three runs in turn, at a load of 50 to 60 | again, at about 30 |
-| --- | --- | --- |
-| no slow machine | 11.6, 9.8, 7.6 | 8.2, 8.1, 6.6 |
-| moving only at commits | 15.8, 15.7, 17.6 | 13.7, 12.7, 13.4 |
-| **also by replay** | 18.0, 17.1, 8.7 | 10.7, 9.3, 8.5 |
+| | commit | undisturbed | one machine slow | times as long |
+| --- | --- | --- | --- | --- |
+| before | 6c2780e | 8.44, 8.93, 9.09 | 18.99, 19.79, 18.23 | 2.25, 2.22, 2.01 |
+| moving only at commits | 7959014 | as in the next row | 14.84, 19.74, 15.87 | 1.73, 2.18, 1.90 |
+| **also by replay** | 7959014 | 8.57, 9.07, 8.37 | 10.93, 11.52, 10.71 | 1.27, 1.27, 1.28 |
+| the same, with `--blocks 192,1,8,8` | 7959014 | 9.28, 9.56, 9.80 | 13.75, 13.85, 15.03 | 1.48, 1.45, **1.53** |
 
-In the second series, each run with replay took 1.30, 1.15 and 1.30 times as long as the undisturbed one before it. The first series' logs were
-not kept, so we do not know whether its two long runs were noise or missed the slow machine. In eight further runs, of 7.9 to 10.3 s, the blocks
-always left after 1.0 to 1.3 s.
+So the target is met where the census chooses its blocks, and missed with 8 by 8. In one logged run of the latter, on a busy shared host,
+the slow machine was evicted after 1.3 s, and three more moves followed to even out the load among the others. So we suspect the placement
+after the replay, and have not shown it.
+
+On that busy host, at a load of 50 to 60, two of three runs of a smaller census took 17 and 18 s against 8 to 12 s undisturbed. Their logs were not
+kept, so we do not know whether the slow machine was missed among the noise. In eight logged runs its blocks always left after 1.0 to 1.3 s.
 In the simulator a job of 5.4 s takes under 1.33 times as long, whether commits are cheap or not (`SlowMachine.*`).
 
 ## What failed
