@@ -239,3 +239,11 @@ each give the catalog. A new case keeps the old steps and timing, and demands tw
 - The checker of endings still excuses a sound job that fails on a bad machine if the run also had a cut, a pause or a fault of a disk or of the ledger, even one that ended long before.
 - The checker of pauses does not ask whether another machine had room for blocks that could not be spilled.
 - The output has a third replica only from 16 machines on, and no test in `tests/cluster` kills one of three.
+
+**Later changes, up to 1f3eea4.** The first reviewer read these too, but did not run them.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| The census's death among five machines | 26d873e | A dead machine that had synced the catalog may rightly be one of its holders. | The old case was wrong. The two cases that replace it are together as strict, and stricter than the first proposal. |
+| The audit's job, lanes and checker | de2a19f | They gained windows, tables and censuses of files. | They are stricter. The old lanes keep their workload, draws and limits, and an output must now be right when it first appears. |
+| `test_node.py`, `test_operator.py` and `test_outputs.py` | 17ba10f, 7383dd1 | They gained regression tests. | No existing test in them changed. |
