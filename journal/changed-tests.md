@@ -247,3 +247,6 @@ each give the catalog. A new case keeps the old steps and timing, and demands tw
 | The census's death among five machines | 26d873e | A dead machine that had synced the catalog may rightly be one of its holders. | The old case was wrong. The two cases that replace it are together as strict, and stricter than the first proposal. |
 | The audit's job, lanes and checker | de2a19f | They gained windows, tables and censuses of files. | They are stricter. The old lanes keep their workload, draws and limits, and an output must now be right when it first appears. |
 | `test_node.py`, `test_operator.py` and `test_outputs.py` | 17ba10f, 7383dd1 | They gained regression tests. | No existing test in them changed. |
+
+Another reviewer read the six commits that made tests strict again (1e5776e to 9af3697). Each only adds cases or assertions, or narrows
+an excuse, and all passed in `make test`.
