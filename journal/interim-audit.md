@@ -114,8 +114,47 @@ loads in two snapshots. `census`, `default` and `huge` were compared only with o
 
 ## Not checked
 
-- Any commit after c50c22e, and so the fixes of findings 1 and 2.
+- Any commit after c50c22e, and so the fixes of findings 1 and 2, until [the repeat](#the-repeat-after-the-fixes) below.
 - Zarr, as input or output; NetCDF tables; `write_field` except for the labels; a shared file system; Python; Slurm.
 - Spilling, a lack of memory, a full disk, hung or crashing callbacks, and input that changes during a run.
 - The promises about other accounts and the network. TLS carried all traffic, but nobody attacked it.
 - Real models' files, more than 16 machines, and how much work a failure loses in a job with windows.
+
+## The repeat after the fixes
+
+Another reviewer, who wrote none of the code, ran each series once more on **165842d**, with the same judge, the seeds of the two series that had
+failed (5 and 2), and 16 new machines of the same size. Faults are drawn from the seed and the clock, so they were not the same faults.
+**The judge passed both series.**
+
+| | new lanes | old lanes |
+| --- | --- | --- |
+| recording jobs, censuses, drills | 21, 81, 0 | 10, 180, 45 |
+| callbacks recorded | 899,073 | 465,666 |
+| **faults** | **158** | **117** |
+| of these, while blocks moved | 55 | 27 |
+| of these, aimed at the output's writer | 7 | 0 |
+| of these, a loss of power | 4 | 4 |
+| longest stall, and wait for status (s) | 15.7, 1.5 | 19.6, 1.5 |
+| the judge's verdict | passed | passed |
+
+Each of the three inputs gave one catalog, which passed the reference. All 121 files of labels had the same values, which passed too. In the old lanes, every link was
+capped at 100 Mbit/s for 96 s, and for most of the run some machines were also converting the first series' labels.
+
+Findings 1 and 2 did not recur. Each had appeared only once, so their regression tests are better evidence of the fixes than this is.
+
+**Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a cut or for silence (finding 3).
+But 33 evictions in the three runs were for slowness (`move-by-replay`), and 28 of them named a machine other than the one that the job had made slow:
+7 in the new lanes, 20 in the old, and 1 without faults. The old lanes had none at 2dfc2fb. We take it for the case noted above, of hot blocks that wait,
+and did not confirm that. It changed no answer, and the judge does not look for it.
+
+The timings are in seconds, taken as above. The versions alternated, three runs each.
+
+| load | 19c4ca3 | 165842d | with a death: 19c4ca3 | 165842d |
+| --- | --- | --- | --- | --- |
+| `default-long` | 1.97, 1.71, 1.72 | 1.94, 1.99, 1.91 | 2.93, 2.65, 2.52 | 2.42, 2.43, 2.50 |
+| `huge`, one run each | | 34.3 | | 42.7, in round 280 |
+
+Undisturbed, `default-long` is still 13% slower than at 19c4ca3 by the medians, and with a death it is 8% faster. Each load gave the same bytes in every run as in the
+earlier audit, and no undisturbed run had an eviction. The catalog of `huge` has still not been compared with the reference.
+
+The repeat did not check any later commit, the three jobs that were made to end badly, the other loads' timings, or the rest of the list above.
