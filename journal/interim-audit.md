@@ -144,7 +144,7 @@ Findings 1 and 2 did not recur. Each had appeared only once, so their regression
 
 **Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a cut or for silence (finding 3).
 But 33 evictions in the three runs were for slowness (`move-by-replay`), and 28 of them named a machine other than the one that the job had made slow:
-7 in the new lanes, 20 in the old, and 1 without faults. The old lanes had none at 2dfc2fb. We take it for the case noted above, of hot blocks that wait,
+7 in the new lanes, 20 in the old, and 1 without faults. That kind of eviction did not exist when the old lanes last ran. We take it for the case noted above, of hot blocks that wait,
 and did not confirm that. It changed no answer, and the judge does not look for it.
 
 The timings are in seconds, taken as above. The versions alternated, three runs each.
