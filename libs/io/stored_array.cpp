@@ -114,6 +114,10 @@ Box StoredArray::chunk_box(std::int64_t chunk) const {
   return box;
 }
 
+bool StoredArray::is_in_one_file() const {
+  return !std::holds_alternative<ZarrChunks>(storage_.chunks);
+}
+
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
     return locate_zarr_chunk(storage_.directory, *zarr, position, id_);

@@ -51,6 +51,8 @@ class StoredArray {
   bool is_compressed() const;
   // True if the cells came with the file's header. Then load() does no I/O.
   bool is_in_memory() const;
+  // False for a Zarr array, whose chunks are files.
+  bool is_in_one_file() const;
 
   // Throws if its file has changed. It does not look at the chunks of a Zarr array.
   void check_unchanged() const;

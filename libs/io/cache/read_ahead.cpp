@@ -42,8 +42,13 @@ bool ReadAhead::is_available() {
 }
 
 bool ReadAhead::is_at_hand(const Chunk& chunk) {
-  if (chunk.array->is_compressed() || !was_last_cached_) return false;
-  return cache_.state(chunk) == State::absent && (was_last_cached_ = is_cached(chunk));
+  if (chunk.array->is_compressed()) return false;
+  // One miss must not settle it for the chunks that follow in an open file. They may arrive
+  // meanwhile, and then this worker would copy what the workers beside it have mapped.
+  const bool is_open = chunk.array->is_in_one_file() && last_located_array_ == chunk.array->id();
+  if (!(was_last_cached_ || is_open) || cache_.state(chunk) != State::absent) return false;
+  last_located_array_ = chunk.array->id();
+  return was_last_cached_ = is_cached(chunk);
 }
 
 bool ReadAhead::start_thread() {

@@ -55,6 +55,7 @@ class ReadAhead {
   bool is_stopping_ = false;
   // Finding a chunk may wait for storage too, so callers do it only while that has been quick.
   std::atomic<bool> was_last_cached_ = true;
+  std::atomic<std::uint64_t> last_located_array_ = 0;  // whose file is therefore open
 };
 
 }  // namespace bw::io
