@@ -101,6 +101,13 @@ since the workers of a row each map all of it, and each block went over the page
 row share a copy after all. On the busy host that costs 2.7 s of system time against 2.1. They must also still read ahead:
 without that, all workers waited for the one that copied a chunk, and long with `1,1,8,8` took 2.8 s (3.0) against 1.6 (1.6).
 
+A worker used to stop asking the page cache after one miss. On a cold file it then copied chunks that had arrived meanwhile, and that
+its neighbor had mapped. A test that counts those bytes failed about once in 24 runs on two cores. We first asked again only for
+chunks that are needed at once (1 failure in 144 runs), and then also twice in a row (7 in 432); neither trial was committed. Both missed
+that the copies are decided when reading ahead. A worker now keeps asking within a file that it has open (fd394a1): no failure in 432 runs.
+At 500 MB/s and 2 ms a read, the census of `64,6,536,800` takes 2.88 to 2.96 s both before and after, contiguous or in slices, on one
+machine or four, three runs each. Two workers can still disagree about a single chunk, which costs one copy.
+
 Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 
