@@ -53,7 +53,8 @@ class ReadAhead {
   std::vector<std::thread> threads_;
   std::size_t idle_threads_ = 0;
   bool is_stopping_ = false;
-  // Finding a chunk may wait for storage too, so callers do it only while that has been quick.
+  // Finding a chunk may wait for storage too, so callers do it only while that has been quick,
+  // or in a file that is already open.
   std::atomic<bool> was_last_cached_ = true;
   std::atomic<std::uint64_t> last_located_array_ = 0;  // whose file is therefore open
 };
