@@ -27,7 +27,8 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 blockwork:
 	$(call need,build etcd map)
 	@test -f build/build.ninja || $(call configure,build)
-	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared blockwork_grids_shared blockwork_io_shared
+	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared \
+		blockwork_algorithms_shared blockwork_grids_shared blockwork_io_shared
 
 # With the programs that only `make bench` and `make soak` run, so that they never stop compiling.
 everything:

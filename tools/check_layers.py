@@ -8,6 +8,10 @@ from pathlib import Path
 # Each may use only those before it.
 LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime"]
 
+# The folders of libs/, and whose private headers each may include.
+LIBRARIES = ["algorithms", "grids", "io"]
+PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io")]
+
 # The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
 PURE_LAYERS = ["layout", "protocol"]
 IMPURE = re.compile(
@@ -34,9 +38,11 @@ def objection(path, header):
         return f"{folder} does no I/O"
     if top == "libs" and used in LAYERS:
         return "libraries use the public API alone"
-    if top == "src" and (used == "io" or header.startswith("blockwork/io/")):
+    if top == "libs" and used in LIBRARIES and (folder, used) not in PRIVATE_HEADERS_ALLOWED:
+        return "a library uses another through its public headers"
+    if top == "src" and header.removeprefix("blockwork/").split("/")[0] in LIBRARIES:
         return "the core does not depend on libs/"
-    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + ["io"]:
+    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + LIBRARIES:
         return "jobs use the public API alone"
     return None
 

@@ -7,7 +7,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_census STATIC ${sources})
 target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(blockwork_census PUBLIC Blockwork::io PkgConfig::census_formats
-                      Blockwork::grids
+                      Blockwork::algorithms Blockwork::grids
                       PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
 # The script that draws the map becomes one string in the program.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS output/map.py)

@@ -1,9 +1,9 @@
 #include "census/analysis/eddies.hpp"
 
+#include <blockwork/algorithms/disjoint_sets.hpp>
 #include <cmath>
 #include <numbers>
 
-#include "census/analysis/disjoint_sets.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -54,9 +54,9 @@ Eddy describe(const Fragment& whole, const double* areas, const Geometry& geomet
           .area = widest};
 }
 
-DisjointSets::Numbering connect(const std::vector<Findings>& blocks, bw::BlockId first_block,
-                                const std::vector<std::uint32_t>& starts) {
-  DisjointSets sets(starts.back());
+bw::DisjointSets::Numbering connect(const std::vector<Findings>& blocks, bw::BlockId first_block,
+                                    const std::vector<std::uint32_t>& starts) {
+  bw::DisjointSets sets(starts.back());
   for (std::size_t block = 0; block < blocks.size(); ++block) {
     for (const Join& join : blocks[block].joins) {
       sets.join(starts[block] + join.ours,
@@ -73,7 +73,7 @@ struct Totals {
   std::vector<double> areas;
 };
 
-Totals add_up(const std::vector<Findings>& blocks, const DisjointSets::Numbering& numbering) {
+Totals add_up(const std::vector<Findings>& blocks, const bw::DisjointSets::Numbering& numbering) {
   Totals totals{std::vector<Fragment>(numbering.sets), {0}};
   auto set = numbering.set_of.begin();
   for (const Findings& block : blocks) {
@@ -107,7 +107,7 @@ Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
     starts.push_back(starts.back() + block.fragments.size());
     result.overlaps.push_back(std::move(block.overlaps));
   }
-  const DisjointSets::Numbering numbering = connect(blocks, first_block, starts);
+  const bw::DisjointSets::Numbering numbering = connect(blocks, first_block, starts);
   const Totals totals = add_up(blocks, numbering);
 
   std::vector<std::pair<std::int64_t, std::uint32_t>> kept;  // first cell, and set

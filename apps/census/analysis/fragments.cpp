@@ -1,8 +1,8 @@
 #include "census/analysis/fragments.hpp"
 
 #include <bit>
+#include <blockwork/algorithms/disjoint_sets.hpp>
 
-#include "census/analysis/disjoint_sets.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -177,8 +177,8 @@ class Labeller {
     return {line / rows, line % rows, runs_[run].begin % columns};
   }
 
-  DisjointSets::Numbering connect() const {
-    DisjointSets sets(runs_.size());
+  bw::DisjointSets::Numbering connect() const {
+    bw::DisjointSets sets(runs_.size());
     const auto join_levels = [&](std::size_t a, std::int64_t shift, std::size_t b) {
       const auto level = [&](std::size_t k) {
         return std::span(runs_).subspan(level_starts_[k], level_starts_[k + 1] - level_starts_[k]);
