@@ -69,7 +69,7 @@ int restart(const Words& words) {
   }
   std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
-    if (record.ending || !record.commit || record.start_over) return false;
+    if (record.outcome || !record.commit || record.start_over) return false;
     if (!dropped) dropped = record.commit->generation;
     record.start_over = true;
     return dropped == record.commit->generation;

@@ -37,7 +37,7 @@ void describe(CLI::App& app, Question& question) {
   };
   const std::map<std::string, bw::MergeKind> kinds{{"plain", bw::MergeKind::plain},
                                                    {"array", bw::MergeKind::array},
-                                                   {"spread", bw::MergeKind::spread},
+                                                   {"spread", bw::MergeKind::scatter},
                                                    {"scan", bw::MergeKind::scan}};
   const auto set_kind = [&question, kinds](const std::string& name) {
     question.facts.kind = kinds.at(name);
@@ -86,7 +86,7 @@ bw::CostModel model_for(Question question, const bw::Placement& placement) {
       std::max(question.stream_mbit_s, question.intake_mbit_s) * bytes_per_mbit};
   question.facts.sample.combine_time =
       std::chrono::nanoseconds(static_cast<std::int64_t>(question.combine_us * 1e3));
-  if (question.facts.kind == bw::MergeKind::spread) question.facts.result_bytes = 0;
+  if (question.facts.kind == bw::MergeKind::scatter) question.facts.result_bytes = 0;
   return {question.facts, network, placement, {}};
 }
 

@@ -173,7 +173,7 @@ class Allocation {
     Words awaited;
     if (ledger.ended()) {
       const bw::Record& record = *ledger.record;
-      if (record.ending->verdict == bw::Verdict::done) {
+      if (record.outcome->kind == bw::OutcomeKind::done) {
         const bool writer_is_here =
             std::ranges::count(steps_, record.delivered_by, &Step::machine) > 0;
         awaited = writer_is_here ? Words{record.delivered_by} : result_holders(record);
@@ -217,7 +217,7 @@ class Allocation {
     shown_at_ = bw::Clock::now();
   }
 
-  // This fails once Slurm is ending the job, and then Slurm has signalled the steps itself.
+  // This fails once Slurm is outcome the job, and then Slurm has signalled the steps itself.
   static void ask_to_save() {
     bw::say("saving before it stops");
     std::ignore = std::system(R"(scancel --quiet --signal=TERM "$SLURM_JOB_ID" 2>/dev/null)");
@@ -242,7 +242,7 @@ class Allocation {
   std::vector<Step> steps_;
   bw::JobDir dir_;
   const Step* last_to_exit_ = nullptr;
-  const Step* exited_early_ = nullptr;  // before the ending, so it cannot say why the job failed
+  const Step* exited_early_ = nullptr;  // before the outcome, so it cannot say why the job failed
   bw::HealthNews health_news_;
   std::string shown_;
   bw::Clock::time_point shown_at_;

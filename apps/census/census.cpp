@@ -23,7 +23,7 @@ namespace {
 using arguments::real_number;
 using arguments::whole_number;
 
-constexpr int most_smoothing = 10'000;
+constexpr int max_smoothing = 10'000;
 
 void require(bool condition, const std::string& otherwise) {
   if (!condition) throw bw::BadInput(otherwise);
@@ -115,7 +115,7 @@ struct Request {
     add_input_options(app, input);
     app.option_defaults()->always_capture_default();
     app.add_option("--smooth", criteria.smooth, "passes of smoothing")
-        ->transform(whole_number(0, most_smoothing));
+        ->transform(whole_number(0, max_smoothing));
     app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations")
         ->transform(
             real_number("a number from 0 up, such as 0.2", [](double c) { return c >= 0; }));
@@ -175,23 +175,24 @@ int main(bw::RunOptions options) {
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   if (!input.summary.empty()) options.announcements.push_back(input.summary);
-  const Survey survey{*source, request.criteria,
-                      choose_layout(*source, request.criteria, request.layout, options.resources()),
-                      request.labels};
-  const Layout& layout = survey.layout;
+  const CensusConfig config{
+      *source, request.criteria,
+      choose_layout(*source, request.criteria, request.layout, options.resources()),
+      request.labels};
+  const Layout& layout = config.layout;
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
-  run_survey(survey, catalog, std::move(options), [&](bw::Result& result) {
+  run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
     if (request.map && python) {
       bw::write_by_rename(*request.map, [&](const std::string& path) {
         write_map(*python, request.catalog, *source, request.criteria.zero_is_land, path);
       });
     }
     result.notes["eddies"] = catalog.row_count();
-    result.notes["blocks"] = fmt::format("{}", fmt::join(survey.layout.grid.blocks, ","));
-    result.notes["windows"] = bw::Decomposition(survey.layout.grid).window_count();
+    result.notes["blocks"] = fmt::format("{}", fmt::join(config.layout.grid.blocks, ","));
+    result.notes["windows"] = bw::Decomposition(config.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;
     if (request.labels) result.notes["labels"] = *request.labels;
   });

@@ -80,7 +80,7 @@ std::vector<std::int64_t> edges_along(const bw::Grid& grid, Axis axis,
                                       std::optional<std::int64_t> max_cells = {}) {
   const bw::Decomposition line({.cells = grid.cells[axis],
                                 .blocks = grid.blocks[axis],
-                                .cuts = {grid.cuts[axis]},
+                                .boundaries = {grid.boundaries[axis]},
                                 .windows = {{.blocks = INT32_MAX, .max_block_cells = max_cells}}});
   std::vector<std::int64_t> edges{0};
   for (std::uint32_t block = 0; block < line.block_count(); ++block) {
@@ -140,7 +140,7 @@ class Chooser {
   Chooser(const Source& source, const Criteria& criteria, const LayoutRequest& request,
           const bw::Resources& resources)
       : source_(source), request_(request), resources_(resources) {
-    grid_.cuts.resize(bw::max_axes);
+    grid_.boundaries.resize(bw::max_axes);
     if (request.blocks) {
       grid_.blocks = *request.blocks;
     } else {
@@ -149,7 +149,7 @@ class Chooser {
     check_blocks(cells_, grid_.blocks);
     stages_ = Stages::choose(cells_, grid_.blocks, criteria.smooth);
     grid_.ghost = {0, 0, stages_.ghost_width, stages_.ghost_width};
-    chunks_under_block_ = most_chunks_along_block(y_axis) * most_chunks_along_block(x_axis);
+    chunks_under_block_ = max_chunks_along_block(y_axis) * max_chunks_along_block(x_axis);
   }
 
   Layout choose() {
@@ -208,16 +208,16 @@ class Chooser {
     halve_while_few(y_axis, min_block_rows, blocks_per_worker * workers_);
 
     for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
-      std::vector<std::int64_t>& cuts = grid_.cuts[axis];
-      for (std::int64_t cut = 0; (cut = next_cut(axis, cut, shape[axis])) < cells_[axis];) {
-        cuts.push_back(cut);
+      std::vector<std::int64_t>& boundaries = grid_.boundaries[axis];
+      for (std::int64_t cut = 0; (cut = next_boundary(axis, cut, shape[axis])) < cells_[axis];) {
+        boundaries.push_back(cut);
       }
-      grid_.blocks[axis] = std::ssize(cuts) + 1;
+      grid_.blocks[axis] = std::ssize(boundaries) + 1;
     }
   }
 
   // Along time, the chunks of each file start anew.
-  std::int64_t next_cut(Axis axis, std::int64_t cut, std::int64_t length) const {
+  std::int64_t next_boundary(Axis axis, std::int64_t cut, std::int64_t length) const {
     if (axis != time_axis || chunk_[axis] == 1) return cut + length;
     const auto next = std::ranges::upper_bound(chunk_starts_, cut + length - chunk_[axis]);
     return next == chunk_starts_.end() ? cells_[axis] : *next;
@@ -384,7 +384,7 @@ class Chooser {
     needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
     return needs;
   }
-  std::int64_t most_chunks_along_block(Axis axis) const {
+  std::int64_t max_chunks_along_block(Axis axis) const {
     const std::vector<std::int64_t> edges = edges_along(grid_, axis);
     std::int64_t most = 0;
     for (std::size_t i = 1; i < edges.size(); ++i) {
@@ -463,7 +463,7 @@ class Chooser {
   double usual_cache_bytes_ = static_cast<double>(resources_.memory_bytes) / 3;
   std::int64_t workers_ = std::int64_t{resources_.machines} * resources_.workers;
   bw::Coords cells_ = source_.axes().shape();
-  bw::Coords chunk_ = source_.grain();
+  bw::Coords chunk_ = source_.chunk_shape();
   std::vector<std::int64_t> chunk_starts_ = source_.chunk_starts();
   bw::Grid grid_{.cells = cells_,
                  .blocks = cells_,

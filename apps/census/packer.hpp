@@ -17,7 +17,7 @@ inline constexpr std::size_t max_varint_bytes = 10;
 
 class Packer {
  public:
-  explicit Packer(std::size_t most_bytes) : buffer_(most_bytes), next_(buffer_.data()) {}
+  explicit Packer(std::size_t max_bytes) : buffer_(max_bytes), next_(buffer_.data()) {}
 
   void whole(std::uint64_t number) {
     bw::write_varint(number, [this](std::uint8_t byte) { *next_++ = std::byte{byte}; });

@@ -34,7 +34,7 @@ struct Predecessor {
 
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
-  Rim rim;
+  BoundaryCells boundary_cells;
   Batch batch;  // only where smoothing goes in stages
   // These three have an entry for each of the block's snapshots.
   std::vector<std::vector<Slice>> slices;  // of one batch
@@ -72,8 +72,8 @@ Patches joined(bw::Inbox<Patches>& inbox) {
   return all;
 }
 
-void send_rim(Rim rim, bw::Outbox<Patches>& outbox) {
-  for (auto& [to, patches] : rim) outbox.send(to, std::exchange(patches, {}));
+void send_boundary_cells(BoundaryCells boundary_cells, bw::Outbox<Patches>& outbox) {
+  for (auto& [to, patches] : boundary_cells) outbox.send(to, std::exchange(patches, {}));
 }
 
 std::vector<Overlap> overlaps_with(const bw::Bytes& their_runs, const Labelled& ours, Axis axis) {
@@ -83,10 +83,10 @@ std::vector<Overlap> overlaps_with(const bw::Bytes& their_runs, const Labelled& 
 
 class Plan {
  public:
-  Plan(const Survey& survey, bw::RunOptions options)
-      : survey_(survey),
-        geometry_(survey.source.axes()),
-        job_(std::move(options), survey.layout.grid) {}
+  Plan(const CensusConfig& config, bw::RunOptions options)
+      : config_(config),
+        geometry_(config.source.axes()),
+        job_(std::move(options), config.layout.grid) {}
 
   void run(const bw::TableOutput<Row>& catalog, const std::function<void(bw::Result&)>& finish) {
     load();
@@ -98,7 +98,7 @@ class Plan {
       label();
       compare_sides();
       collect();
-      if (survey_.labels) write_labels(*survey_.labels);
+      if (config_.labels) write_labels(*config_.labels);
       link();
       follow_tracks();
       list_eddies(catalog);
@@ -115,7 +115,8 @@ class Plan {
   void load() {
     std::vector<float> weights =
         weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land);
-    if (!weights.empty()) job_.hint({.weights = std::move(weights), .stripe = layout_.stripe});
+    if (!weights.empty())
+      job_.placement_hints({.weights = std::move(weights), .stripe = layout_.stripe});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
       return Tile();
@@ -145,10 +146,10 @@ class Plan {
   void find_candidates() {
     job_.read([this](Tile& tile, const bw::Block& block) {
       prefetch_next_batch(block);
-      tile.rim = read_rim(source_, batch_of(block), block, ghost_links_);
+      tile.boundary_cells = read_boundary_cells(source_, batch_of(block), block, ghost_links_);
     });
     const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
-      send_rim(std::exchange(tile.rim, {}), outbox);
+      send_boundary_cells(std::exchange(tile.boundary_cells, {}), outbox);
     };
     const auto receive = [this](Tile& tile, bw::Inbox<Patches>& inbox, const bw::Block& block) {
       const bw::Box box = batch_of(block);
@@ -172,7 +173,7 @@ class Plan {
       tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
     });
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
-      send_rim(tile.batch.rim(block, ghost_links_), outbox);
+      send_boundary_cells(tile.batch.boundary_cells(block, ghost_links_), outbox);
     };
     const auto smooth = [this](Tile& tile, bw::Inbox<Patches>& inbox) {
       tile.batch.smooth(joined(inbox), layout_.stages, geometry_);
@@ -269,7 +270,7 @@ class Plan {
         }
       }
       for (Labelled& snapshot : tile.labelled) {
-        if (survey_.labels) tile.runs.push_back(std::move(snapshot.outline.lower[time_axis]));
+        if (config_.labels) tile.runs.push_back(std::move(snapshot.outline.lower[time_axis]));
         snapshot.outline = {};
       }
     };
@@ -277,13 +278,13 @@ class Plan {
   }
 
   void collect() {
-    const auto send = [this](Tile& tile, bw::Outbox<Findings>& outbox) {
+    const auto send = [this](Tile& tile, bw::Outbox<BlockComponents>& outbox) {
       for (const Labelled& snapshot : std::exchange(tile.labelled, {})) {
         outbox.send(routes_.collector_of(snapshot.findings.snapshot), snapshot.findings);
       }
     };
-    const auto receive = [this](Tile& tile, bw::Inbox<Findings>& inbox) {
-      std::map<std::int64_t, std::vector<Findings>> snapshots;
+    const auto receive = [this](Tile& tile, bw::Inbox<BlockComponents>& inbox) {
+      std::map<std::int64_t, std::vector<BlockComponents>> snapshots;
       for (auto [from, findings] : inbox) {
         snapshots[findings.snapshot].push_back(std::move(findings));
       }
@@ -292,7 +293,7 @@ class Plan {
                                                      geometry_, criteria_.min_cells);
       }
     };
-    job_.exchange<Findings>(routes_.to_collectors(), send, receive);
+    job_.exchange<BlockComponents>(routes_.to_collectors(), send, receive);
   }
 
   // Each block learns which eddy each of its fragments became.
@@ -394,10 +395,10 @@ class Plan {
     });
   }
 
-  const Survey& survey_;
-  Source& source_ = survey_.source;
-  const Criteria& criteria_ = survey_.criteria;
-  const Layout& layout_ = survey_.layout;
+  const CensusConfig& config_;
+  Source& source_ = config_.source;
+  const Criteria& criteria_ = config_.criteria;
+  const Layout& layout_ = config_.layout;
   Geometry geometry_;
   std::int64_t snapshot_cells_ = per_snapshot(geometry_.axes.shape());
   bw::Job<Tile> job_;
@@ -407,11 +408,11 @@ class Plan {
 
 }  // namespace
 
-void run_survey(const Survey& survey, const bw::TableOutput<Row>& catalog, bw::RunOptions options,
-                const std::function<void(bw::Result&)>& finish) {
+void run_census_plan(const CensusConfig& config, const bw::TableOutput<Row>& catalog,
+                     bw::RunOptions options, const std::function<void(bw::Result&)>& finish) {
   // A death can be replayed however much a window sends, for as long as --memory has room.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
-  Plan(survey, std::move(options)).run(catalog, finish);
+  Plan(config, std::move(options)).run(catalog, finish);
 }
 
 }  // namespace census

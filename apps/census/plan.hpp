@@ -11,7 +11,7 @@
 
 namespace census {
 
-struct Survey {
+struct CensusConfig {
   Source& source;
   Criteria criteria;
   Layout layout;
@@ -19,7 +19,7 @@ struct Survey {
 };
 
 // Runs the census, and calls `finish` once the catalog has been written.
-void run_survey(const Survey& survey, const bw::TableOutput<Row>& catalog, bw::RunOptions options,
-                const std::function<void(bw::Result&)>& finish);
+void run_census_plan(const CensusConfig& config, const bw::TableOutput<Row>& catalog,
+                     bw::RunOptions options, const std::function<void(bw::Result&)>& finish);
 
 }  // namespace census

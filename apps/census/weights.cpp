@@ -10,11 +10,11 @@ namespace {
 
 // See journal/census-death.md for these.
 constexpr float cost_of_land = 0.3F;  // where sea costs 1
-constexpr std::int64_t most_levels = 4;
-constexpr std::int64_t least_rows = 4;
-constexpr std::int64_t most_rows = 32;
+constexpr std::int64_t max_levels = 4;
+constexpr std::int64_t min_rows = 4;
+constexpr std::int64_t max_rows = 32;
 // The sample is read before any worker starts, so it has to be small.
-constexpr std::int64_t least_cells_for_each_sampled = 1024;
+constexpr std::int64_t min_cells_for_each_sampled = 1024;
 
 // Some cells of an axis, evenly spread.
 struct Samples {
@@ -41,12 +41,12 @@ std::vector<float> weigh_blocks(Source& source, const bw::Decomposition& decompo
   const bw::Coords& cells = decomposition.grid().cells;
   const bw::Coords& blocks = decomposition.blocks();
   const std::int64_t in_snapshot = per_snapshot(blocks);
-  const Samples levels{cells[depth_axis], std::min(blocks[depth_axis], most_levels)};
+  const Samples levels{cells[depth_axis], std::min(blocks[depth_axis], max_levels)};
   const std::int64_t columns = cells[x_axis];
   const std::int64_t affordable =
-      cells.product() / least_cells_for_each_sampled / columns / levels.count;
-  const Samples rows{cells[y_axis], std::min({cells[y_axis], most_rows, affordable})};
-  if (in_snapshot == 1 || rows.count < least_rows) return {};
+      cells.product() / min_cells_for_each_sampled / columns / levels.count;
+  const Samples rows{cells[y_axis], std::min({cells[y_axis], max_rows, affordable})};
+  if (in_snapshot == 1 || rows.count < min_rows) return {};
 
   std::vector<Line> lines;
   for (std::int64_t k = 0; k < levels.count; ++k) {

@@ -8,7 +8,7 @@ namespace {
 
 using arguments::whole_number;
 
-constexpr std::uint64_t most_bytes = std::uint64_t{1} << 40;
+constexpr std::uint64_t max_bytes = std::uint64_t{1} << 40;
 
 void describe(CLI::App& app, Options& options) {
   app.footer(bw::RunOptions::help());
@@ -32,15 +32,15 @@ void describe(CLI::App& app, Options& options) {
       ->transform(whole_number(1, INT32_MAX));
   add("--rounds", options.rounds, "exchange rounds", whole_number(1, INT64_MAX));
   add("--ghost-bytes", options.ghost_bytes, "of each message; 0 for none",
-      whole_number(0, most_bytes, 8));
+      whole_number(0, max_bytes, 8));
   app.add_option_function<std::string>("--hot", set_hot, "blocks that send 50 times as much")
       ->default_str("none")
       ->check(CLI::IsMember({"none", "fixed", "moving"}));
-  add("--state-bytes", options.state_bytes, "of each block", whole_number(0, most_bytes, 8));
+  add("--state-bytes", options.state_bytes, "of each block", whole_number(0, max_bytes, 8));
   add("--passes", options.passes, "over the state in each round", whole_number(0, INT64_MAX));
   add("--merge-every", options.merge_every, "rounds between merges", whole_number(1, INT64_MAX));
   add("--merge-bytes", options.merge_bytes, "of each merged value",
-      whole_number(16, most_bytes, 16));
+      whole_number(16, max_bytes, 16));
   add("--seed", options.seed, "changes the answer", whole_number(0, UINT64_MAX));
 }
 

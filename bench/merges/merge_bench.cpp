@@ -101,7 +101,7 @@ void declare(bw::Job<State>& job, const std::string& way, const std::array<Answe
                           const bw::Block& block) {
       expect(std::equal(share.begin(), share.end(), answer(block).pairs.data() + first));
     };
-    job.spread_arrays<Pair>(count, fill, then, keep, hints_of(way));
+    job.scatter_arrays<Pair>(count, fill, then, keep, hints_of(way));
   } else if (has(way, "/plain")) {
     const auto value_of = [=](State& state, const bw::Block& block) {
       Pairs pairs(count);
@@ -150,7 +150,7 @@ void print(const Options& options, const bw::Result& result, Times times) {
     const auto quantile = [&](std::size_t quarters) {
       return times[way][times[way].size() * quarters / 4];
     };
-    const bw::MergeReport& merge = result.merges[way];
+    const bw::MergeStats& merge = result.merges[way];
     fmt::print(
         R"({{"way": "{}", "bytes": {}, "schedule": [{}], "split_levels": {}, "fan_out": {}, )"
         R"("predicted_ms": {:.3f}, "median_ms": {:.3f}, "quartiles_ms": [{:.3f}, {:.3f}], )"
@@ -187,7 +187,7 @@ int run(const bw::RunOptions& run_options) {
         declare(job, options.ways[way], answers);
         job.each([way](State& state, const bw::Block& block) { stamp(state, way, block); });
       };
-      job.when([&turns, way](const bw::Moment& now) { return turns[now.iteration()] == way; },
+      job.when([&turns, way](const bw::PlanContext& now) { return turns[now.iteration()] == way; },
                [&] { job.repeat(options.burst + 1, burst); });
     }
   });

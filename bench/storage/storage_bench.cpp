@@ -75,8 +75,9 @@ void time_store(const Path& dir, std::size_t count, std::size_t size) {
 // Returns when a swap has taken effect.
 void advance(Ledger& ledger, std::uint64_t& version) {
   const Bytes record = Bytes::copy_of(std::string(2000, 'r'));
-  while (await<Ledger::Swap>([&](auto done) { ledger.swap(version, record, done); }) !=
-         Ledger::Swap::won) {
+  while (await<Ledger::CasResult>([&](auto done) {
+           ledger.compare_and_swap(version, record, done);
+         }) != Ledger::CasResult::won) {
     const auto entry =
         await<std::optional<Ledger::Entry>>([&](auto done) { ledger.read(0, done); });
     if (entry && entry->version > version) break;
@@ -88,7 +89,7 @@ void time_ledger(Ledger& ledger, std::uint64_t& version) {
   const Task swap = [&] { advance(ledger, version); };
   time("first swap", 1, swap);
   time("swap", 300, swap);
-  time("swap beside a pulse", 300, swap, [&] { ledger.write_pulse(to_bytes(version)); });
+  time("swap beside a pulse", 300, swap, [&] { ledger.write_status(to_bytes(version)); });
   time("read of a known version", 1000, [&] {
     await<std::optional<Ledger::Entry>>([&](auto done) { ledger.read(version, done); });
   });
@@ -106,11 +107,11 @@ void time_etcd(const Path& dir) {
   const auto ledger = open_ledger(cluster->place(), at_once);
   std::uint64_t version = 0;
   time_ledger(*ledger, version);
-  time("tend, all well", 100, [&] { cluster->tend(); });
+  time("tend, all well", 100, [&] { cluster->supervise(); });
   std::size_t seat = 0;
   const Task kill_next = [&] {
     for (const auto until = Clock::now() + std::chrono::seconds(1); Clock::now() < until;) {
-      cluster->tend();
+      cluster->supervise();
       advance(*ledger, version);
     }
     const auto roster = File(dir / "members.json", O_RDONLY).read_whole(1 << 20);

@@ -80,10 +80,10 @@ class MergedValues {
 };
 
 // What is the same for every block at one point of the plan.
-class Moment {
+class PlanContext {
  public:
   // `place` is a hash of the step, and of the iterations of all the loops around it.
-  Moment(const MergedValues& values, std::int64_t iteration, std::uint64_t place = 0)
+  PlanContext(const MergedValues& values, std::int64_t iteration, std::uint64_t place = 0)
       : values_(&values), iteration_(iteration), place_(place) {}
 
   // Of the innermost loop, from 0.
@@ -104,10 +104,10 @@ class Moment {
 };
 
 // What a callback may know besides its state and its messages. Valid during the callback.
-class Block : public Moment {
+class Block : public PlanContext {
  public:
-  Block(const Decomposition& decomposition, BlockId id, Round round, Moment moment)
-      : Moment(moment), decomposition_(&decomposition), id_(id), round_(round) {}
+  Block(const Decomposition& decomposition, BlockId id, Round round, PlanContext context)
+      : PlanContext(context), decomposition_(&decomposition), id_(id), round_(round) {}
 
   BlockId id() const { return id_; }
   Round round() const { return round_; }

@@ -18,9 +18,9 @@ class GhostSwap {
   const Links& links() const { return links_; }
 
   // Every array covers the block's ghost_bounds(); throws otherwise.
-  void send(const Block& block, std::span<const Cells> arrays, Drafts& drafts) const;
+  void send(const Block& block, std::span<const Cells> arrays, OutboxBuffers& drafts) const;
   void receive(const Block& block, std::span<const Cells> arrays,
-               std::span<const Letter> letters) const;
+               std::span<const Envelope> envelopes) const;
 
  private:
   class Geometry;

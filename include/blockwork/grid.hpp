@@ -65,7 +65,7 @@ struct Grid {
   Coords ghost{};                // the width of the ghost layer: one number for all axes, or each
   std::vector<bool> periodic{};  // for each axis; by default, none is
   // For an axis, the first cell of every block after the first. By default, sizes are near equal.
-  std::vector<std::vector<std::int64_t>> cuts{};
+  std::vector<std::vector<std::int64_t>> boundaries{};
   std::optional<Windows> windows{};
 };
 

@@ -32,7 +32,7 @@ class Job {
 
   // The order in which merges see the blocks: a permutation of their ids. C order by default.
   void order(std::vector<BlockId> blocks) { plan_.order = std::move(blocks); }
-  void hint(PlacementHints hints) { plan_.hints = std::move(hints); }
+  void placement_hints(PlacementHints hints) { plan_.hints = std::move(hints); }
 
   // Declares the most memory that one block takes while it runs: its state, and whatever its
   // callbacks allocate. Then run() throws BadInput, with the figure needed, if `--memory` has no
@@ -41,7 +41,7 @@ class Job {
 
   // Adds to the job's fingerprint, which already covers the program, its arguments and the plan.
   // Machines and resumes that differ in it are refused.
-  void identify(std::string_view text) { plan_.identity += text; }
+  void add_to_fingerprint(std::string_view text) { plan_.identity += text; }
 
   // State make(const Block&). Unless the input is Rereadable, it is committed before round 1.
   void load(auto make, std::optional<Rereadable> rereadable = std::nullopt) {
@@ -85,13 +85,14 @@ class Job {
       return std::apply(
           [&](auto... member) { return std::array{cells_of(state(held).*member)...}; }, all);
     };
-    plan_.add(
-        detail::Exchange{swap->links(),
-                         [=](void* held, detail::Drafts& drafts, const Block& block) {
-                           swap->send(block, arrays(held), drafts);
-                         },
-                         [=](void* held, std::span<const detail::Letter> letters,
-                             const Block& block) { swap->receive(block, arrays(held), letters); }});
+    plan_.add(detail::Exchange{
+        swap->links(),
+        [=](void* held, detail::OutboxBuffers& drafts, const Block& block) {
+          swap->send(block, arrays(held), drafts);
+        },
+        [=](void* held, std::span<const detail::Envelope> envelopes, const Block& block) {
+          swap->receive(block, arrays(held), envelopes);
+        }});
   }
 
   // Combines `T value_of(State&)` of every block, once each and in the declared order, by
@@ -151,7 +152,8 @@ class Job {
   // The same, but the merged array is left spread over the blocks, evenly and in the declared
   // order: `void keep(State&, std::size_t first, std::span<const Element> share)`.
   template <class Element>
-  void spread_arrays(std::size_t count, auto fill, auto combine, auto keep, MergeHints hints = {}) {
+  void scatter_arrays(std::size_t count, auto fill, auto combine, auto keep,
+                      MergeHints hints = {}) {
     detail::Merge step = array_merge<Element>(count, fill, combine, !hints.fill_sets_all);
     step.array->keep = [keep](void* held, std::size_t first, const Bytes& bytes,
                               const Block& block) {
@@ -200,12 +202,13 @@ class Job {
       field.send(field.cells_of(arrays), block, outbox, detail::emitter(output, block));
     };
     if (const std::optional<Links> links = field.links()) {
-      const auto share = [=](void* held, detail::Drafts& drafts, const Block& block) {
+      const auto share = [=](void* held, detail::OutboxBuffers& drafts, const Block& block) {
         Outbox<Bytes> outbox(drafts);
         send(held, &outbox, block);
       };
-      const auto join = [=](void*, std::span<const detail::Letter> letters, const Block& block) {
-        Inbox<Bytes> inbox(letters);
+      const auto join = [=](void*, std::span<const detail::Envelope> envelopes,
+                            const Block& block) {
+        Inbox<Bytes> inbox(envelopes);
         field.receive(inbox, detail::emitter(output, block));
       };
       plan_.add(detail::Exchange{*links, share, join});
@@ -214,15 +217,16 @@ class Job {
     }
   }
 
-  // An exchange in which any block may send to any other: void send(State&, Postbox<Message>&).
-  // Messages are routed, so that in each round a block writes to fewer than `ways` others.
+  // An exchange in which any block may send to any other: void send(State&,
+  // RoutedOutbox<Message>&). Messages are routed, so that in each round a block writes to fewer
+  // than `ways` others.
   template <class Message>
   void redistribute(auto send, auto receive, std::uint32_t ways = 8) {
     const auto collect = [send](void* held, const Block& block) {
-      detail::ParcelDrafts parcels(block.decomposition().block_count());
-      Postbox<Message> postbox(parcels);
-      detail::update(send, block, state(held), postbox);
-      return parcels.take(block.id());
+      detail::RoutedBuffers routed(block.decomposition().block_count());
+      RoutedOutbox<Message> outbox(routed);
+      detail::update(send, block, state(held), outbox);
+      return routed.take(block.id());
     };
     plan_.add(detail::Route{ways, collect, receiver<Message>(receive)});
   }
@@ -249,7 +253,7 @@ class Job {
   void repeat_while(const auto& declare, auto again) {
     const std::uint32_t loop = plan_.open_loop();
     const auto merged = declare();
-    const auto holds = [=](const Moment& now) -> bool { return again(now.get(merged)); };
+    const auto holds = [=](const PlanContext& now) -> bool { return again(now.get(merged)); };
     plan_.close_loop(loop, holds, detail::Decider::root);
   }
 
@@ -261,26 +265,26 @@ class Job {
   void exchange_until_quiet(const Links& links, auto send, auto receive) {
     const detail::Exchange step{
         links,
-        [send](void* held, detail::Drafts& drafts, const Block& block) {
+        [send](void* held, detail::OutboxBuffers& drafts, const Block& block) {
           Outbox<Message> outbox(drafts);
           if (awake(held)) awake(held) = detail::is_busy_after(send, block, state(held), outbox);
         },
-        [receive = receiver<Message>(receive)](void* held, auto letters, const Block& block) {
-          if (Inbox<Message>(letters).empty()) return;
+        [receive = receiver<Message>(receive)](void* held, auto envelopes, const Block& block) {
+          if (Inbox<Message>(envelopes).empty()) return;
           awake(held) = true;
-          receive(held, letters, block);
+          receive(held, envelopes, block);
         }};
     plan_.add(detail::Work{[](void* held, const Block&) { awake(held) = true; }, true});
     const auto is_awake = [](void* held, const Block&) { return to_bytes(awake(held)); };
     const detail::Merge any_awake{.value_of = is_awake,
                                   .fold = detail::fold_by<bool>(std::logical_or()),
                                   .internal = true,
-                                  .dissect = detail::dissect_bytes<bool>};
+                                  .split_floats = detail::split_bytes<bool>};
     const std::uint32_t loop = plan_.open_loop();
     plan_.add(step);
     Merged<bool> counted;
     every(rounds_between_counts, [&] { counted = add_merge<bool>(any_awake, {}); });
-    const auto again = [counted](const Moment& now) {
+    const auto again = [counted](const PlanContext& now) {
       const bool has_just_counted =
           now.iteration() > 0 && now.iteration() % rounds_between_counts == 0;
       return !has_just_counted || now.get(counted);
@@ -288,7 +292,7 @@ class Job {
     plan_.close_loop(loop, again, detail::Decider::each_worker);
   }
 
-  // The steps that `void declare()` declares, only when `bool holds(const Moment&)`.
+  // The steps that `void declare()` declares, only when `bool holds(const PlanContext&)`.
   // A condition has one value for the whole job: it is evaluated where the first block is, and the
   // answer is broadcast, which takes a round. After a failure it may be evaluated again.
   void when(detail::Condition holds, const auto& declare) {
@@ -363,7 +367,7 @@ class Job {
 
   template <class Message>
   static auto sender(auto send) {
-    return [send](void* held, detail::Drafts& drafts, const Block& block) {
+    return [send](void* held, detail::OutboxBuffers& drafts, const Block& block) {
       Outbox<Message> outbox(drafts);
       detail::update(send, block, state(held), outbox);
     };
@@ -371,8 +375,8 @@ class Job {
 
   template <class Message>
   static auto receiver(auto receive) {
-    return [receive](void* held, std::span<const detail::Letter> letters, const Block& block) {
-      Inbox<Message> inbox(letters);
+    return [receive](void* held, std::span<const detail::Envelope> envelopes, const Block& block) {
+      Inbox<Message> inbox(envelopes);
       detail::update(receive, block, state(held), inbox);
     };
   }
@@ -390,7 +394,7 @@ class Job {
     };
     return {.value_of = encode,
             .fold = detail::fold_by<T>(combine),
-            .dissect = detail::dissect_bytes<T>};
+            .split_floats = detail::split_bytes<T>};
   }
 
   template <class Element>
@@ -409,7 +413,7 @@ class Job {
     return {.value_of = make,
             .fold = fold,
             .array = {{count, sizeof(Element)}},
-            .dissect = detail::dissect_array<Element>};
+            .split_floats = detail::split_array<Element>};
   }
 
   RunOptions options_;

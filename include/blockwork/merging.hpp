@@ -32,7 +32,7 @@ struct GroupMergeOptions {
 };
 
 // How one merge of the plan was run.
-struct MergeReport {
+struct MergeStats {
   std::uint32_t number = 0;  // among the merges that the job declared, from 1
   std::vector<std::uint32_t> schedule;
   bool automatic = false;           // the group sizes were the library's choice

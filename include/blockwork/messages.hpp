@@ -13,7 +13,7 @@ namespace detail {
 
 // All that one block says to another in one round: any number of messages, each after its length
 // and padded. Its arrival closes the link for that round, so it is sent even when empty.
-struct Letter {
+struct Envelope {
   Round round;
   BlockId from;
   BlockId to;
@@ -22,17 +22,17 @@ struct Letter {
 };
 
 // The same in a redistribution, where it may pass through other blocks on its way.
-struct Parcel {
+struct RoutedMessage {
   BlockId from;
   BlockId to;
   Bytes body;
 };
 
-// Collects the letters of one block in one round.
-class Drafts {
+// Collects the envelopes of one block in one round.
+class OutboxBuffers {
  public:
   // `bodies` has an entry for each of `targets`.
-  Drafts(std::span<const BlockId> targets, std::span<Bytes> bodies)
+  OutboxBuffers(std::span<const BlockId> targets, std::span<Bytes> bodies)
       : targets_(targets), bodies_(bodies) {}
 
   std::span<const BlockId> targets() const { return targets_; }
@@ -58,13 +58,13 @@ class Drafts {
   std::size_t next_ = 0;
 };
 
-// Collects the parcels of one block in a redistribution.
-class ParcelDrafts {
+// Collects the routed messages of one block in a redistribution.
+class RoutedBuffers {
  public:
-  explicit ParcelDrafts(std::uint32_t block_count) : block_count_(block_count) {}
+  explicit RoutedBuffers(std::uint32_t block_count) : block_count_(block_count) {}
 
   Bytes& body_for(BlockId to);  // throws if there is no such block
-  std::vector<Parcel> take(BlockId from);
+  std::vector<RoutedMessage> take(BlockId from);
 
  private:
   std::uint32_t block_count_;
@@ -81,7 +81,7 @@ inline constexpr bool is_view<std::span<const T>> = true;
 template <class Message>
 class Outbox {
  public:
-  explicit Outbox(detail::Drafts& drafts) : drafts_(drafts) {}
+  explicit Outbox(detail::OutboxBuffers& drafts) : drafts_(drafts) {}
 
   // The blocks that this one may send to, by rising id. Sending to any other fails the job.
   std::span<const BlockId> links() const { return drafts_.targets(); }
@@ -103,22 +103,22 @@ class Outbox {
   }
 
  private:
-  detail::Drafts& drafts_;
+  detail::OutboxBuffers& drafts_;
 };
 
 // An outbox for a redistribution, in which a block may send to any other.
 template <class Message>
-class Postbox {
+class RoutedOutbox {
  public:
-  explicit Postbox(detail::ParcelDrafts& parcels) : parcels_(parcels) {}
+  explicit RoutedOutbox(detail::RoutedBuffers& routed) : routed_(routed) {}
 
   void send(BlockId to, const Message& message) {
-    detail::Drafts drafts({&to, 1}, {&parcels_.body_for(to), 1});
+    detail::OutboxBuffers drafts({&to, 1}, {&routed_.body_for(to), 1});
     Outbox<Message>(drafts).send(to, message);
   }
 
  private:
-  detail::ParcelDrafts& parcels_;
+  detail::RoutedBuffers& routed_;
 };
 
 // A round's messages for one block, by rising sender and then in the order of sending:
@@ -133,17 +133,19 @@ class Inbox {
 
   class Iterator {
    public:
-    explicit Iterator(std::span<const detail::Letter> letters) : letters_(letters) { settle(); }
+    explicit Iterator(std::span<const detail::Envelope> envelopes) : envelopes_(envelopes) {
+      settle();
+    }
 
     Received operator*() const {
-      const detail::Letter& letter = letters_.front();
+      const detail::Envelope& envelope = envelopes_.front();
       const std::size_t start = offset_ + sizeof(std::uint64_t);
       if constexpr (detail::is_view<Message>) {
         using T = typename Message::element_type;
-        return {letter.from,
-                {reinterpret_cast<T*>(letter.body.data() + start), size() / sizeof(T)}};
+        return {envelope.from,
+                {reinterpret_cast<T*>(envelope.body.data() + start), size() / sizeof(T)}};
       } else {
-        return {letter.from, from_bytes<Message>(letter.body.slice(start, size()))};
+        return {envelope.from, from_bytes<Message>(envelope.body.slice(start, size()))};
       }
     }
     Iterator& operator++() {
@@ -151,32 +153,32 @@ class Inbox {
       settle();
       return *this;
     }
-    bool operator==(std::default_sentinel_t /*end*/) const { return letters_.empty(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return envelopes_.empty(); }
 
    private:
     std::size_t size() const {
       std::uint64_t size = 0;
-      std::memcpy(&size, letters_.front().body.data() + offset_, sizeof size);
+      std::memcpy(&size, envelopes_.front().body.data() + offset_, sizeof size);
       return size;
     }
     void settle() {
-      for (; !letters_.empty() && offset_ >= letters_.front().body.size(); offset_ = 0) {
-        letters_ = letters_.subspan(1);
+      for (; !envelopes_.empty() && offset_ >= envelopes_.front().body.size(); offset_ = 0) {
+        envelopes_ = envelopes_.subspan(1);
       }
     }
 
-    std::span<const detail::Letter> letters_;
+    std::span<const detail::Envelope> envelopes_;
     std::size_t offset_ = 0;
   };
 
-  explicit Inbox(std::span<const detail::Letter> letters) : letters_(letters) {}
+  explicit Inbox(std::span<const detail::Envelope> envelopes) : envelopes_(envelopes) {}
 
-  Iterator begin() const { return Iterator(letters_); }
+  Iterator begin() const { return Iterator(envelopes_); }
   std::default_sentinel_t end() const { return {}; }
   bool empty() const { return begin() == end(); }
 
  private:
-  std::span<const detail::Letter> letters_;
+  std::span<const detail::Envelope> envelopes_;
 };
 
 }  // namespace bw

@@ -12,7 +12,7 @@ enum class Recovery {
   rollback,  // the safe path: every block returns to the last commit
 };
 
-// A rehearsed failure of a stand-in machine, as soon as any block runs a callback of `round`.
+// A rehearsed failure of a local machine, as soon as any block runs a callback of `round`.
 struct Fault {
   enum class Kind {
     kill,    // its processes and its store are destroyed
@@ -44,7 +44,7 @@ struct RunOptions {
   // The most that one machine's processes use together. By default, most of what it has.
   std::optional<std::uint64_t> memory_bytes;
   Recovery recovery = Recovery::replay;
-  // The most that a worker spends on letters for replay, if there is memory. The default is 256.
+  // The most that a worker spends on envelopes for replay, if there is memory. The default is 256.
   std::optional<std::uint32_t> replay_log_mb;
   // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
   std::optional<std::uint32_t> read_cache_mb;

@@ -50,7 +50,7 @@ class RowChunker {
 
   virtual std::int64_t count_rows(const Bytes& piece) const = 0;
   virtual void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
-                    Postbox<Bytes>& postbox, const EmitPiece& emit) const = 0;
+                    RoutedOutbox<Bytes>& outbox, const EmitPiece& emit) const = 0;
   virtual void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const = 0;
 
  protected:

@@ -19,7 +19,7 @@ struct Result {
   std::vector<Bytes> pieces;  // each block's gathered list, unless empty, in the declared order
   double read_seconds = 0;    // the longest that any worker spent loading
   std::vector<std::vector<std::uint32_t>> schedules;  // for each merge in the plan that ran
-  std::vector<MergeReport> merges;                    // the same ones, at more length
+  std::vector<MergeStats> merges;                     // the same ones, at more length
   std::uint64_t commits = 0;
   std::uint64_t recoveries = 0;
   std::uint64_t blocks_moved = 0;

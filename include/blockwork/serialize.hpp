@@ -89,7 +89,7 @@ constexpr std::size_t padding_after(std::size_t size) { return -size % alignment
 }  // namespace detail
 
 // The floating-point numbers of a value, in order.
-struct Reals {
+struct FloatValues {
   std::vector<float> singles;
   std::vector<double> doubles;
 };
@@ -105,17 +105,17 @@ class Writer {
 
   // For comparing values, not for reading back: it sets floating-point numbers aside, and sorts
   // unordered containers.
-  Writer(std::byte* out, Reals& reals) : Writer(out) { reals_ = &reals; }
+  Writer(std::byte* out, FloatValues& reals) : Writer(out) { reals_ = &reals; }
   Writer(const Writer&) = delete;  // take the archive by reference: serialize(auto& archive)
 
-  bool dissects() const { return reals_ != nullptr; }
+  bool splits_floats() const { return reals_ != nullptr; }
 
   void operator()(const auto&... values) { (write(values), ...); }
   std::size_t size() const { return size_; }
   bool only_measures() const { return out_ == nullptr; }
 
  private:
-  static constexpr std::size_t least_splice_bytes = 2048;
+  static constexpr std::size_t min_splice_bytes = 2048;
 
   void raw(const void* data, std::size_t size) {
     if (out_ != nullptr && size > 0) std::memcpy(out_ + size_, data, size);
@@ -125,7 +125,7 @@ class Writer {
   template <class T>
   void packed(const T* values, std::size_t count) {
     if constexpr (std::is_floating_point_v<T> || std::is_class_v<T>) {
-      if (dissects()) [[unlikely]] {
+      if (splits_floats()) [[unlikely]] {
         for (const T& value : std::span(values, count)) set_aside(value);
         return;
       }
@@ -171,7 +171,7 @@ class Writer {
     if (bytes.empty()) return;
     constexpr std::uint64_t zeros = 0;
     raw(&zeros, detail::padding_after(size_ + spliced_));
-    if (splices_ == nullptr || bytes.size() < least_splice_bytes) {
+    if (splices_ == nullptr || bytes.size() < min_splice_bytes) {
       raw(bytes.data(), bytes.size());
       return;
     }
@@ -206,7 +206,7 @@ class Writer {
       static_assert(!std::is_empty_v<typename T::value_type>, "send a count instead");
       length(value.size());
       if constexpr (requires { typename T::hasher; }) {
-        if (dissects()) return write_sorted(value);
+        if (splits_floats()) return write_sorted(value);
       }
       for (const auto& element : value) write(element);
     } else {
@@ -217,7 +217,7 @@ class Writer {
 
   std::byte* out_;
   Splices* splices_;
-  Reals* reals_ = nullptr;
+  FloatValues* reals_ = nullptr;
   std::size_t size_ = 0;
   std::size_t spliced_ = 0;
 };

@@ -38,82 +38,83 @@ std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) 
 }
 
 // The cuts along one axis, which get finer step by step.
-class AxisCuts {
+class AxisBoundaries {
  public:
-  AxisCuts(std::int64_t cells, const std::vector<std::int64_t>* chunk_boundaries)
-      : cells_(cells), boundaries_(chunk_boundaries) {}
+  AxisBoundaries(std::int64_t cells, const std::vector<std::int64_t>* chunk_boundaries)
+      : cells_(cells), chunk_boundaries_(chunk_boundaries) {}
 
-  const std::vector<std::int64_t>& cuts() const { return cuts_; }
-  std::int64_t blocks() const { return std::ssize(cuts_) + 1; }
-  bool splits_chunks() const { return boundaries_ != nullptr && blocks() > chunks(); }
+  const std::vector<std::int64_t>& boundaries() const { return boundaries_; }
+  std::int64_t blocks() const { return std::ssize(boundaries_) + 1; }
+  bool splits_chunks() const { return chunk_boundaries_ != nullptr && blocks() > chunks(); }
 
   std::int64_t longest() const {
     std::int64_t longest = 0;
     std::int64_t first = 0;
-    for (const std::int64_t cut : cuts_)
+    for (const std::int64_t cut : boundaries_)
       longest = std::max(longest, cut - std::exchange(first, cut));
     return std::max(longest, cells_ - first);
   }
 
   // About twice as many blocks: of whole chunks, and then of even parts of chunks.
-  AxisCuts finer() const {
-    AxisCuts next(cells_, boundaries_);
-    if (boundaries_ != nullptr && blocks() < chunks()) {
+  AxisBoundaries finer() const {
+    AxisBoundaries next(cells_, chunk_boundaries_);
+    if (chunk_boundaries_ != nullptr && blocks() < chunks()) {
       const std::int64_t count = 3 * blocks() > chunks() ? chunks() : 2 * blocks();
       for (std::int64_t i = 1; i < count; ++i) {
-        next.cuts_.push_back((*boundaries_)[chunks() * i / count - 1]);
+        next.boundaries_.push_back((*chunk_boundaries_)[chunks() * i / count - 1]);
       }
       return next;
     }
     const std::int64_t limit = io::divide_up(longest(), 2);
     std::vector<std::int64_t> ends =
-        boundaries_ != nullptr ? *boundaries_ : std::vector<std::int64_t>();
+        chunk_boundaries_ != nullptr ? *chunk_boundaries_ : std::vector<std::int64_t>();
     ends.push_back(cells_);
     std::int64_t first = 0;
     for (const std::int64_t end : ends) {
       const std::int64_t count = io::divide_up(end - first, limit);
       for (std::int64_t i = 1; i <= count; ++i)
-        next.cuts_.push_back(first + (end - first) * i / count);
+        next.boundaries_.push_back(first + (end - first) * i / count);
       first = end;
     }
-    next.cuts_.pop_back();
+    next.boundaries_.pop_back();
     return next;
   }
 
  private:
-  std::int64_t chunks() const { return std::ssize(*boundaries_) + 1; }
+  std::int64_t chunks() const { return std::ssize(*chunk_boundaries_) + 1; }
 
   std::int64_t cells_;
-  const std::vector<std::int64_t>* boundaries_;
-  std::vector<std::int64_t> cuts_;
+  const std::vector<std::int64_t>* chunk_boundaries_;
+  std::vector<std::int64_t> boundaries_;
 };
 
 // Roughly the share of extra work that these cuts cause.
-double cost_of(const AxisCuts& cuts, std::int64_t ghost, bool is_last_axis) {
+double cost_of(const AxisBoundaries& boundaries, std::int64_t ghost, bool is_last_axis) {
   constexpr double cost_of_sharing_chunks = 0.25;
   constexpr double cells_of_overhead_for_each_row = 32;
   const double overhead =
       2.0 * static_cast<double>(ghost) + (is_last_axis ? cells_of_overhead_for_each_row : 0);
-  return overhead / static_cast<double>(cuts.longest()) +
-         (cuts.splits_chunks() ? cost_of_sharing_chunks : 0);
+  return overhead / static_cast<double>(boundaries.longest()) +
+         (boundaries.splits_chunks() ? cost_of_sharing_chunks : 0);
 }
 
 // Refines the cheapest axis, the slowest of equals, until the blocks are small enough.
-void choose_blocks(Grid& grid, const Boundaries& boundaries, const Resources& resources) {
+void choose_blocks(Grid& grid, const Boundaries& chunk_boundaries, const Resources& resources) {
   const int rank = grid.cells.size();
-  std::vector<AxisCuts> axes;
+  std::vector<AxisBoundaries> axes;
   for (int axis = 0; axis < rank; ++axis) {
-    axes.emplace_back(grid.cells[axis], boundaries.empty() ? nullptr : &boundaries[axis]);
+    axes.emplace_back(grid.cells[axis],
+                      chunk_boundaries.empty() ? nullptr : &chunk_boundaries[axis]);
   }
   const auto largest_block = [&] {
     std::int64_t cells = 1;
-    for (const AxisCuts& cuts : axes) cells *= cuts.longest();
+    for (const AxisBoundaries& boundaries : axes) cells *= boundaries.longest();
     return cells;
   };
   std::int64_t held = grid.cells.product();
   if (grid.windows) {
     const std::int64_t across = held / grid.cells[grid.windows->axis];
-    AxisCuts& along = axes[grid.windows->axis];
+    AxisBoundaries& along = axes[grid.windows->axis];
     held = std::min(held / min_windows, max_window_cells(resources));
     while (along.longest() > 1 && along.longest() * across > max_window_cells(resources)) {
       along = along.finer();
@@ -135,12 +136,12 @@ void choose_blocks(Grid& grid, const Boundaries& boundaries, const Resources& re
   }
   for (int axis = 0; axis < rank; ++axis) {
     grid.blocks[axis] = axes[axis].blocks();
-    grid.cuts.push_back(axes[axis].cuts());
+    grid.boundaries.push_back(axes[axis].boundaries());
   }
 }
 
 // The number of blocks along the axis of the windows that each of them gets.
-std::int64_t window_length(const Grid& grid, const Boundaries& boundaries,
+std::int64_t window_length(const Grid& grid, const Boundaries& chunk_boundaries,
                            const Resources& resources) {
   const int axis = grid.windows->axis;
   const std::int64_t count = grid.blocks[axis];
@@ -152,11 +153,11 @@ std::int64_t window_length(const Grid& grid, const Boundaries& boundaries,
       io::divide_up(blocks_for_each_worker * resources.machines * resources.workers,
                     grid.blocks.product() / count);
   const std::int64_t length = std::min({wanted, longest, count});
-  if (boundaries.empty() || grid.cuts.empty()) return length;
+  if (chunk_boundaries.empty() || grid.boundaries.empty()) return length;
   // A chunk that reaches into two windows may be inflated twice.
   for (std::int64_t blocks = length; blocks <= std::min(longest, count); ++blocks) {
     if (blocks == count ||
-        std::ranges::binary_search(boundaries[axis], grid.cuts[axis][blocks - 1])) {
+        std::ranges::binary_search(chunk_boundaries[axis], grid.boundaries[axis][blocks - 1])) {
       return blocks;
     }
   }
@@ -194,11 +195,11 @@ Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
 }
 
 Grid grid_like(const Variable& variable, const Resources& resources, const GridChoices& choices) {
-  Boundaries boundaries;
+  Boundaries chunk_boundaries;
   for (int axis = 0; variable.is_compressed() && axis < variable.shape().size(); ++axis) {
-    boundaries.push_back(variable.chunk_boundaries(axis));
+    chunk_boundaries.push_back(variable.chunk_boundaries(axis));
   }
-  return grid_like(variable.dimensions(), variable.shape(), boundaries, resources, choices);
+  return grid_like(variable.dimensions(), variable.shape(), chunk_boundaries, resources, choices);
 }
 
 }  // namespace bw

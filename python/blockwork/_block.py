@@ -40,7 +40,7 @@ class Merged(Generic[T]):
         return holder.parts(self._index)
 
 
-class Moment:
+class PlanContext:
     """What is the same for every block at one point of the plan."""
 
     def __init__(self, grid: Grid, lent: Any) -> None:
@@ -61,7 +61,7 @@ class Moment:
         return self._values[merged]
 
 
-class Block(Moment):
+class Block(PlanContext):
     """The block for which a callback runs."""
 
     def __init__(self, grid: Grid, lent: Any) -> None:
@@ -131,7 +131,7 @@ class Block(Moment):
         return self.grid._input.read(source, order, self.bounds, self.grid.ghost, fill)
 
 
-class Postbox:
+class RoutedOutbox:
     """Takes one block's messages for a redistribution."""
 
     def __init__(self, lent: Any) -> None:
@@ -142,7 +142,7 @@ class Postbox:
         self._lent.send(operator.index(to), _pickling.pack(message))
 
 
-class Outbox(Postbox):
+class Outbox(RoutedOutbox):
     """Takes one block's messages for one round of an exchange."""
 
     @property

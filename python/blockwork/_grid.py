@@ -55,7 +55,7 @@ class Grid:
         blocks: how many along each axis. A job that has no grid gives only `blocks=count`.
         ghost: the width of the ghost layer: one number for all axes, or one for each.
         periodic: for each axis, whether it wraps around.
-        cuts: for each axis, the first cell of every block after the first; or nothing, for blocks
+        boundaries: for each axis, the first cell of every block after the first; or nothing, for blocks
             of near equal size.
         dims: the names of the axes, by which the dimensions of variables are matched to them. By
             default they come from the first variable that `load` is given, or else from the first
@@ -67,7 +67,7 @@ class Grid:
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
+                 boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
                  windows: Windows | None = None) -> None:
         if isinstance(cells, Mapping):
             dims = dims or list(cells)
@@ -76,7 +76,7 @@ class Grid:
         axis_of = {name: axis for axis, name in enumerate(dims)}
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
-            [bool(p) for p in periodic], [whole_numbers(along) for along in cuts],
+            [bool(p) for p in periodic], [whole_numbers(along) for along in boundaries],
             windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
                                         windows.max_block_cells))
         self.window_count: int = self._decomposition.window_count()

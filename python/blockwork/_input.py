@@ -117,5 +117,5 @@ def grid_like(reader: Input, source: Any, blocks: Mapping[str, int] | None,
         run_options, by_name(blocks or {}),
         by_name(ghost if isinstance(ghost, Mapping) else dict.fromkeys(dims, ghost)),
         [periodic] if isinstance(periodic, str) else list(map(str, periodic)), windows or "")
-    return dict(zip(["blocks", "ghost", "periodic", "cuts", "windows"], chosen),
+    return dict(zip(["blocks", "ghost", "periodic", "boundaries", "windows"], chosen),
                 cells=variable.shape, dims=dims)

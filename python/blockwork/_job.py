@@ -8,7 +8,7 @@ import numpy as np
 
 from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _options, _outputs, _pickling,
                _state)
-from ._block import Merged, Moment, Outbox, Postbox, finder_of, with_block
+from ._block import Merged, PlanContext, Outbox, RoutedOutbox, finder_of, with_block
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._random import Generators
@@ -51,9 +51,9 @@ class Job:
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
-                 cuts: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
+                 boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
                  windows: Windows | None = None) -> None:
-        self.grid = Grid(cells, blocks, ghost, periodic, cuts, dims, windows)
+        self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._generators = Generators()
@@ -97,9 +97,9 @@ class Job:
         ids: Any = self.grid._decomposition.morton_order() if morton else blocks
         self._plan.order([operator.index(block) for block in ids])
 
-    def hint(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
+    def placement_hints(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
         """For placement: the relative cost of each block, and the length of runs to deal out."""
-        self._plan.hint([float(weight) for weight in weights], stripe)
+        self._plan.placement_hints([float(weight) for weight in weights], stripe)
 
     def block_memory(self, nbytes: int) -> None:
         """Declares the most memory that one block takes: its state and its callbacks' arrays.
@@ -108,7 +108,7 @@ class Job:
         """
         self._plan.block_memory(operator.index(nbytes))
 
-    def identify(self, text: str) -> None:
+    def add_to_fingerprint(self, text: str) -> None:
         """Adds to the fingerprint, which covers the script, its arguments and the plan already.
 
         Machines and resumes that differ in it are refused.
@@ -200,7 +200,7 @@ class Job:
 
         Messages are routed, so that in each round a block writes to fewer than `ways` others.
         """
-        self._plan.redistribute(self._sender(send, Postbox, _check_nothing_is_lost),
+        self._plan.redistribute(self._sender(send, RoutedOutbox, _check_nothing_is_lost),
                                 self._receiver(receive), ways)
 
     def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T], *,
@@ -263,7 +263,7 @@ class Job:
             elements, value_of, combine, lambda memory: finish(elements.whole(memory)), False,
             _merging.hints(schedule, split)))
 
-    def spread_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
+    def scatter_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
                       combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
                       keep: Callable[..., Any], *, schedule: Sequence[int] = (),
                       split: bool | None = None) -> None:
@@ -294,7 +294,7 @@ class Job:
         return self._scope(self._plan.open_windows, self._plan.close_repeat)
 
     def repeat_while(self,
-                     again: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
+                     again: Callable[[PlanContext], Any]) -> contextlib.AbstractContextManager[None]:
         """Runs the steps declared inside it once, and then for as long as `again(now)` is true.
 
         `with job.repeat_while(lambda now: now.get(change) > 0.01):` may name a merge, here
@@ -304,7 +304,7 @@ class Job:
         holds = self._condition(again)
         return self._scope(self._plan.open_loop, lambda scope: self._plan.close_loop(scope, holds))
 
-    def when(self, holds: Callable[[Moment], Any]) -> contextlib.AbstractContextManager[None]:
+    def when(self, holds: Callable[[PlanContext], Any]) -> contextlib.AbstractContextManager[None]:
         """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`.
 
         A condition has one value for the whole job: it is evaluated where the first block is, and
@@ -408,7 +408,7 @@ class Job:
         self._variables.check(combine)
         return _merging.checked(combine)
 
-    def _sender(self, send: Callable, box: type[Postbox],
+    def _sender(self, send: Callable, box: type[RoutedOutbox],
                 interpret: Callable[[Any, Any], Any]) -> Callable:
         call = self._callback(send, 2)
 
@@ -435,9 +435,9 @@ class Job:
             lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
             end, spread, hints)
 
-    def _condition(self, holds: Callable[[Moment], Any]) -> Callable[[Any], bool]:
+    def _condition(self, holds: Callable[[PlanContext], Any]) -> Callable[[Any], bool]:
         self._variables.check(holds)
-        return lambda lent: bool(holds(Moment(self.grid, lent)))
+        return lambda lent: bool(holds(PlanContext(self.grid, lent)))
 
     def _scope(self, begin: Callable[[], int],
                close: Callable[[int], None]) -> contextlib.AbstractContextManager[None]:

@@ -217,7 +217,7 @@ def as_if_restored(state: Any) -> Any:
                    for part in pack(state, keep_views=True)])
 
 
-class _Dissector(pickle.Pickler):
+class _FloatSplitter(pickle.Pickler):
     """Gives equal bytes for equal values, however they came about, and sets real numbers aside."""
 
     def __init__(self, file: io.BytesIO) -> None:
@@ -246,15 +246,15 @@ class _Dissector(pickle.Pickler):
 
 
 def _as_text(value: Any) -> bytes:
-    return b"".join(map(bytes, dissect(value)))
+    return b"".join(map(bytes, split_floats(value)))
 
 
-def dissect(value: Any) -> list[Any]:
+def split_floats(value: Any) -> list[Any]:
     """For --check: all but the floating-point numbers of `value`, its singles, and its doubles."""
     file = io.BytesIO()
-    dissector = _Dissector(file)
+    splitter = _FloatSplitter(file)
     try:
-        dissector.dump(value)
+        splitter.dump(value)
     except (RecursionError, ValueError):  # it contains itself, which takes a memo
-        return [b"".join(map(bytes, pack(value))), dissector.singles[0], dissector.doubles[0]]
-    return [file.getvalue(), np.concatenate(dissector.singles), np.concatenate(dissector.doubles)]
+        return [b"".join(map(bytes, pack(value))), splitter.singles[0], splitter.doubles[0]]
+    return [file.getvalue(), np.concatenate(splitter.singles), np.concatenate(splitter.doubles)]

@@ -113,8 +113,8 @@ nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
       blocks.empty() || !windows.empty() ? options.resources() : bw::Resources();
   const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries, resources,
                                       {blocks, ghost, periodic, windows});
-  return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic, grid.cuts,
-                        grid.windows ? grid.windows->blocks : 0);
+  return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic,
+                        grid.boundaries, grid.windows ? grid.windows->blocks : 0);
 }
 
 }  // namespace

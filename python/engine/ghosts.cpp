@@ -5,7 +5,7 @@
 namespace engine {
 namespace {
 
-using bw::detail::Letter;
+using bw::detail::Envelope;
 
 // A block's arrays, as `arrays_of(state, block)` finds and checks them.
 class Arrays {
@@ -22,23 +22,23 @@ class Arrays {
 
   std::span<const bw::detail::Cells> cells() const { return cells_; }
 
-  // Unlike C++, Python lets blocks disagree about the type of a cell. So each letter ends in one
+  // Unlike C++, Python lets blocks disagree about the type of a cell. So each envelope ends in one
   // more message, with a hash of the sender's types.
-  void sign(bw::detail::Drafts& drafts) const {
+  void sign(bw::detail::OutboxBuffers& drafts) const {
     bw::Outbox<std::uint64_t> outbox(drafts);
     for (const bw::BlockId to : outbox.links()) outbox.send(to, types_);
   }
 
-  Letter without_signature(Letter letter) const {
-    const std::size_t size = letter.body.size();
-    if (bw::from_bytes<std::uint64_t>(letter.body.slice(size - sizeof types_, sizeof types_)) !=
+  Envelope without_signature(Envelope envelope) const {
+    const std::size_t size = envelope.body.size();
+    if (bw::from_bytes<std::uint64_t>(envelope.body.slice(size - sizeof types_, sizeof types_)) !=
         types_) {
       throw std::invalid_argument("it swapped ghosts with block " +
-                                  std::to_string(letter.from.value) +
+                                  std::to_string(envelope.from.value) +
                                   ", whose arrays have another dtype or other trailing axes");
     }
-    letter.body = letter.body.slice(0, size - sizeof(std::uint64_t) - sizeof types_);
-    return letter;
+    envelope.body = envelope.body.slice(0, size - sizeof(std::uint64_t) - sizeof types_);
+    return envelope;
   }
 
  private:
@@ -51,17 +51,19 @@ class Arrays {
 
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors) {
   const auto swap = std::make_shared<const bw::detail::GhostSwap>(job.decomposition(), neighbors);
-  const auto send = [=](void* held, bw::detail::Drafts& drafts, const bw::Block& block) {
+  const auto send = [=](void* held, bw::detail::OutboxBuffers& drafts, const bw::Block& block) {
     if (block.bounds().cells() == 0) return;
     const Arrays arrays(arrays_of, held, block);
     swap->send(block, arrays.cells(), drafts);
     arrays.sign(drafts);
   };
-  const auto receive = [=](void* held, std::span<const Letter> letters, const bw::Block& block) {
+  const auto receive = [=](void* held, std::span<const Envelope> envelopes,
+                           const bw::Block& block) {
     if (block.bounds().cells() == 0) return;
     const Arrays arrays(arrays_of, held, block);
-    std::vector<Letter> patches;
-    for (const Letter& letter : letters) patches.push_back(arrays.without_signature(letter));
+    std::vector<Envelope> patches;
+    for (const Envelope& envelope : envelopes)
+      patches.push_back(arrays.without_signature(envelope));
     swap->receive(block, arrays.cells(), patches);
   };
   job.plan().add(bw::detail::Exchange{swap->links(), send, receive});

@@ -42,12 +42,12 @@ void bind_decomposition(nb::module_& module) {
       .def(
           "__init__",
           [](Self* self, const Numbers& cells, const Numbers& blocks, const Numbers& ghost,
-             const std::vector<bool>& periodic, const std::vector<Numbers>& cuts,
+             const std::vector<bool>& periodic, const std::vector<Numbers>& boundaries,
              const std::optional<bw::Windows>& windows) {
             new (self) Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic,
-                             cuts, windows});
+                             boundaries, windows});
           },
-          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "cuts"_a, "windows"_a.none())
+          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "boundaries"_a, "windows"_a.none())
       .def("window_count", &Self::window_count)
       .def("in_window", &Self::in_window)
       .def("cells", [](const Self& self) { return tuple_of(self.grid().cells); })

@@ -77,11 +77,11 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
     return from_python(call_for(block, value_of, Job::state(held).object()));
   };
   const auto fold = [combine](auto pieces) { return from_python(fold_pieces(pieces, combine)); };
-  const auto dissect = [elements_in](const bw::Bytes& bytes) {
-    return bw::detail::dissect(Value{call_back(elements_in, to_python(bytes))});
+  const auto split_floats = [elements_in](const bw::Bytes& bytes) {
+    return bw::detail::split_floats(Value{call_back(elements_in, to_python(bytes))});
   };
-  return job.plan().add_merge({.value_of = make, .fold = fold, .array = array, .dissect = dissect},
-                              hints);
+  return job.plan().add_merge(
+      {.value_of = make, .fold = fold, .array = array, .split_floats = split_floats}, hints);
 }
 
 }  // namespace

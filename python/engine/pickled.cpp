@@ -14,14 +14,14 @@ struct Measured {
 Measured& measured = *new Measured();
 
 template <class Real>
-std::span<const Real> reals_in(const Part& part) {
+std::span<const Real> floats_in(const Part& part) {
   return {reinterpret_cast<const Real*>(part.data()), part.size() / sizeof(Real)};
 }
 
-void write_dissected(nb::handle object, bw::Writer& out) {
-  static const nb::handle dissect = function_in("blockwork._pickling", "dissect");
-  const Parts parts = parts_from(call_back(dissect, object));
-  out(parts.at(0), reals_in<float>(parts.at(1)), reals_in<double>(parts.at(2)));
+void write_split(nb::handle object, bw::Writer& out) {
+  static const nb::handle split_floats = function_in("blockwork._pickling", "split_floats");
+  const Parts parts = parts_from(call_back(split_floats, object));
+  out(parts.at(0), floats_in<float>(parts.at(1)), floats_in<double>(parts.at(2)));
 }
 
 }  // namespace
@@ -55,7 +55,7 @@ nb::list owners_of(const Parts& parts) {
 
 // A value is measured and then at once written. Both must see the same pickle, and one is enough.
 void write_pickle(nb::handle object, Views views, bw::Writer& out) {
-  if (out.dissects()) return write_dissected(object, out);
+  if (out.splits_floats()) return write_split(object, out);
   static const nb::handle pack_state = function_in("blockwork._state", "pack");
   static const nb::handle pack = function_in("blockwork._pickling", "pack");
   if (out.only_measures() || measured.object != object.ptr()) {

@@ -11,10 +11,10 @@ namespace engine {
 namespace {
 
 using Outbox = bw::Outbox<Parts>;
-using Postbox = bw::Postbox<Parts>;
+using RoutedOutbox = bw::RoutedOutbox<Parts>;
 
 template <class T>
-nb::class_<Borrowed<const T>> bind_moment(nb::module_& module, const char* name) {
+nb::class_<Borrowed<const T>> bind_plan_context(nb::module_& module, const char* name) {
   using Self = Borrowed<const T>;
   return nb::class_<Self>(module, name)
       .def("iteration", [](const Self& self) { return self.get().iteration(); })
@@ -33,8 +33,8 @@ nb::class_<Borrowed<Box>> bind_box(nb::module_& module, const char* name) {
 
 void bind_loans(nb::module_& module) {
   using Block = Borrowed<const bw::Block>;
-  bind_moment<bw::Moment>(module, "Moment");
-  bind_moment<bw::Block>(module, "Block")
+  bind_plan_context<bw::PlanContext>(module, "PlanContext");
+  bind_plan_context<bw::Block>(module, "Block")
       .def("id", [](const Block& self) { return self.get().id().value; })
       .def("window",
            [](const Block& self) -> std::optional<std::int64_t> {
@@ -43,7 +43,7 @@ void bind_loans(nb::module_& module) {
            })
       .def("seed", [](const Block& self) { return self.get().seed(); })
       .def("round", [](const Block& self) { return self.get().round().value; });
-  bind_box<Postbox>(module, "Postbox");
+  bind_box<RoutedOutbox>(module, "RoutedOutbox");
   bind_box<Outbox>(module, "Outbox").def("links", [](const Borrowed<Outbox>& self) {
     nb::list links;
     for (const bw::BlockId to : self.get().links()) links.append(to.value);
@@ -91,11 +91,11 @@ void exchange_until_quiet(Job& job, const bw::Links& links, Callback send, Callb
 }
 
 void redistribute(Job& job, Callback send, Callback receive, std::uint32_t ways) {
-  job.redistribute<Parts>(sender<Postbox>(send), receiver(receive), ways);
+  job.redistribute<Parts>(sender<RoutedOutbox>(send), receiver(receive), ways);
 }
 
 bw::detail::Condition condition(Callback holds) {
-  return [holds](const bw::Moment& now) {
+  return [holds](const bw::PlanContext& now) {
     return nb::cast<bool>(call_back(holds, Loan(now).object()));
   };
 }
@@ -135,9 +135,9 @@ nb::class_<Job> bind_plan(nb::module_& module) {
            [](Job& job, const std::vector<std::uint32_t>& blocks) {
              job.order(std::vector<bw::BlockId>(blocks.begin(), blocks.end()));
            })
-      .def("hint",
+      .def("placement_hints",
            [](Job& job, const std::vector<float>& weights, std::uint32_t stripe) {
-             job.hint({weights, stripe});
+             job.placement_hints({weights, stripe});
            })
       .def("block_memory", &Job::block_memory)
       .def("load", load, "make"_a, "files"_a.none())

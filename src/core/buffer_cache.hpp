@@ -13,8 +13,8 @@
 namespace bw {
 
 // While one exists, the buffers of Bytes that its thread frees are kept for that thread to use
-// again, the most recent first: a worker makes and drops millions of letters of a few sizes, and a
-// buffer that was just read is still in the processor's cache.
+// again, the most recent first: a worker makes and drops millions of envelopes of a few sizes, and
+// a buffer that was just read is still in the processor's cache.
 class BufferCache {
  public:
   struct Size {
@@ -53,7 +53,7 @@ class BufferCache {
     BufferCache* cache = current_;
     if (cache == nullptr && size.bytes >= huge_bytes) return free_in_background(memory, size.bytes);
     if (cache == nullptr || size.shelf == no_shelf ||
-        cache->spare_bytes_ + size.bytes > most_spare_bytes) {
+        cache->spare_bytes_ + size.bytes > max_spare_bytes) {
       return ::operator delete(memory);
     }
     cache->spare_bytes_ += size.bytes;
@@ -73,7 +73,7 @@ class BufferCache {
   static constexpr std::size_t huge_bytes = std::size_t{512} << 20;
   static constexpr std::size_t smallest_bytes = 128;
   static constexpr std::size_t largest_bytes = std::size_t{4} << 20;
-  static constexpr std::size_t most_spare_bytes = std::size_t{32} << 20;
+  static constexpr std::size_t max_spare_bytes = std::size_t{32} << 20;
   static constexpr std::uint32_t no_shelf = 8 * 16;
 
   [[gnu::tls_model("initial-exec")]] static inline thread_local BufferCache* current_ = nullptr;

@@ -4,7 +4,7 @@
 
 namespace bw::detail {
 
-std::size_t Drafts::find(BlockId to) const {
+std::size_t OutboxBuffers::find(BlockId to) const {
   const auto link = std::ranges::lower_bound(targets_, to);
   if (link == targets_.end() || *link != to) {
     throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
@@ -13,7 +13,7 @@ std::size_t Drafts::find(BlockId to) const {
   return link - targets_.begin();
 }
 
-Bytes& ParcelDrafts::body_for(BlockId to) {
+Bytes& RoutedBuffers::body_for(BlockId to) {
   if (to.value >= block_count_) {
     throw std::invalid_argument("it sent a message to block " + std::to_string(to.value) +
                                 ", which does not exist");
@@ -21,11 +21,10 @@ Bytes& ParcelDrafts::body_for(BlockId to) {
   return bodies_[to];
 }
 
-std::vector<Parcel> ParcelDrafts::take(BlockId from) {
-  std::vector<Parcel> parcels;
-  for (auto& [to, body] : std::exchange(bodies_, {}))
-    parcels.push_back({from, to, std::move(body)});
-  return parcels;
+std::vector<RoutedMessage> RoutedBuffers::take(BlockId from) {
+  std::vector<RoutedMessage> routed;
+  for (auto& [to, body] : std::exchange(bodies_, {})) routed.push_back({from, to, std::move(body)});
+  return routed;
 }
 
 }  // namespace bw::detail

@@ -24,7 +24,7 @@ Merged<std::int64_t> add_numbering(Plan& plan, const RowChunker& chunker, const 
   Merge scan{0, count, fold_by<std::int64_t>(std::plus())};
   scan.internal = true;
   scan.scan = {to_bytes(std::int64_t{0}), note};
-  scan.dissect = dissect_bytes<std::int64_t>;
+  scan.split_floats = split_bytes<std::int64_t>;
   return {plan.add_merge(std::move(scan), {}), plan.serial};
 }
 
@@ -46,16 +46,16 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
     if (numbers.written.size() <= index) numbers.written.resize(index + 1);
     const std::int64_t begin = numbers.written[index];
     const std::int64_t end = numbers.written[index] += block.get(total);
-    ParcelDrafts parcels(block.decomposition().block_count());
-    Postbox<Bytes> postbox(parcels);
+    RoutedBuffers routed(block.decomposition().block_count());
+    RoutedOutbox<Bytes> outbox(routed);
     chunker->send(std::exchange(numbers.pieces, {}),
                   {begin, end, begin + std::exchange(numbers.first, 0)},
-                  block.decomposition().block_count(), postbox, emitter(index, block));
-    return parcels.take(block.id());
+                  block.decomposition().block_count(), outbox, emitter(index, block));
+    return routed.take(block.id());
   };
-  const auto receive = [=, owner = output](void* /*state*/, std::span<const Letter> letters,
+  const auto receive = [=, owner = output](void* /*state*/, std::span<const Envelope> envelopes,
                                            const Block& block) {
-    Inbox<Bytes> inbox(letters);
+    Inbox<Bytes> inbox(envelopes);
     chunker->receive(inbox, emitter(index, block));
   };
   plan.add(Route{routing_ways, send, receive});

@@ -59,7 +59,7 @@ std::uint32_t Plan::open_loop(std::optional<std::int64_t> count) {
 
 void Plan::close_repeat(std::uint32_t scope) {
   const std::int64_t count = std::get<Loop>(steps[scope]).count.value();
-  const auto again = [count](const Moment& now) { return now.iteration() < count; };
+  const auto again = [count](const PlanContext& now) { return now.iteration() < count; };
   close_loop(scope, again, Decider::each_worker);
 }
 
@@ -81,7 +81,7 @@ std::uint32_t Plan::open_every(std::int64_t period) {
   if (loop == steps.rend() || period < 1) {
     throw BadInput("every(n) belongs inside a loop, and n is at least 1");
   }
-  const auto is_due = [period, count = std::get<Loop>(*loop).count](const Moment& now) {
+  const auto is_due = [period, count = std::get<Loop>(*loop).count](const PlanContext& now) {
     return (now.iteration() + 1) % period == 0 || now.iteration() + 1 == count;
   };
   add(When{is_due, still_open, Decider::each_worker});

@@ -10,8 +10,8 @@ namespace bw {
 // always inlined, since GCC takes a function that only prefetches for one that does nothing.
 [[gnu::always_inline]] inline void prefetch(const void* first, std::size_t bytes = 1) {
   constexpr std::size_t line_bytes = 64;
-  constexpr std::size_t most_bytes = 512;  // from there on, the processor sees it coming
-  bytes = std::min(bytes, most_bytes);
+  constexpr std::size_t max_bytes = 512;  // from there on, the processor sees it coming
+  bytes = std::min(bytes, max_bytes);
   // As a number, since nothing may be added to a null pointer.
   const auto address = reinterpret_cast<std::uintptr_t>(first);
   // NOLINTBEGIN(performance-no-int-to-ptr)

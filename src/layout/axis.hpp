@@ -16,22 +16,24 @@ inline std::int64_t wrap(std::int64_t value, std::int64_t period) {
 class Axis {
  public:
   Axis(const Grid& grid, int axis)
-      : cuts_(grid.cuts[axis]), cells_(grid.cells[axis]), periodic_(grid.periodic[axis]) {}
+      : boundaries_(grid.boundaries[axis]),
+        cells_(grid.cells[axis]),
+        periodic_(grid.periodic[axis]) {}
 
   std::int64_t lower(std::int64_t position) const {
-    return position == 0 ? 0 : cuts_[position - 1];
+    return position == 0 ? 0 : boundaries_[position - 1];
   }
   std::int64_t upper(std::int64_t position) const {
-    return position == std::ssize(cuts_) ? cells_ : cuts_[position];
+    return position == std::ssize(boundaries_) ? cells_ : boundaries_[position];
   }
 
   bool has(std::int64_t cell) const { return periodic_ || (cell >= 0 && cell < cells_); }
   std::int64_t owner(std::int64_t cell) const {
-    return std::ranges::upper_bound(cuts_, wrap(cell, cells_)) - cuts_.begin();
+    return std::ranges::upper_bound(boundaries_, wrap(cell, cells_)) - boundaries_.begin();
   }
 
  private:
-  std::span<const std::int64_t> cuts_;
+  std::span<const std::int64_t> boundaries_;
   std::int64_t cells_;
   bool periodic_;
 };

@@ -9,15 +9,15 @@ namespace {
 constexpr double tolerance = 1.02;  // of the mean
 constexpr float hot_beyond = 3;     // times its worker's median
 
-struct Share {
+struct WorkerLoad {
   double load = 0;  // in its own time
   double slowness = 1;
   std::vector<BlockId> blocks;
   bool takes_blocks = false;
 };
-using Shares = std::map<WorkerId, Share>;
+using WorkerLoads = std::map<WorkerId, WorkerLoad>;
 
-double busiest(const Shares& shares) {
+double busiest(const WorkerLoads& shares) {
   double most = 0;
   for (const auto& [worker, share] : shares) most = std::max(most, share.load);
   return most;
@@ -34,8 +34,8 @@ void sort_for_leaving(std::vector<BlockId>& blocks, std::span<const float> costs
   });
 }
 
-// A worker with room on the same machine, where letters are cheap; otherwise the least loaded.
-Shares::iterator find_room(Shares& shares, MachineId near, double cost, double level) {
+// A worker with room on the same machine, where envelopes are cheap; otherwise the least loaded.
+WorkerLoads::iterator find_room(WorkerLoads& shares, MachineId near, double cost, double level) {
   return std::ranges::min_element(shares, {}, [&](const auto& entry) {
     const auto& [worker, share] = entry;
     const double load = share.load + cost * share.slowness;
@@ -50,7 +50,7 @@ Placement balance(const Placement& placement, std::span<const float> costs,
   const auto slowness_of = [&](MachineId one) {
     return slowness.contains(one) ? slowness.at(one) : 1;
   };
-  Shares shares;
+  WorkerLoads shares;
   double workers = 0;  // of the usual speed
   for (const auto [machine, slots] : machines) {
     workers += slots / slowness_of(machine);
@@ -59,8 +59,8 @@ Placement balance(const Placement& placement, std::span<const float> costs,
     }
   }
   double work = 0;
-  for (const Placement::Run& run : placement.runs) {
-    Share& share = shares[run.worker];
+  for (const Placement::Range& run : placement.ranges) {
+    WorkerLoad& share = shares[run.worker];
     share.slowness = slowness_of(run.worker.machine);
     for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
       share.blocks.push_back(block);
@@ -71,7 +71,7 @@ Placement balance(const Placement& placement, std::span<const float> costs,
   const double level = tolerance * work / workers;
   const double busiest_before = busiest(shares);
 
-  std::vector<Shares::iterator> givers;
+  std::vector<WorkerLoads::iterator> givers;
   for (auto share = shares.begin(); share != shares.end(); ++share) {
     if (share->second.load > level) givers.push_back(share);
   }

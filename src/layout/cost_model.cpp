@@ -12,7 +12,7 @@ constexpr NetworkSpeed inside_machine;
 constexpr double block_round_seconds = 40e-9;  // every block passes through every round
 // Sending a message costs this share more than `message_seconds`, and receiving one this much less.
 constexpr double sending_excess = 0.7;
-constexpr double letter_seconds = 100e-9;
+constexpr double envelope_seconds = 100e-9;
 constexpr double copy_seconds_per_byte = 0.1e-9;
 constexpr double guessed_combine_seconds_per_byte = 0.2e-9;
 
@@ -24,9 +24,9 @@ constexpr double fresh_seconds_per_byte = 1e-9;
 
 // In a split round every machine sends and receives at once, and each waits for the slowest.
 // That multiplies the processor's time for bytes, and for messages.
-constexpr double byte_crowding = 1.5;
+constexpr double byte_congestion = 1.5;
 constexpr double waiting_for_one_stream = 0.3;  // more streams fill each other's gaps
-constexpr double message_crowding = 5;
+constexpr double message_congestion = 5;
 constexpr double collision_share = 0.005;  // lost to each stream that competes for a full wire
 // If several streams together are this much faster than one, the wire was not what held them back.
 constexpr double gain_with_room_to_spare = 2.5;
@@ -35,18 +35,18 @@ constexpr double gain_with_room_to_spare = 2.5;
 constexpr double slowest_processor_bytes_per_second = 300e6;
 
 // A few throttled streams leave the wire idle at times, and many overflow its queue all the same.
-constexpr double most_throttled_bytes_on_wire = 48 << 10;
+constexpr double max_throttled_bytes_on_wire = 48 << 10;
 constexpr double idle_share_of_one_stream = 0.5;
 constexpr double queue_bytes = 512 << 10;
 constexpr double loss_penalty = 1.5;  // times the time to send the lost bytes
 
 // Below this, splitting could save less than a noisy measurement can promise.
-constexpr std::uint64_t least_split_bytes = 16 << 10;
+constexpr std::uint64_t min_split_bytes = 16 << 10;
 // Splitting runs further behind its prediction than not splitting, so it must win by this much.
 constexpr double split_handicap = 1.1;
 constexpr std::uint32_t widest_fan_out = 64;
 // Every worker of a group dials its leader, at a cost that no echo between nodes shows.
-constexpr double most_workers_in_group = 64;
+constexpr double max_workers_in_group = 64;
 
 // One round as its busiest worker, or machine, sees it.
 struct Traffic {
@@ -64,15 +64,16 @@ bool wire_is_full(const NetworkSpeed& network) {
 bool needs_throttle(const NetworkSpeed& network) {
   const double rate = network.intake_bytes_per_second;
   return wire_is_full(network) && rate < slowest_processor_bytes_per_second &&
-         rate * 2 * network.latency_seconds < most_throttled_bytes_on_wire;
+         rate * 2 * network.latency_seconds < max_throttled_bytes_on_wire;
 }
 
 // The time on the wire of a split round's streams, where their bytes alone would take `seconds`.
-double contended(double seconds, double streams, double letter_bytes, const NetworkSpeed& network) {
+double contended(double seconds, double streams, double envelope_bytes,
+                 const NetworkSpeed& network) {
   if (!needs_throttle(network)) {
     return seconds * (1 + (wire_is_full(network) ? collision_share * streams : 0));
   }
-  const double lost_bytes = streams * std::min(letter_bytes, 2 * packet_bytes) - queue_bytes;
+  const double lost_bytes = streams * std::min(envelope_bytes, 2 * packet_bytes) - queue_bytes;
   return seconds * (1 + idle_share_of_one_stream / std::max(streams, 1.0)) +
          loss_penalty * std::max(lost_bytes, 0.0) / network.intake_bytes_per_second;
 }
@@ -85,18 +86,19 @@ double seconds_for(const Traffic& traffic, const NetworkSpeed& network) {
                                network.intake_bytes_per_second);
   const double further_messages = std::max(traffic.sources - 1, 0.0) * (1 - sending_excess) +
                                   std::max(traffic.targets - 1, 0.0) * (1 + sending_excess);
-  const double letter_bytes = traffic.bytes / std::max({traffic.sources, traffic.targets, 1.0});
-  const double filling = std::min(letter_bytes, packet_bytes) / network.intake_bytes_per_second;
+  const double envelope_bytes = traffic.bytes / std::max({traffic.sources, traffic.targets, 1.0});
+  const double filling = std::min(envelope_bytes, packet_bytes) / network.intake_bytes_per_second;
   const double latency = std::min(peers, 1.0) * network.latency_seconds + filling;
   const double messages = further_messages * network.message_seconds;
   const double on_wire = traffic.bytes / rate;
   if (traffic.sources == 0 || traffic.targets == 0) return latency + messages + on_wire;
 
   const double handling = 2 * traffic.bytes / std::max(rate, slowest_processor_bytes_per_second);
-  const double crowding = byte_crowding + waiting_for_one_stream / std::max(traffic.sources, 1.0);
-  const double on_processor = message_crowding * messages + crowding * handling;
+  const double congestion =
+      byte_congestion + waiting_for_one_stream / std::max(traffic.sources, 1.0);
+  const double on_processor = message_congestion * messages + congestion * handling;
   return latency +
-         std::max(contended(on_wire, traffic.sources, letter_bytes, network), on_processor);
+         std::max(contended(on_wire, traffic.sources, envelope_bytes, network), on_processor);
 }
 
 // The cost of holding `bytes` at once, beyond what any way of making `result_bytes` needs.
@@ -128,7 +130,7 @@ CostModel::CostModel(const MergeFacts& facts, const NetworkSpeed& network,
     : facts_(facts), network_(network), block_count_(placement.block_count()) {
   std::map<WorkerId, std::uint32_t> numbers;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> homes;  // by block
-  for (const Placement::Run& run : placement.runs) {
+  for (const Placement::Range& run : placement.ranges) {
     const std::uint32_t worker = numbers.try_emplace(run.worker, numbers.size()).first->second;
     homes.resize(run.blocks.end.value, {worker, run.worker.machine.value});
   }
@@ -174,14 +176,14 @@ double CostModel::fold_seconds(double values, double bytes_each) const {
 struct CostModel::Pairing {
   Stage from;
   Stage to;
-  double runs;          // that become one
-  double senders;       // the blocks that share the value of a run before the round
-  double receivers;     // and after it
-  double bytes;         // of the value of a run before it
-  double letters_in;    // to each receiver
-  double letters_out;   // from each sender
-  std::uint64_t reach;  // letters stay within runs of this many blocks
-  double parties;       // and among this many of those blocks
+  double runs;           // that become one
+  double senders;        // the blocks that share the value of a run before the round
+  double receivers;      // and after it
+  double bytes;          // of the value of a run before it
+  double envelopes_in;   // to each receiver
+  double envelopes_out;  // from each sender
+  std::uint64_t reach;   // envelopes stay within runs of this many blocks
+  double parties;        // and among this many of those blocks
 };
 
 CostModel::Pairing CostModel::pairing_of(Stage from, Stage to) const {
@@ -194,36 +196,36 @@ CostModel::Pairing CostModel::pairing_of(Stage from, Stage to) const {
                 .senders = count(from.span, from.stride),
                 .receivers = count(to.span, to.stride),
                 .bytes = facts_.sample.bytes_of(count(from.span, 1))};
-  round.letters_in = round.runs * std::max(1.0, round.senders / round.receivers);
-  round.letters_out = std::max(1.0, round.receivers / round.senders);
+  round.envelopes_in = round.runs * std::max(1.0, round.senders / round.receivers);
+  round.envelopes_out = std::max(1.0, round.receivers / round.senders);
   const bool folds = round.runs > 1;  // otherwise the pieces of one value only change hands
   round.reach = folds ? to.span : std::max(from.stride, to.stride);
   round.parties =
-      folds ? round.runs * round.senders : std::max(round.letters_in, round.letters_out);
+      folds ? round.runs * round.senders : std::max(round.envelopes_in, round.envelopes_out);
   return round;
 }
 
-// For the letters that leave their home, at the home that has most of them.
+// For the envelopes that leave their home, at the home that has most of them.
 double CostModel::moving_seconds(const Pairing& round, Scatter Shape::*homes,
                                  const NetworkSpeed& network) {
   const Scatter& groups = shape(round.reach).*homes;
   const double homes_in_group = std::min(groups.per_run, round.parties);
-  const double most_peers = groups.most_runs * (homes_in_group - 1);
-  const auto peers_and_bytes = [&](std::uint64_t stride, double letters, double bytes_each) {
-    const double away = (shape(stride).*homes).most_runs * (1 - 1 / homes_in_group);
-    return std::pair(std::min(away * letters, most_peers), away * bytes_each);
+  const double max_peers = groups.max_runs * (homes_in_group - 1);
+  const auto peers_and_bytes = [&](std::uint64_t stride, double envelopes, double bytes_each) {
+    const double away = (shape(stride).*homes).max_runs * (1 - 1 / homes_in_group);
+    return std::pair(std::min(away * envelopes, max_peers), away * bytes_each);
   };
-  const auto [sources, bytes_in] = peers_and_bytes(round.to.stride, round.letters_in,
+  const auto [sources, bytes_in] = peers_and_bytes(round.to.stride, round.envelopes_in,
                                                    round.runs * round.bytes / round.receivers);
   const auto [targets, bytes_out] =
-      peers_and_bytes(round.from.stride, round.letters_out, round.bytes / round.senders);
+      peers_and_bytes(round.from.stride, round.envelopes_out, round.bytes / round.senders);
   const bool is_split = round.runs > 1 && round.receivers > 1;
   if (is_split) return seconds_for({sources, targets, std::max(bytes_in, bytes_out)}, network);
   if (round.receivers > round.senders) return seconds_for({0, targets, bytes_out}, network);
   return seconds_for({sources, 0, bytes_in}, network);
 }
 
-// What one receiver does once its letters are there.
+// What one receiver does once its envelopes are there.
 double CostModel::receiving_seconds(const Pairing& round) {
   const double piece_bytes = round.bytes / round.receivers;
   const double result_bytes = facts_.sample.bytes_of(std::min<double>(round.to.span, block_count_));
@@ -234,7 +236,7 @@ double CostModel::receiving_seconds(const Pairing& round) {
   // A value that grows cannot be folded in place: every level writes all of it anew.
   const double rewriting = facts_.sample.exponent() * result_bytes * fresh_seconds_per_byte;
   const double copying = round.receivers > 1 ? piece_bytes * copy_seconds_per_byte : 0;
-  return round.letters_in * letter_seconds + fold_seconds(round.runs, piece_bytes) +
+  return round.envelopes_in * envelope_seconds + fold_seconds(round.runs, piece_bytes) +
          holding / together + rewriting + copying;
 }
 
@@ -242,17 +244,17 @@ double CostModel::round_seconds(Stage from, Stage to) {
   const Pairing round = pairing_of(from, to);
   const double moving = std::max(moving_seconds(round, &Shape::machines, network_),
                                  moving_seconds(round, &Shape::workers, inside_machine));
-  const double seconds = moving + shape(to.stride).workers.most_runs * receiving_seconds(round) +
-                         shape(1).workers.most_runs * block_round_seconds;
+  const double seconds = moving + shape(to.stride).workers.max_runs * receiving_seconds(round) +
+                         shape(1).workers.max_runs * block_round_seconds;
   return facts_.kind == MergeKind::scan ? 2 * seconds : seconds;  // up the tree, and down again
 }
 
-double CostModel::hand_back_seconds(std::uint32_t fan_out) {
+double CostModel::broadcast_seconds(std::uint32_t fan_out) {
   if (!facts_.hands_back) return 0;
   const Shape& all = shape(block_count_);
   const double bytes = facts_.result_bytes ? static_cast<double>(*facts_.result_bytes)
                                            : facts_.sample.bytes_of(block_count_);
-  const double chunk = std::min<double>(bytes, hand_back_chunk_bytes);
+  const double chunk = std::min<double>(bytes, broadcast_chunk_bytes);
   const double other_workers = all.workers.per_run / all.machines.per_run - 1;
   double seconds = seconds_for({0, other_workers, other_workers * bytes}, inside_machine);
 
@@ -274,9 +276,9 @@ MergeChoice CostModel::price(Schedule schedule, std::uint32_t split_levels) {
                      .throttled = split_levels > 0 && needs_throttle(network_),
                      .value_bytes = facts_.sample.value_bytes};
   for (std::uint32_t fan_out = widest_fan_out / 2; fan_out > 0; fan_out /= 2) {
-    if (hand_back_seconds(fan_out) < hand_back_seconds(choice.fan_out)) choice.fan_out = fan_out;
+    if (broadcast_seconds(fan_out) < broadcast_seconds(choice.fan_out)) choice.fan_out = fan_out;
   }
-  choice.predicted_seconds = hand_back_seconds(choice.fan_out);
+  choice.predicted_seconds = broadcast_seconds(choice.fan_out);
   const std::vector<Stage> stages = stages_of(choice, facts_.kind, block_count_);
   for (std::size_t i = 1; i < stages.size(); ++i) {
     choice.predicted_seconds += round_seconds(stages[i - 1], stages[i]);
@@ -297,7 +299,7 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
     for (std::size_t from = 0; from < to; ++from) {
       const double workers =
           std::min<double>(1U << (to - from), shape(stage(to).span).workers.per_run);
-      if (workers > most_workers_in_group) continue;
+      if (workers > max_workers_in_group) continue;
       const double seconds = paths[from].seconds + round_seconds(stage(from), stage(to));
       if (seconds >= best.seconds) continue;
       best = {paths[from].schedule, seconds};
@@ -311,8 +313,8 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
 MergeChoice CostModel::choose(const MergeHints& hints) {
   const Split split = can_split(facts_.kind) ? hints.split : Split::never;
   const bool must_split = split == Split::always;
-  const bool may_split = must_split || (split == Split::when_it_pays &&
-                                        facts_.sample.value_bytes >= least_split_bytes);
+  const bool may_split =
+      must_split || (split == Split::when_it_pays && facts_.sample.value_bytes >= min_split_bytes);
   std::vector<MergeChoice> choices;  // the first is not split
   if (!hints.schedule.empty()) {
     for (std::uint32_t levels = 0; levels <= (may_split ? hints.schedule.size() : 0); ++levels) {
@@ -322,7 +324,7 @@ MergeChoice CostModel::choose(const MergeHints& hints) {
     const std::vector<Path> whole = cheapest_paths({}, {}, false);
     choices.push_back(price(whole.back().schedule, 0));
     for (std::size_t doublings = 0; may_split && doublings + 1 < whole.size(); ++doublings) {
-      // Split after this many doublings. Splitting inside a worker would only make more letters.
+      // Split after this many doublings. Splitting inside a worker would only make more envelopes.
       const bool is_last = doublings + 2 == whole.size();
       if (!is_last && shape(2ULL << doublings).workers.per_run <= 1) continue;
       const Stage start = after_level({}, 1U << doublings, false);

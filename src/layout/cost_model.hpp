@@ -35,12 +35,12 @@ struct MergeSample {
 };
 
 inline MergeKind kind_of(const detail::Merge& merge) {
-  if (merge.array) return merge.array->keep ? MergeKind::spread : MergeKind::array;
+  if (merge.array) return merge.array->keep ? MergeKind::scatter : MergeKind::array;
   return merge.scan ? MergeKind::scan : MergeKind::plain;
 }
 
 // The result of the last step stays with the root, since no callback is left to read it.
-inline bool is_handed_back(const detail::Plan& plan, const detail::Merge& merge) {
+inline bool is_broadcast(const detail::Plan& plan, const detail::Merge& merge) {
   return &merge != std::get_if<detail::Merge>(&plan.steps.back());
 }
 
@@ -53,7 +53,7 @@ struct MergeFacts {
 };
 
 // A large result is handed back in chunks of this size, each passed on as soon as it has arrived.
-inline constexpr std::uint64_t hand_back_chunk_bytes = 128 << 10;
+inline constexpr std::uint64_t broadcast_chunk_bytes = 128 << 10;
 
 class CostModel {
  public:
@@ -70,8 +70,8 @@ class CostModel {
  private:
   // How the runs of some number of consecutive blocks lie on their homes: workers, or machines.
   struct Scatter {
-    double most_runs = 0;  // that begin on any one
-    double per_run = 0;    // how many a run touches, on average
+    double max_runs = 0;  // that begin on any one
+    double per_run = 0;   // how many a run touches, on average
   };
   struct Shape {
     Scatter workers;
@@ -90,7 +90,7 @@ class CostModel {
   double moving_seconds(const Pairing& round, Scatter Shape::*homes, const NetworkSpeed& network);
   double receiving_seconds(const Pairing& round);
   double fold_seconds(double values, double bytes_each) const;
-  double hand_back_seconds(std::uint32_t fan_out);
+  double broadcast_seconds(std::uint32_t fan_out);
   std::vector<Path> cheapest_paths(Stage start, const Path& so_far, bool split);
 
   MergeFacts facts_;

@@ -179,7 +179,8 @@ GhostSwap::GhostSwap(const Decomposition& decomposition, Neighbors neighbors)
       links_(decomposition.block_count(), [&](BlockId block) { return geometry_->owners(block); }) {
 }
 
-void GhostSwap::send(const Block& block, std::span<const Cells> arrays, Drafts& drafts) const {
+void GhostSwap::send(const Block& block, std::span<const Cells> arrays,
+                     OutboxBuffers& drafts) const {
   if (block.bounds().cells() == 0) return;  // and so are its neighbors, past the last window's end
   Geometry::check_covered(block, arrays);
   for (const BlockId to : links_.targets(block.id())) {
@@ -197,11 +198,11 @@ void GhostSwap::send(const Block& block, std::span<const Cells> arrays, Drafts& 
 }
 
 void GhostSwap::receive(const Block& block, std::span<const Cells> arrays,
-                        std::span<const Letter> letters) const {
+                        std::span<const Envelope> envelopes) const {
   if (block.bounds().cells() == 0) return;
   Geometry::check_covered(block, arrays);
   std::size_t received = 0;
-  for (const auto [from, message] : Inbox<std::span<const std::byte>>(letters)) {
+  for (const auto [from, message] : Inbox<std::span<const std::byte>>(envelopes)) {
     const std::vector<Patch> patches = geometry_->patches(block.decomposition(), from, block.id());
     BW_REQUIRE(message.size() == message_bytes(patches, arrays));
     const std::byte* in = message.data();

@@ -44,11 +44,11 @@ void check_counts(const char* noun, const Coords& counts, std::int64_t most) {
 void fill_defaults(Grid& grid) {
   const int axes = grid.cells.size() > 0 ? grid.cells.size() : grid.blocks.size();
   if (axes == 0) throw BadInput("the grid has no axes: give its cells, its blocks or both");
-  if (grid.cuts.empty()) grid.cuts.resize(axes);
-  check_axes("cuts", grid.cuts.size(), axes);
+  if (grid.boundaries.empty()) grid.boundaries.resize(axes);
+  check_axes("boundaries", grid.boundaries.size(), axes);
   if (grid.blocks.size() == 0) {
     grid.blocks = filled(axes, 1);
-    for (int axis = 0; axis < axes; ++axis) grid.blocks[axis] += std::ssize(grid.cuts[axis]);
+    for (int axis = 0; axis < axes; ++axis) grid.blocks[axis] += std::ssize(grid.boundaries[axis]);
   }
   check_axes("blocks", grid.blocks.size(), axes);
   check_counts("blocks", grid.blocks, max_blocks);
@@ -60,15 +60,15 @@ void fill_defaults(Grid& grid) {
   check_axes("periodic", grid.periodic.size(), axes);
 }
 
-std::vector<std::int64_t> even_cuts(std::int64_t cells, std::int64_t blocks) {
-  std::vector<std::int64_t> cuts;
+std::vector<std::int64_t> even_boundaries(std::int64_t cells, std::int64_t blocks) {
+  std::vector<std::int64_t> boundaries;
   for (std::int64_t block = 1; block < blocks; ++block) {
-    cuts.push_back(block * (cells / blocks) + block * (cells % blocks) / blocks);
+    boundaries.push_back(block * (cells / blocks) + block * (cells % blocks) / blocks);
   }
-  return cuts;
+  return boundaries;
 }
 
-void cut_axis(Grid& grid, int axis) {
+void divide_axis(Grid& grid, int axis) {
   const std::int64_t cells = grid.cells[axis];
   const std::int64_t blocks = grid.blocks[axis];
   if (blocks > cells) {
@@ -80,17 +80,18 @@ void cut_axis(Grid& grid, int axis) {
     throw BadInput(fmt::format("the ghost layer along axis {} is {} cells wide: use 0 to {}", axis,
                                grid.ghost[axis], INT32_MAX));
   }
-  std::vector<std::int64_t>& cuts = grid.cuts[axis];
-  if (cuts.empty()) cuts = even_cuts(cells, blocks);
-  if (std::ssize(cuts) != blocks - 1) {
-    throw BadInput(fmt::format("axis {} has {} blocks and {} cuts: give {} cuts", axis, blocks,
-                               cuts.size(), blocks - 1));
+  std::vector<std::int64_t>& boundaries = grid.boundaries[axis];
+  if (boundaries.empty()) boundaries = even_boundaries(cells, blocks);
+  if (std::ssize(boundaries) != blocks - 1) {
+    throw BadInput(fmt::format("axis {} has {} blocks and {} boundaries: give {} boundaries", axis,
+                               blocks, boundaries.size(), blocks - 1));
   }
-  const bool rising = std::ranges::adjacent_find(cuts, std::greater_equal()) == cuts.end();
-  if (!cuts.empty() && (!rising || cuts.front() < 1 || cuts.back() >= cells)) {
+  const bool rising =
+      std::ranges::adjacent_find(boundaries, std::greater_equal()) == boundaries.end();
+  if (!boundaries.empty() && (!rising || boundaries.front() < 1 || boundaries.back() >= cells)) {
     throw BadInput(
-        fmt::format("the cuts of axis {} leave a block empty: give rising cells from 1 to {}", axis,
-                    cells - 1));
+        fmt::format("the boundaries of axis {} leave a block empty: give rising cells from 1 to {}",
+                    axis, cells - 1));
   }
 }
 
@@ -111,23 +112,23 @@ void check_windows(const Grid& grid) {
   }
 }
 
-// Adds the cuts that Windows::max_block_cells asks for.
+// Adds the boundaries that Windows::max_block_cells asks for.
 Grid divide_long_blocks(Grid grid) {
   const int axis = grid.windows->axis;
   const std::int64_t longest = *grid.windows->max_block_cells;
   const Axis along(grid, axis);
-  std::vector<std::int64_t> cuts;
+  std::vector<std::int64_t> boundaries;
   for (std::int64_t block = 0; block < grid.blocks[axis]; ++block) {
     const std::int64_t lower = along.lower(block);
     const std::int64_t upper = along.upper(block);
-    if (block > 0) cuts.push_back(lower);
+    if (block > 0) boundaries.push_back(lower);
     if (upper - lower <= longest) continue;
     for (std::int64_t cut = (lower / longest + 1) * longest; cut < upper; cut += longest) {
-      cuts.push_back(cut);
+      boundaries.push_back(cut);
     }
   }
-  grid.blocks[axis] = std::ssize(cuts) + 1;
-  grid.cuts[axis] = std::move(cuts);
+  grid.blocks[axis] = std::ssize(boundaries) + 1;
+  grid.boundaries[axis] = std::move(boundaries);
   return grid;
 }
 
@@ -187,7 +188,7 @@ Box Box::intersect(const Box& other) const {
 
 Decomposition::Decomposition(Grid grid) {
   fill_defaults(grid);
-  for (int axis = 0; axis < grid.cells.size(); ++axis) cut_axis(grid, axis);
+  for (int axis = 0; axis < grid.cells.size(); ++axis) divide_axis(grid, axis);
   if (grid.windows) check_windows(grid);
   declared_ = divided_ = std::make_shared<const Grid>(std::move(grid));
   const std::optional<Windows>& windows = declared_->windows;

@@ -16,13 +16,13 @@
 namespace bw {
 namespace {
 
-// More runs spread a hot region over more workers. Fewer keep more links and merges inside one.
-constexpr std::uint32_t most_runs_per_worker = 8;
+// More ranges spread a hot region over more workers. Fewer keep more links and merges inside one.
+constexpr std::uint32_t max_runs_per_worker = 8;
 // A job that can afford that many gets still more if they cut fewer links. They do when each lap is
 // one row of the grid, so that a worker holds the same columns in every row.
-constexpr std::uint32_t most_runs_that_fit = 64;
+constexpr std::uint32_t max_runs_that_fit = 64;
 constexpr std::uint32_t runs_without_links = 4;
-constexpr std::uint32_t least_run_blocks = 4;
+constexpr std::uint32_t min_run_blocks = 4;
 
 // The links that may leave a worker for the sake of more runs: a modest share and number of them,
 // or else little more than must leave anyway.
@@ -43,7 +43,7 @@ std::vector<double> weights_of(const PlacementHints& hints, std::uint32_t block_
   std::vector<double> weights(hints.weights.begin(), hints.weights.end());
   const double total = std::reduce(weights.begin(), weights.end());
   if (total == 0) weights.assign(block_count, 1);
-  // No block is free: each takes memory and a letter in every round.
+  // No block is free: each takes memory and an envelope in every round.
   for (double& weight : weights) weight = std::max(weight, total / block_count / 100);
   return weights;
 }
@@ -84,58 +84,59 @@ class Scale {
 };
 
 // Blocks for one slot of a machine.
-struct Deal {
+struct Assignment {
   BlockRange blocks;
   std::uint16_t slot;
 };
 
 // Goes round the workers a few times. Each lap makes up for the rounding of those before it.
-std::vector<Deal> deal_in_laps(const Scale& scale, BlockRange blocks, std::uint16_t workers,
-                               std::uint32_t most_laps) {
-  const std::vector<double> laps(
-      std::clamp(blocks.size() / workers / least_run_blocks, 1U, most_laps), 1);
-  std::vector<Deal> deals;
+std::vector<Assignment> assign_round_robin(const Scale& scale, BlockRange blocks,
+                                           std::uint16_t workers, std::uint32_t max_cycles) {
+  const std::vector<double> cycles(
+      std::clamp(blocks.size() / workers / min_run_blocks, 1U, max_cycles), 1);
+  std::vector<Assignment> assignments;
   std::vector<double> owed(workers);
-  for (const BlockRange lap : scale.cut(blocks, laps)) {
-    if (lap.size() == 0) continue;
+  for (const BlockRange cycle : scale.cut(blocks, cycles)) {
+    if (cycle.size() == 0) continue;
     std::vector<double> shares;
     for (double& weight : owed) {
-      weight += scale.weigh(lap) / workers;
+      weight += scale.weigh(cycle) / workers;
       shares.push_back(std::max(weight, 0.0));
     }
     std::uint16_t slot = 0;
-    for (const BlockRange piece : scale.cut(lap, shares)) {
+    for (const BlockRange piece : scale.cut(cycle, shares)) {
       owed[slot] -= scale.weigh(piece);
-      deals.push_back({piece, slot++});
+      assignments.push_back({piece, slot++});
     }
   }
-  return deals;
+  return assignments;
 }
 
 // The heaviest stripes go first, each to the worker that has least so far, so that the light ones
 // even out what is left. For equal weights that is round-robin.
-std::vector<Deal> deal_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
-                               std::uint32_t stripe) {
+std::vector<Assignment> assign_stripes(const Scale& scale, BlockRange blocks, std::uint16_t workers,
+                                       std::uint32_t stripe) {
   const bool go_round = stripe <= blocks.size() / workers;
-  if (!go_round) return deal_in_laps(scale, blocks, workers, 1);
-  std::vector<Deal> deals;
-  for (BlockId first = blocks.first; first < blocks.end; first = deals.back().blocks.end) {
-    deals.push_back({{first, first + std::min(stripe, blocks.end.value - first.value)}, 0});
+  if (!go_round) return assign_round_robin(scale, blocks, workers, 1);
+  std::vector<Assignment> assignments;
+  for (BlockId first = blocks.first; first < blocks.end; first = assignments.back().blocks.end) {
+    assignments.push_back({{first, first + std::min(stripe, blocks.end.value - first.value)}, 0});
   }
-  std::ranges::stable_sort(deals, std::greater(),
-                           [&](const Deal& deal) { return scale.weigh(deal.blocks); });
+  std::ranges::stable_sort(assignments, std::greater(), [&](const Assignment& assignment) {
+    return scale.weigh(assignment.blocks);
+  });
   std::vector<double> loads(workers);
-  for (Deal& deal : deals) {
+  for (Assignment& assignment : assignments) {
     const auto least = std::ranges::min_element(loads);
-    *least += scale.weigh(deal.blocks);
-    deal.slot = least - loads.begin();
+    *least += scale.weigh(assignment.blocks);
+    assignment.slot = least - loads.begin();
   }
-  std::ranges::sort(deals, {}, &Deal::blocks);
-  return deals;
+  std::ranges::sort(assignments, {}, &Assignment::blocks);
+  return assignments;
 }
 
-Placement deal_out(const Scale& scale, std::uint32_t block_count, std::uint32_t stripe,
-                   std::uint32_t laps, std::span<const Capacity> machines, Epoch epoch) {
+Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t stripe,
+                 std::uint32_t cycles, std::span<const Capacity> machines, Epoch epoch) {
   std::vector<double> shares;
   for (const Capacity& machine : machines) {
     BW_REQUIRE(machine.workers > 0);
@@ -146,9 +147,10 @@ Placement deal_out(const Scale& scale, std::uint32_t block_count, std::uint32_t 
   Placement placement;
   for (std::size_t i = 0; i < machines.size(); ++i) {
     const auto [machine, workers] = machines[i];
-    for (const Deal& deal : stripe > 0 ? deal_stripes(scale, pieces[i], workers, stripe)
-                                       : deal_in_laps(scale, pieces[i], workers, laps)) {
-      placement.append({deal.blocks, {machine, deal.slot}, epoch});
+    for (const Assignment& assignment :
+         stripe > 0 ? assign_stripes(scale, pieces[i], workers, stripe)
+                    : assign_round_robin(scale, pieces[i], workers, cycles)) {
+      placement.append({assignment.blocks, {machine, assignment.slot}, epoch});
     }
   }
   return placement;
@@ -161,7 +163,8 @@ struct LinkCount {
 
 LinkCount count_links(const Placement& placement, std::span<const Links> exchanges) {
   std::vector<WorkerId> workers;
-  for (const Placement::Run& run : placement.runs) workers.resize(run.blocks.end.value, run.worker);
+  for (const Placement::Range& run : placement.ranges)
+    workers.resize(run.blocks.end.value, run.worker);
   std::uint64_t all = 0;
   std::uint64_t leaving = 0;
   for (const Links& links : exchanges) {
@@ -236,17 +239,17 @@ void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
                 std::span<const Capacity> machines, Epoch epoch, std::span<const Links> exchanges) {
   const Scale scale(weights_of(hints, block_count));
-  const auto in_laps = [&](std::uint32_t laps) {
-    return deal_out(scale, block_count, hints.stripe, laps, machines, epoch);
+  const auto in_cycles = [&](std::uint32_t cycles) {
+    return assign(scale, block_count, hints.stripe, cycles, machines, epoch);
   };
-  if (hints.stripe > 0 || exchanges.empty()) return in_laps(runs_without_links);
+  if (hints.stripe > 0 || exchanges.empty()) return in_cycles(runs_without_links);
 
   std::map<std::uint32_t, double, std::greater<>> leaving;  // by laps
   double all = 0;
   double fewest = std::numeric_limits<double>::max();
-  for (std::uint32_t laps = 1; laps <= most_runs_per_worker; laps *= 2) {
-    const LinkCount count = count_links(in_laps(laps), exchanges);
-    leaving[laps] = count.leaving;
+  for (std::uint32_t cycles = 1; cycles <= max_runs_per_worker; cycles *= 2) {
+    const LinkCount count = count_links(in_cycles(cycles), exchanges);
+    leaving[cycles] = count.leaving;
     all = count.all;
     fewest = std::min(fewest, count.leaving);
   }
@@ -256,18 +259,18 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
       std::max(std::min(all * affordable_share_of_links, workers * affordable_links_per_worker),
                fewest * affordable_beyond_fewest);
   const auto is_affordable = [&](const auto& entry) { return entry.second <= affordable; };
-  std::uint32_t laps = std::ranges::find_if(leaving, is_affordable)->first;
-  if (laps < most_runs_per_worker) return in_laps(laps);
+  std::uint32_t cycles = std::ranges::find_if(leaving, is_affordable)->first;
+  if (cycles < max_runs_per_worker) return in_cycles(cycles);
 
-  for (std::uint32_t more = 2 * laps; more <= most_runs_that_fit; more *= 2) {
-    leaving[more] = count_links(in_laps(more), exchanges).leaving;
-    if (leaving[more] < leaving[laps]) laps = more;
+  for (std::uint32_t more = 2 * cycles; more <= max_runs_that_fit; more *= 2) {
+    leaving[more] = count_links(in_cycles(more), exchanges).leaving;
+    if (leaving[more] < leaving[cycles]) cycles = more;
   }
-  return in_laps(laps);
+  return in_cycles(cycles);
 }
 
-Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                 std::span<const Capacity> machines, Epoch epoch) {
+Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
+                   std::span<const Capacity> machines, Epoch epoch) {
   const std::vector<double> weights = weights_of(hints, placement.block_count());
   std::map<WorkerId, double> kept;
   for (const auto [machine, workers] : machines) {
@@ -277,7 +280,7 @@ Placement spread(const Placement& placement, const BlockRanges& lost, const Plac
   std::vector<BlockId> moving;
   std::vector<double> moving_weights;
   auto range = lost.begin();
-  for (const Placement::Run& run : placement.runs) {
+  for (const Placement::Range& run : placement.ranges) {
     const auto holder = kept.find(run.worker);
     for (BlockId block = run.blocks.first; block < run.blocks.end; ++block.value) {
       while (range != lost.end() && range->end <= block) ++range;

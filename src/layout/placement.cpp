@@ -51,19 +51,19 @@ std::uint32_t count_blocks(const BlockRanges& ranges) {
   return count;
 }
 
-void Placement::append(const Run& run) {
+void Placement::append(const Range& run) {
   if (run.blocks.size() == 0) return;
-  if (!runs.empty() && runs.back().worker == run.worker && runs.back().since == run.since) {
-    runs.back().blocks.end = run.blocks.end;
+  if (!ranges.empty() && ranges.back().worker == run.worker && ranges.back().since == run.since) {
+    ranges.back().blocks.end = run.blocks.end;
   } else {
-    runs.push_back(run);
+    ranges.push_back(run);
   }
 }
 
-const Placement::Run& Placement::find(BlockId block) const {
-  const auto run =
-      std::ranges::upper_bound(runs, block, {}, [](const Run& each) { return each.blocks.end; });
-  BW_REQUIRE(run != runs.end() && run->blocks.contains(block));
+const Placement::Range& Placement::find(BlockId block) const {
+  const auto run = std::ranges::upper_bound(ranges, block, {},
+                                            [](const Range& each) { return each.blocks.end; });
+  BW_REQUIRE(run != ranges.end() && run->blocks.contains(block));
   return *run;
 }
 
@@ -71,8 +71,8 @@ const Placement::Run& Placement::find(BlockId block) const {
 // mostly those of the run before), and then its slot.
 std::vector<std::uint8_t> Placement::packed() const {
   std::vector<std::uint8_t> out;
-  Run last{};
-  for (const Run& run : runs) {
+  Range last{};
+  for (const Range& run : ranges) {
     BW_REQUIRE(run.blocks.first == last.blocks.end && run.blocks.first < run.blocks.end);
     const bool changes = run.worker.machine != last.worker.machine || run.since != last.since;
     put(out, std::uint64_t{run.blocks.size()} * 2 + (changes ? 1 : 0));
@@ -87,8 +87,8 @@ std::vector<std::uint8_t> Placement::packed() const {
 }
 
 void Placement::unpack(std::span<const std::uint8_t> bytes) {
-  runs.clear();
-  for (Run run{}; !bytes.empty(); runs.push_back(run)) {
+  ranges.clear();
+  for (Range run{}; !bytes.empty(); ranges.push_back(run)) {
     const std::uint64_t head =
         take(bytes, std::uint64_t{UINT32_MAX - run.blocks.end.value} * 2 + 1);
     if (head < 2) throw Malformed("a placement holds an empty run");
@@ -105,7 +105,7 @@ Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerI
                      Epoch epoch) {
   Placement after;
   auto move = moves.begin();
-  for (Placement::Run rest : placement.runs) {
+  for (Placement::Range rest : placement.ranges) {
     for (; move != moves.end() && move->first < rest.blocks.end; ++move) {
       const auto [block, worker] = *move;
       after.append({{rest.blocks.first, block}, rest.worker, rest.since});
@@ -119,8 +119,8 @@ Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerI
 
 std::uint32_t count_moved(const Placement& before, const Placement& after) {
   std::uint32_t moved = 0;
-  auto was = before.runs.begin();
-  for (auto is = after.runs.begin(); was != before.runs.end() && is != after.runs.end();) {
+  auto was = before.ranges.begin();
+  for (auto is = after.ranges.begin(); was != before.ranges.end() && is != after.ranges.end();) {
     const BlockRange common{std::max(was->blocks.first, is->blocks.first),
                             std::min(was->blocks.end, is->blocks.end)};
     if (was->worker != is->worker) moved += common.size();

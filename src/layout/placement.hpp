@@ -40,21 +40,21 @@ std::uint32_t count_blocks(const BlockRanges& ranges);
 
 // Which worker holds each block.
 struct Placement {
-  struct Run {
+  struct Range {
     BlockRange blocks;
     WorkerId worker;
     Epoch since;  // when these blocks were last loaded or restored
 
-    friend bool operator==(const Run&, const Run&) = default;
+    friend bool operator==(const Range&, const Range&) = default;
   };
 
-  std::vector<Run> runs;  // rising, covering every block; empty before the job starts
+  std::vector<Range> ranges;  // rising, covering every block; empty before the job starts
 
   // Adds the next blocks, if there are any, to the last run if they are like it.
-  void append(const Run& run);
+  void append(const Range& run);
 
-  const Run& find(BlockId block) const;
-  std::uint32_t block_count() const { return runs.empty() ? 0 : runs.back().blocks.end.value; }
+  const Range& find(BlockId block) const;
+  std::uint32_t block_count() const { return ranges.empty() ? 0 : ranges.back().blocks.end.value; }
 
   // A placement travels in every ledger record, so it takes about two bytes for a run. Whatever
   // unpacks has no gap, overlap or empty run; anything else throws Malformed.
@@ -78,15 +78,15 @@ struct Capacity {
 void check_hints(const PlacementHints& hints, std::uint32_t block_count);
 
 // Places every block anew: by machine first, so that most links stay inside one. Each worker gets
-// as many runs as the links of `exchanges` allow.
+// as many ranges as the links of `exchanges` allow.
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
                 std::span<const Capacity> machines, Epoch epoch,
                 std::span<const Links> exchanges = {});
 
-// Hands `lost` to `machines`, leaving all other runs as they are. Replaying them is the critical
+// Hands `lost` to `machines`, leaving all other ranges as they are. Replaying them is the critical
 // path, so they are spread over as many workers as possible, while keeping the final loads even.
-Placement spread(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                 std::span<const Capacity> machines, Epoch epoch);
+Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
+                   std::span<const Capacity> machines, Epoch epoch);
 
 // The same, but for the blocks in `moves`, which are with those workers since `epoch`.
 Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,

@@ -33,7 +33,7 @@ std::vector<Stage> closing_stages(Stage last, MergeKind kind, std::uint32_t bloc
     if (last.stride >= block_count) last.stride = last.span;
     stages.push_back(last);
   }
-  while (kind == MergeKind::spread && last.stride > 1) {
+  while (kind == MergeKind::scatter && last.stride > 1) {
     last.stride = (last.stride - 1) / widest_closing_round + 1;
     stages.push_back(last);
   }

@@ -20,14 +20,14 @@ Schedule fit_schedule(Schedule schedule, std::uint32_t block_count);
 std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count);
 
 enum class MergeKind : std::uint8_t {
-  plain,   // values that cannot be split
-  array,   // arrays, whose result ends up at the root
-  spread,  // arrays, whose result is shared out among the blocks
-  scan,    // plain values go up the tree, and prefixes come down
+  plain,    // values that cannot be split
+  array,    // arrays, whose result ends up at the root
+  scatter,  // arrays, whose result is shared out among the blocks
+  scan,     // plain values go up the tree, and prefixes come down
 };
 
 inline bool can_split(MergeKind kind) {
-  return kind == MergeKind::array || kind == MergeKind::spread;
+  return kind == MergeKind::array || kind == MergeKind::scatter;
 }
 
 // All that workers must agree on before they run a merge.

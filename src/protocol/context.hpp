@@ -24,16 +24,16 @@ struct NodeContext {
   Duration slowest_answer{};
   Time slowest_answer_at{};
 
-  Crowding crowding_here{};      // as this machine has measured it
-  Crowding crowding_anywhere{};  // as the coordinator has gathered it
-  Crowding crowding() const { return worse(crowding_here, crowding_anywhere); }
+  Congestion congestion_here{};      // as this machine has measured it
+  Congestion congestion_anywhere{};  // as the coordinator has gathered it
+  Congestion congestion() const { return worse(congestion_here, congestion_anywhere); }
   const Timeouts& timeouts() const { return settings.timeouts; }
-  Duration longest_silence() const {
+  Duration scaled_failure_timeout() const {
     constexpr Duration usual = pace::default_failure_timeout;
-    return timeouts().failure + (crowding().stretched(usual) - usual);
+    return timeouts().failure + (congestion().scaled_for_congestion(usual) - usual);
   }
 
-  void wind_clock() {
+  void advance_clock() {
     const Time latest = host.now();
     now += std::clamp<Duration>(latest - host_time, Duration::zero(), timeouts().heartbeat());
     host_time = latest;
@@ -44,7 +44,7 @@ struct NodeContext {
 };
 
 // Lets a completion from the store find out whether the object that asked for it still exists.
-class Lifeline {
+class CallbackGuard {
  public:
   template <class Callback>
   auto guard(Callback callback) const {

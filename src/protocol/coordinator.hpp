@@ -2,13 +2,13 @@
 
 #include "protocol/block_order.hpp"
 #include "protocol/coordinator/checkpoint_driver.hpp"
-#include "protocol/coordinator/copies.hpp"
 #include "protocol/coordinator/full_stores.hpp"
 #include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/coordinator/network_probe.hpp"
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/quarantine.hpp"
 #include "protocol/coordinator/rebalancer.hpp"
+#include "protocol/coordinator/replica_map.hpp"
 #include "protocol/ledger_view.hpp"
 
 namespace bw {
@@ -17,12 +17,12 @@ namespace bw {
 // decision follows from the record and the latest reports, and counts only once the ledger has it.
 class Coordinator {
  public:
-  Coordinator(NodeContext& context, LedgerView& ledger, Deposed deposed);
+  Coordinator(NodeContext& context, LedgerView& ledger, PreviousCoordinator previous);
 
   void on_record(const Record& before);
-  void on_report(Report report);
-  void on_broken(const Address& node) { roll_.on_broken(node); }
-  void on_echo(const Echo& echo);
+  void on_heartbeat(Heartbeat heartbeat);
+  void on_broken(const Address& node) { failure_detector_.on_broken(node); }
+  void on_pong(const Pong& pong);
   void tick();
 
  private:
@@ -41,19 +41,19 @@ class Coordinator {
     bool has_healthier_member_than(const std::string& machine) const;
   };
 
-  using CurrentReport = OutputDriver::MemberReport;
+  using CurrentHeartbeat = OutputDriver::MemberHeartbeat;
 
   // coordinator/coordinator.cpp
   void decide();
   std::optional<Record> next_record();
   std::optional<Progress> total_progress() const;
-  const Report* current_report(const Member& member) const;
-  std::vector<CurrentReport> current_reports() const;
-  void direct(Contact& contact);
-  void bring_up_to_date(Contact& contact, bool is_member);
+  const Heartbeat* current_heartbeat(const Member& member) const;
+  std::vector<CurrentHeartbeat> current_heartbeats() const;
+  void direct(PeerState& peer);
+  void bring_up_to_date(PeerState& peer, bool is_member);
 
-  // coordinator/pulse.cpp
-  void beat();
+  // coordinator/status.cpp
+  void publish_status();
   JobState job_state(bool recovering) const;
 
   // coordinator/failures.cpp
@@ -72,50 +72,52 @@ class Coordinator {
   std::optional<Record> choose_schedules();
 
   // coordinator/result.cpp
-  std::optional<Record> finish(Copies& copies, const std::optional<Progress>& total);
+  std::optional<Record> finish(ReplicaMap& copies, const std::optional<Progress>& total);
   bool is_worth_trying_for_replica(const std::string& machine, const Health& health) const;
-  bool may_end_with(const std::vector<MachineId>& holders, Copies& copies,
-                    std::span<const Share> shares, MachineId root);
+  bool may_end_with(const std::vector<MachineId>& holders, ReplicaMap& copies,
+                    std::span<const ResultShard> result_shards, MachineId root);
 
   // coordinator/commits.cpp
-  std::optional<Record> commit(Copies& copies, const std::optional<Progress>& total);
-  void agree_on_cut(const Copies& copies, const Progress& total);
-  std::optional<Commit> secure_cut(Copies& copies, std::size_t needed, const Progress& total);
-  std::optional<Record> repair(Copies& copies);
-  std::size_t copies_needed(std::size_t keepers) const;
+  std::optional<Record> commit(ReplicaMap& copies, const std::optional<Progress>& total);
+  void agree_on_checkpoint(const ReplicaMap& copies, const Progress& total);
+  std::optional<Commit> replicate_checkpoint(ReplicaMap& copies, std::size_t needed,
+                                             const Progress& total);
+  std::optional<Record> repair(ReplicaMap& copies);
+  std::size_t replicas_needed(std::size_t replica_targets) const;
   bool is_asked_to_save() const;
-  CheckpointDriver::Situation checkpoint_situation(const Copies& copies) const;
+  CheckpointDriver::Situation checkpoint_situation(const ReplicaMap& copies) const;
   CheckpointPolicy::Size checkpoint_size() const;
 
   // coordinator/moves.cpp
   void observe_load(const Progress& total);
   bool move_pays() const;
   void move_blocks(Record& next);
-  std::optional<Record> evict_straggler(const Copies& copies, const std::optional<Progress>& total);
+  std::optional<Record> evict_straggler(const ReplicaMap& copies,
+                                        const std::optional<Progress>& total);
 
   // coordinator/epochs.cpp
   std::optional<Record> change_epoch();
-  Change survey(const std::vector<MachineId>& silent);
-  void evict_troublemakers(Change& change);
+  Change assess_members(const std::vector<MachineId>& silent);
+  void evict_unhealthy(Change& change);
   void admit_newcomers(Change& change) const;
   bool may_start() const;
   bool must_roll_back() const;
-  bool is_cut_stuck() const;
+  bool is_checkpoint_stuck() const;
   bool is_anyone_restoring() const;
-  BlockRanges find_missing(const Copies& copies, const BlockRanges& to_restore) const;
+  BlockRanges find_missing(const ReplicaMap& copies, const BlockRanges& to_restore) const;
   std::vector<Capacity> capacities(const View& view, const Health& health) const;
-  Record begin_epoch(Change change, const BlockRanges& lost, const Copies& copies) const;
+  Record begin_epoch(Change change, const BlockRanges& lost, const ReplicaMap& copies) const;
 
   bool has_outputs() const { return !context_.plan.outputs.empty(); }
   const Record& record() const { return ledger_.record(); }
   const View& view() const { return *record().view; }
   bool is_running() const { return view().started() && missing_.empty(); }
-  const Cut& cut() const { return checkpoints_.cut(); }
+  const Checkpoint& checkpoint() const { return checkpoints_.checkpoint(); }
 
   NodeContext& context_;
   LedgerView& ledger_;
   const BlockId root_block_ = BlockOrder(context_.plan).root();
-  Roll roll_;
+  FailureDetector failure_detector_;
   QuarantineTimer quarantine_timer_;
   NetworkProbe probe_{context_};
   bool has_news_ = false;
@@ -124,8 +126,8 @@ class Coordinator {
   CheckpointDriver checkpoints_;
   FullStores full_stores_;
   OutputDriver output_;
-  Copies::Errands errands_;
-  std::uint64_t serial_ = 0;      // of the last directive
+  ReplicaMap::ReplicateRequests replicate_requests_;
+  std::uint64_t serial_ = 0;      // of the last heartbeat reply
   std::uint64_t view_version_;    // the first version with the present view
   std::uint64_t commit_version_;  // and with the present commit
   Time generation_began_at_;
@@ -137,8 +139,8 @@ class Coordinator {
   Rebalancer rebalancer_{context_.now};
 
   BlockRanges missing_;  // not empty while the job is paused
-  Pulse pulse_;
-  Time pulsed_at_{};
+  CoordinatorStatus status_;
+  Time published_at_{};
 };
 
 // `machines` is by id.
@@ -146,6 +148,6 @@ BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machi
 
 // The commit with its lists of holders brought up to date, or the same one if none has grown.
 std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit,
-                                           const Copies& copies);
+                                           const ReplicaMap& copies);
 
 }  // namespace bw

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/require.hpp"
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 namespace {

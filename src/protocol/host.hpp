@@ -38,15 +38,15 @@ class Store {
   virtual void keep_only(std::vector<Hash> hashes) = 0;
 };
 
-// One versioned value, changed only by compare-and-swap, with a pulse beside it.
+// One versioned value, changed only by compare-and-swap, with a coordinator status beside it.
 class Ledger {
  public:
   struct Entry {
     std::uint64_t version = 0;  // 0 before the first swap; each swap adds 1
     Bytes record;               // may be left empty if `version` is the one that the reader knows
-    Bytes pulse;                // empty if there is none that can be read
+    Bytes coordinator_status;   // empty if there is none that can be read
   };
-  enum class Swap : std::uint8_t {
+  enum class CasResult : std::uint8_t {
     won,
     lost,
     unknown,  // it may have taken effect, or may still
@@ -58,11 +58,11 @@ class Ledger {
   // does not answer in a second or two.
   virtual void read(std::uint64_t known_version,
                     std::function<void(std::optional<Entry>)> done) = 0;
-  virtual void swap(std::uint64_t expected_version, Bytes record,
-                    std::function<void(Swap)> done) = 0;
+  virtual void compare_and_swap(std::uint64_t expected_version, Bytes record,
+                                std::function<void(CasResult)> done) = 0;
 
   // Best effort. A later one may replace one that has not been written yet.
-  virtual void write_pulse(Bytes pulse) = 0;
+  virtual void write_status(Bytes coordinator_status) = 0;
 };
 
 // One run of a callback. After a rollback, the next may be at the very same site.
@@ -121,8 +121,8 @@ class WorkerHost : public Host {
   // nothing but speed: see journal/radix-k.md.
   virtual void throttle(bool /*on*/) {}
 
-  // That life is over: drop its connections, and whatever is queued on them.
-  virtual void hang_up(Life life) = 0;
+  // That incarnation is over: drop its connections, and whatever is queued on them.
+  virtual void hang_up(IncarnationId incarnation) = 0;
 
   virtual void tell_node(FromWorker message) = 0;
 
@@ -161,13 +161,13 @@ class NodeHost : public Host {
   virtual void send(const Address& node, Lane lane, NodeMessage message) = 0;
 
   // The worst that this machine's connections have met since the last call.
-  virtual Crowding take_measured_crowding() = 0;
+  virtual Congestion take_measured_congestion() = 0;
   // They are to bear this much before they break.
-  virtual void allow_for(Crowding crowding) = 0;
+  virtual void allow_for(Congestion congestion) = 0;
 
   // Kills any earlier workers, of which nothing more is heard. The new ones can be told and
   // connected to at once.
-  virtual Crew start_workers(Life life) = 0;
+  virtual WorkerGroup start_workers(IncarnationId incarnation) = 0;
   virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
   // That worker's mark, if it is inside a callback.
   virtual std::optional<CallbackMark> callback_mark(std::uint16_t slot) = 0;
@@ -176,7 +176,7 @@ class NodeHost : public Host {
   // blobs may still be on their way to the store, and the job may yet end with another log.
   virtual void output_grew(Hash /*head*/) {}
 
-  // The ledger holds an ending. Called once; a coordinator has told the others first.
+  // The ledger holds an outcome. Called once; a coordinator has told the others first.
   virtual void ended(const Record& record) = 0;
 
   // This node cannot take part: another job owns the ledger, or it has gone back in time.

@@ -10,13 +10,13 @@ void LedgerView::learn(Record record) {
   if (record.version <= record_.version) return;
   if (record.fingerprint != context_.settings.fingerprint) {
     return context_.host.refuse(
-        {Verdict::bad_input,
+        {OutcomeKind::bad_input,
          "the ledger belongs to a job with another program, plan, input or secret"});
   }
-  if (!record_.view || record.view->coordinator.boot != record_.view->coordinator.boot) {
-    pulse_ = {};
-    pulse_seen_at_.reset();
-    pulse_stalled_for_ = {};
+  if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance) {
+    status_ = {};
+    status_seen_at_.reset();
+    status_stalled_for_ = {};
   }
   unsure_ = false;
   changed_(std::exchange(record_, std::move(record)));
@@ -30,18 +30,18 @@ void LedgerView::refresh(Duration age) {
   context_.host.ledger().read(known, [this, known](std::optional<Ledger::Entry> entry) {
     reading_ = false;
     silent_ = !entry;
-    context_.wind_clock();
+    context_.advance_clock();
     if (entry) return on_entry(*entry, *asked_at_, known);
     context_.host.note("ledger-silent", "the ledger does not answer");
-    pulse_seen_at_.reset();  // the coordinator may not be able to reach it either
-    pulse_stalled_for_ = {};
+    status_seen_at_.reset();  // the coordinator may not be able to reach it either
+    status_stalled_for_ = {};
   });
 }
 
 void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known) {
   if (entry.version < known) {
     return context_.host.refuse(
-        {Verdict::failed,
+        {OutcomeKind::failed,
          fmt::format("the ledger has gone back from version {} to {}: it lost writes that it had "
                      "acknowledged, and cannot be trusted",
                      known, entry.version)});
@@ -55,43 +55,46 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
       if (record.version != entry.version) throw Malformed("it is not the version it claims to be");
     } catch (const Malformed& error) {
       return context_.host.refuse(
-          {Verdict::failed, fmt::format("the ledger's record cannot be read: {}", error.what())});
+          {OutcomeKind::failed,
+           fmt::format("the ledger's record cannot be read: {}", error.what())});
     }
     learn(std::move(record));
   }
-  if (record_.view) on_pulse(entry.pulse, asked_at);
+  if (record_.view) on_status(entry.coordinator_status, asked_at);
 }
 
-void LedgerView::on_pulse(const Bytes& bytes, Time asked_at) {
-  Pulse pulse = pulse_;
+void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
+  CoordinatorStatus coordinator_status = status_;
   try {
     if (!bytes.empty()) {
-      pulse = from_bytes<Pulse>(bytes);
-      checkpoint_history_ = pulse.checkpoints;
+      coordinator_status = from_bytes<CoordinatorStatus>(bytes);
+      checkpoint_history_ = coordinator_status.checkpoints;
     }
   } catch (const Malformed&) {
     context_.host.note("pulse-malformed", "the coordinator's pulse cannot be read");
   }
   // One from an older epoch may be a deposed coordinator's.
-  const bool beats = pulse.epoch >= record_.view->epoch &&
-                     (pulse.epoch != pulse_.epoch || pulse.beat != pulse_.beat);
-  if (beats) pulse_ = std::move(pulse);
-  if (beats || !pulse_seen_at_) pulse_seen_at_ = context_.now;
-  pulse_stalled_for_ = asked_at - *pulse_seen_at_;
+  const bool beats = coordinator_status.epoch >= record_.view->epoch &&
+                     (coordinator_status.epoch != status_.epoch ||
+                      coordinator_status.sequence != status_.sequence);
+  if (beats) status_ = std::move(coordinator_status);
+  if (beats || !status_seen_at_) status_seen_at_ = context_.now;
+  status_stalled_for_ = asked_at - *status_seen_at_;
 }
 
 void LedgerView::propose(Record next) {
   BW_REQUIRE(can_propose());
-  swapping_ = true;
+  proposing_ = true;
   next.version = record_.version + 1;
-  context_.host.ledger().swap(record_.version, to_bytes(next), [this, next](Ledger::Swap outcome) {
-    swapping_ = false;
-    context_.wind_clock();
-    if (outcome == Ledger::Swap::won) return learn(next);
-    context_.host.note(outcome == Ledger::Swap::lost ? "swap-lost" : "swap-unknown", "");
-    unsure_ = record_.version < next.version;
-    refresh({});
-  });
+  context_.host.ledger().compare_and_swap(
+      record_.version, to_bytes(next), [this, next](Ledger::CasResult result) {
+        proposing_ = false;
+        context_.advance_clock();
+        if (result == Ledger::CasResult::won) return learn(next);
+        context_.host.note(result == Ledger::CasResult::lost ? "swap-lost" : "swap-unknown", "");
+        unsure_ = record_.version < next.version;
+        refresh({});
+      });
 }
 
 }  // namespace bw

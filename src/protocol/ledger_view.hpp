@@ -27,17 +27,18 @@ class LedgerView {
 
   // Tries to make `next` the record after the present one.
   void propose(Record next);
-  bool can_propose() const { return !swapping_ && !unsure_; }
+  bool can_propose() const { return !proposing_ && !unsure_; }
 
-  // The present coordinator's last pulse, and for how long it has been seen not to change.
-  const Pulse& pulse() const { return pulse_; }
-  Duration pulse_stalled_for() const { return pulse_stalled_for_; }
-  // From the last pulse that was read, whichever coordinator wrote it.
+  // The present coordinator's last coordinator status, and for how long it has been seen not to
+  // change.
+  const CoordinatorStatus& coordinator_status() const { return status_; }
+  Duration status_stalled_for() const { return status_stalled_for_; }
+  // From the last coordinator status that was read, whichever coordinator wrote it.
   const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
 
  private:
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
-  void on_pulse(const Bytes& bytes, Time asked_at);
+  void on_status(const Bytes& bytes, Time asked_at);
 
   NodeContext& context_;
   Changed changed_;
@@ -46,12 +47,12 @@ class LedgerView {
   bool silent_ = false;
   std::optional<Time> asked_at_;
   std::optional<Time> read_at_;
-  bool swapping_ = false;
+  bool proposing_ = false;
   bool unsure_ = false;  // a swap did not win, and nothing has been read since
 
-  Pulse pulse_;
-  std::optional<Time> pulse_seen_at_;
-  Duration pulse_stalled_for_{};
+  CoordinatorStatus status_;
+  std::optional<Time> status_seen_at_;
+  Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
 };
 

@@ -6,9 +6,9 @@ namespace bw {
 
 bool is_news(const Progress& now, const Progress& before) {
   const auto key = [](const Progress& p) {
-    return std::tuple(p.generation, p.limit, p.window_end, p.recovering, p.finished, p.doubt,
-                      p.unreachable.size(), p.samples.size(), p.failure.has_value(),
-                      p.spill_error.empty());
+    return std::tuple(p.generation, p.limit, p.window_end, p.recovering, p.finished,
+                      p.replay_invalid, p.unreachable.size(), p.samples.size(),
+                      p.failure.has_value(), p.spill_error.empty());
   };
   return key(now) != key(before);
 }
@@ -24,7 +24,7 @@ void combine(Progress& total, const Progress& more) {
   total.recovering = total.recovering || more.recovering;
   total.finished = total.finished && more.finished;
   total.can_replay = total.can_replay && more.can_replay;
-  total.doubt = total.doubt || more.doubt;
+  total.replay_invalid = total.replay_invalid || more.replay_invalid;
   total.state_bytes += more.state_bytes;
   total.read_seconds = std::max(total.read_seconds, more.read_seconds);
   if (total.load && more.load) {
@@ -33,7 +33,7 @@ void combine(Progress& total, const Progress& more) {
     load.busiest_seconds = std::max(load.busiest_seconds, more.load->busiest_seconds);
     load.heaviest_block_seconds =
         std::max(load.heaviest_block_seconds, more.load->heaviest_block_seconds);
-    load.laps_left = std::min(load.laps_left, more.load->laps_left);
+    load.iterations_left = std::min(load.iterations_left, more.load->iterations_left);
     load.min_seconds_per_weight =
         std::min(load.min_seconds_per_weight, more.load->min_seconds_per_weight);
     load.mean_seconds_per_weight =

@@ -1,16 +1,16 @@
 #pragma once
 
-// All that workers and nodes say to each other. Reports, directives and orders each carry the
-// sender's whole state rather than a change to it, so that a lost one is made good by the next.
+// All that workers and nodes say to each other. Reports, heartbeat replies and orders each carry
+// the sender's whole state rather than a change to it, so that a lost one is made good by the next.
 
 #include <limits>
 #include <set>
 #include <variant>
 
-#include "protocol/letters.hpp"
+#include "protocol/envelopes.hpp"
 #include "protocol/output_log.hpp"
-#include "protocol/pace.hpp"
 #include "protocol/record.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 
@@ -29,7 +29,7 @@ struct ValueGiven {
 };
 
 struct PeerMessage {
-  using Body = std::variant<Letters, ValueWanted, ValueGiven>;
+  using Body = std::variant<EnvelopeBatch, ValueWanted, ValueGiven>;
 
   Epoch epoch;  // the sender's
   WorkerId from;
@@ -38,7 +38,7 @@ struct PeerMessage {
 
 // ---- From the coordinator, through nodes, to workers
 
-struct Cut {
+struct Checkpoint {
   enum class Stage : std::uint8_t {
     none,    // no cut is open. Blocks still stop where one is sure to come, as with `--commit N`
     never,   // nothing can be saved at present, so blocks do not stop even there
@@ -53,34 +53,34 @@ struct Cut {
   // workers' limits. Which round that is, the workers say once they have come to it.
   bool between_windows = false;
 
-  friend bool operator==(const Cut&, const Cut&) = default;
+  friend bool operator==(const Checkpoint&, const Checkpoint&) = default;
 };
 
 // ---- From workers, through nodes, to the coordinator
 
 struct Failure {
-  Verdict verdict = Verdict::failed;
+  OutcomeKind kind = OutcomeKind::failed;
   std::string reason;
   CallSite site{};  // of a callback that threw
 };
 
-// What one lap of a loop costs some workers.
+// What one iteration of a loop costs some workers.
 struct Load {
   double total_seconds = 0;
   double busiest_seconds = 0;
   double heaviest_block_seconds = 0;
-  double laps_left = 0;  // a guess, for the furthest block: that is where a cut would come
-  // The least of any worker that has blocks, for each unit of their hinted weight: in its best lap,
-  // and on average. They are high only if all the workers are slow.
+  double iterations_left = 0;  // a guess, for the furthest block: that is where a cut would come
+  // The least of any worker that has blocks, for each unit of their hinted weight: in its best
+  // iteration, and on average. They are high only if all the workers are slow.
   double min_seconds_per_weight = std::numeric_limits<double>::infinity();
   double mean_seconds_per_weight = std::numeric_limits<double>::infinity();
   double processor_share = 0;  // the most that any worker has had of one, while it was busy
-  bool is_steady = true;       // otherwise it rests on few laps
+  bool is_steady = true;       // otherwise it rests on few iterations
 };
 
 struct BlockCost {
   BlockId block;
-  float seconds = 0;  // for each lap
+  float seconds = 0;  // for each iteration
 };
 
 // Saving a block, however small, takes as long as saving this much more.
@@ -88,20 +88,21 @@ inline constexpr std::uint64_t overhead_bytes_per_block = 512;
 
 // What a worker has to tell, or all the workers of a machine taken together.
 struct Progress {
-  Generation generation;            // the rest is about this one
-  std::optional<Round> slowest;     // the last round that every block has finished, if it has any
-  float fraction = 1;               // of the plan that it has done
-  std::optional<Round> limit;       // the answer to Cut::Stage::asking
-  std::optional<Round> window_end;  // the round of a Cut::between_windows, once a block is there
-  bool recovering = false;          // blocks are being restored, or replayed letters are awaited
-  bool finished = false;            // every block has reached the end
-  bool can_replay = true;           // its log reaches back to the last commit
-  bool doubt = false;               // replay cannot be trusted: roll back
-  std::uint64_t state_bytes = 0;    // an estimate, for pricing a commit
+  Generation generation;         // the rest is about this one
+  std::optional<Round> slowest;  // the last round that every block has finished, if it has any
+  float fraction = 1;            // of the plan that it has done
+  std::optional<Round> limit;    // the answer to Checkpoint::Stage::asking
+  std::optional<Round>
+      window_end;               // the round of a Checkpoint::between_windows, once a block is there
+  bool recovering = false;      // blocks are being restored, or replayed envelopes are awaited
+  bool finished = false;        // every block has reached the end
+  bool can_replay = true;       // its log reaches back to the last commit
+  bool replay_invalid = false;  // replay cannot be trusted: roll back
+  std::uint64_t state_bytes = 0;  // an estimate, for pricing a commit
   double read_seconds = 0;
-  std::optional<Load> load;  // once some laps have been timed
+  std::optional<Load> load;  // once some iterations have been timed
   MergeTimes merge_times;
-  std::set<Life> unreachable;                    // letters to these may have been lost
+  std::set<IncarnationId> unreachable;           // envelopes to these may have been lost
   std::map<std::uint32_t, MergeSample> samples;  // merges that wait for a schedule
   std::optional<Failure> failure;
   std::string spill_error{};  // why blocks wait: they fit neither in memory nor on the disk
@@ -120,12 +121,12 @@ struct CommitName {
   Round round;
 };
 
-struct Orders {
+struct WorkerConfig {
   std::shared_ptr<const View> view;  // null if it has not changed
   Generation generation;
   std::optional<CommitName> commit;
   Schedules schedules;
-  Cut cut;
+  Checkpoint checkpoint;
 };
 struct Restored {
   Generation commit;
@@ -136,12 +137,12 @@ struct Restored {
 struct Written {
   std::uint64_t bytes = 0;
 };
-using ToWorker = std::variant<Orders, Restored, Written, EmittedStored>;
+using ToWorker = std::variant<WorkerConfig, Restored, Written, EmittedStored>;
 
 struct Saved {
   enum class Kind : std::uint8_t {
     state,   // for the cut
-    result,  // the last bookmark
+    result,  // the last plan state
     piece,   // of a gathered list
   };
   Generation generation;
@@ -186,39 +187,39 @@ struct CallbackTimes {
 };
 
 // A node's heartbeat to the coordinator.
-struct Report {
+struct Heartbeat {
   NodeInfo node;
-  std::uint64_t serial = 0;          // rises with each report
-  bool deaf = false;                 // it does not hear the coordinator
-  std::shared_ptr<const Crew> crew;  // null once its life has been admitted
-  Life life;
+  std::uint64_t serial = 0;                         // rises with each report
+  bool coordinator_unreachable = false;             // it does not hear the coordinator
+  std::shared_ptr<const WorkerGroup> worker_group;  // null once its incarnation has been admitted
+  IncarnationId incarnation;
   std::uint64_t version = 0;  // of the record that it knows
   Progress progress;
-  std::optional<std::vector<Part>> parts;  // of the open cut, once all its blocks are saved
-  std::uint64_t saved_bytes = 0;           // in those, counted as Progress::state_bytes is
-  std::vector<BlockCost> costs;            // with those, if the blocks wait to be moved
-  std::optional<Part> result;              // the last bookmark, on the root's machine
+  std::optional<std::vector<Shard>> shards;  // of the open cut, once all its blocks are saved
+  std::uint64_t saved_bytes = 0;             // in those, counted as Progress::state_bytes is
+  std::vector<BlockCost> costs;              // with those, if the blocks wait to be moved
+  std::optional<Shard> result;               // the last plan state, on the root's machine
   std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`
   std::set<Hash> holds;          // manifests that it has synced, along with all that they name
   std::set<Hash> needs;          // manifests that its workers are waiting to be restored from
-  std::set<Life> unreachable;    // by its workers, or for copies
-  bool checking = false;         // it is still going through the copies that it found on its disk
-  bool store_failing = false;    // it cannot save its own blocks in this generation
-  bool takes_copies = true;      // its disk can be written, even if its own parts are damaged
-  bool save_soon = false;        // the job is about to be stopped
+  std::set<IncarnationId> unreachable;  // by its workers, or for copies
+  bool checking = false;       // it is still going through the copies that it found on its disk
+  bool store_failing = false;  // it cannot save its own blocks in this generation
+  bool takes_replicas = true;  // its disk can be written, even if its own parts are damaged
+  bool save_soon = false;      // the job is about to be stopped
   std::vector<Crash> crashes;
   CallbackTimes callbacks{};
-  Crowding crowding{};  // as this machine has lately measured it
+  Congestion congestion{};  // as this machine has lately measured it
   OutputReport output{};
 };
 
 // Asks a node to become a holder of a part.
-struct Errand {
+struct ReplicateRequest {
   Hash manifest;
   std::vector<Address> sources;
   bool for_pieces = false;  // a replay leaves these as they are, so they outlast the generation
 
-  friend bool operator==(const Errand&, const Errand&) = default;
+  friend bool operator==(const ReplicateRequest&, const ReplicateRequest&) = default;
 };
 
 // A record that is in the ledger, for a node that is behind. What is large and has not changed
@@ -230,22 +231,22 @@ struct Update {
 };
 
 // The coordinator's heartbeat to a node.
-struct Directive {
+struct HeartbeatReply {
   std::uint64_t version = 0;  // of the record that the rest belongs to
-  std::uint64_t serial = 0;   // rises with each directive
-  Boot to;
-  Cut cut;
-  std::vector<Errand> errands;
-  bool powerless = false;  // the coordinator cannot reach the ledger
-  Crowding crowding{};     // the worst that any machine reports
+  std::uint64_t serial = 0;   // rises with each heartbeat reply
+  NodeInstanceId to;
+  Checkpoint checkpoint;
+  std::vector<ReplicateRequest> replicate_requests;
+  bool ledger_unreachable = false;  // the coordinator cannot reach the ledger
+  Congestion congestion{};          // the worst that any machine reports
   std::optional<OutputAssignment> output{};
 };
 
 // From a node that cannot hear the coordinator, to one that might replace it.
-struct Support {
-  Boot from;
-  Boot against;
-  bool is_missed = false;  // the job has paused for want of copies that it should have
+struct TakeoverVote {
+  NodeInstanceId from;
+  NodeInstanceId against;
+  bool holds_missing_blocks = false;  // the job has paused for want of copies that it should have
 };
 
 struct BlobsWanted {
@@ -261,20 +262,20 @@ struct BlobGiven {
 enum class Lane : std::uint8_t { control, bulk };
 
 // How the coordinator measures the network.
-struct EchoWanted {
-  static constexpr std::uint32_t most_bytes = 2 << 20;
+struct Ping {
+  static constexpr std::uint32_t max_bytes = 2 << 20;
 
   Address reply_to;
   std::uint64_t serial = 0;
   std::uint32_t bytes = 0;
   Lane lane = Lane::control;  // for the echo
 };
-struct Echo {
+struct Pong {
   std::uint64_t serial = 0;
   Bytes padding;
 };
 
-using NodeMessage = std::variant<Report, Update, Directive, Support, BlobsWanted, BlobGiven,
-                                 EchoWanted, Echo, PiecesWanted, PiecesGiven>;
+using NodeMessage = std::variant<Heartbeat, Update, HeartbeatReply, TakeoverVote, BlobsWanted,
+                                 BlobGiven, Ping, Pong, PiecesWanted, PiecesGiven>;
 
 }  // namespace bw

@@ -3,11 +3,11 @@
 #include "protocol/coordinator.hpp"
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/callback_timer.hpp"
+#include "protocol/node/leader_election.hpp"
 #include "protocol/node/output_replica.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
-#include "protocol/node/succession.hpp"
 
 namespace bw {
 
@@ -15,8 +15,8 @@ namespace bw {
 // and becomes the coordinator when there is none. Runs no callbacks.
 class Node {
  public:
-  // `founder` makes the first record at once; the others give it a moment to.
-  Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool founder,
+  // `is_bootstrap_node` makes the first record at once; the others give it a moment to.
+  Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool is_bootstrap_node,
        NodeHost& host);
 
   void start();
@@ -41,26 +41,26 @@ class Node {
   };
 
   void on_record(const Record& before);
-  void on_directive(Directive directive);
+  void on_reply(HeartbeatReply reply);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
-  void gauge_crowding();
-  void begin_life();
-  void give_orders();
-  Report make_report() const;
-  void report();
+  void gauge_congestion();
+  void begin_incarnation();
+  void configure_workers();
+  Heartbeat make_heartbeat() const;
+  void heartbeat();
 
   NodeContext context_;
   LedgerView ledger_;
-  Succession succession_;
-  Keeper keeper_;
+  LeaderElection election_;
+  ReplicaManager replica_manager_;
   Saver saver_;
   Restorer restorer_;
-  PieceList pieces_{context_, keeper_};
-  OutputReplica output_{context_, keeper_, [this] { report(); }};
+  PieceList pieces_{context_, replica_manager_};
+  OutputReplica output_{context_, replica_manager_, [this] { heartbeat(); }};
   std::optional<Coordinator> coordinator_;
 
-  std::shared_ptr<const Crew> crew_;
+  std::shared_ptr<const WorkerGroup> worker_group_;
   bool admitted_ = false;
   Epoch workers_epoch_;             // the last that they were told of
   std::vector<Progress> progress_;  // by slot
@@ -68,14 +68,14 @@ class Node {
   std::optional<Time> workers_split_at_;  // when one of them lost its connection to another
   CallbackTimer callback_timer_;
 
-  std::pair<std::uint64_t, std::uint64_t> directive_seen_;  // its version and serial
-  std::optional<Directive> early_directive_;                // it has overtaken its record
-  Cut cut_;
+  std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // its version and serial
+  std::optional<HeartbeatReply> early_reply_;           // it has overtaken its record
+  Checkpoint checkpoint_;
   std::map<Address, Outage> outages_;  // of the bulk lane
   std::optional<std::uint64_t> save_after_commits_;
   Time lag_until_{};
   Time backed_up_until_{};
-  Report reported_;
+  Heartbeat reported_;
   Time reported_at_{};
 };
 

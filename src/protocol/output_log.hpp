@@ -6,7 +6,7 @@
 // arrives at the same one. The empty log has the head Hash().
 //
 // A piece stays on the machine that made it until the next commit. A few machines, the output's
-// replicas, fetch all pieces while the job runs, and a commit or an ending names a head only once
+// replicas, fetch all pieces while the job runs, and a commit or an outcome names a head only once
 // two of them have synced that log. The launcher of the first replica turns it into files.
 
 #include "protocol/record.hpp"

@@ -11,9 +11,9 @@ std::optional<MachineId> View::find(std::string_view name) const {
   return std::nullopt;
 }
 
-std::optional<MachineId> View::find_alive(Life life) const {
+std::optional<MachineId> View::find_alive(IncarnationId incarnation) const {
   for (std::size_t i = 0; i < members.size(); ++i) {
-    if (members[i].alive && members[i].crew.life == life) return MachineId(i);
+    if (members[i].alive && members[i].worker_group.incarnation == incarnation) return MachineId(i);
   }
   return std::nullopt;
 }
@@ -27,22 +27,22 @@ void validate(const Record& record) {
   check(record.view != nullptr);
   const View& view = *record.view;
   BlockId covered;
-  for (const Placement::Run& run : view.placement.runs) {
+  for (const Placement::Range& run : view.placement.ranges) {
     check(run.blocks.first == covered && run.blocks.end > covered && run.since <= view.epoch);
     check(run.worker.machine.value < view.members.size());
     const Member& member = view.member(run.worker.machine);
-    check(member.alive && run.worker.slot < member.crew.ports.size());
+    check(member.alive && run.worker.slot < member.worker_group.ports.size());
     covered = run.blocks.end;
   }
-  const auto check_part = [&](const Part& part) {
-    for (const MachineId holder : part.holders) check(holder.value < view.members.size());
-    for (const BlockRange& range : part.blocks) {
+  const auto check_shard = [&](const Shard& shard) {
+    for (const MachineId holder : shard.holders) check(holder.value < view.members.size());
+    for (const BlockRange& range : shard.blocks) {
       check(range.first < range.end && range.end - 1 <= covered);
     }
   };
-  if (record.commit) std::ranges::for_each(record.commit->parts, check_part);
-  if (record.commit) check_part(record.commit->output);
-  if (record.ending) check_part(record.ending->result);
+  if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
+  if (record.commit) check_shard(record.commit->output);
+  if (record.outcome) check_shard(record.outcome->result);
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

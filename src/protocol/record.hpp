@@ -1,6 +1,7 @@
 #pragma once
 
-// What the ledger holds: the one record on which safety rests, and a pulse that is only advice.
+// What the ledger holds: the one record on which safety rests, and a coordinator status that is
+// only advice.
 
 #include <blockwork/serialize.hpp>
 #include <map>
@@ -12,16 +13,16 @@
 #include "core/hash.hpp"
 #include "layout/cost_model.hpp"
 #include "protocol/health.hpp"
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 
 // Names one node process. Random.
-using Boot = Id<struct BootTag, std::uint64_t>;
+using NodeInstanceId = Id<struct NodeInstanceTag, std::uint64_t>;
 
-// Names one set of a node's worker processes, which live and die together. Random. A life is
-// admitted to the job at most once: whatever happened to a machine, it returns as a newcomer.
-using Life = Id<struct LifeTag, std::uint64_t>;
+// Names one set of a node's worker processes, which live and die together. Random. An incarnation
+// is admitted to the job at most once: whatever happened to a machine, it returns as a newcomer.
+using IncarnationId = Id<struct IncarnationTag, std::uint64_t>;
 
 // Rises with every epoch, commit and dropped cut. A generation has at most one cut.
 using Generation = Id<struct GenerationTag, std::uint64_t>;
@@ -35,22 +36,22 @@ struct Address {
 
 struct NodeInfo {
   std::string name;  // stays with the machine through restarts
-  Boot boot;
+  NodeInstanceId instance;
   Address address;
   std::string store;
   std::int32_t pid = 0;
 };
 
-// A life's workers, by slot.
-struct Crew {
-  Life life;
+// An incarnation's workers, by slot.
+struct WorkerGroup {
+  IncarnationId incarnation;
   std::vector<std::uint16_t> ports;
   std::vector<std::int32_t> pids;
 };
 
 struct Member {
   NodeInfo node;
-  Crew crew;
+  WorkerGroup worker_group;
   bool alive = true;
 };
 
@@ -64,9 +65,9 @@ struct View {
 
   const Member& member(MachineId machine) const { return members[machine.value]; }
   std::optional<MachineId> find(std::string_view name) const;
-  std::optional<MachineId> find_alive(Life life) const;
+  std::optional<MachineId> find_alive(IncarnationId incarnation) const;
   std::size_t count_alive() const;
-  bool started() const { return !placement.runs.empty(); }
+  bool started() const { return !placement.ranges.empty(); }
 };
 
 // The saved states of some blocks, by rising id. Stored as a blob, like the states themselves.
@@ -78,30 +79,30 @@ struct ManifestEntry {
 using Manifest = std::vector<ManifestEntry>;
 
 // A manifest, and the machines that have synced it along with all that it names.
-struct Part {
+struct Shard {
   Hash manifest;
   BlockRanges blocks;
   std::vector<MachineId> holders;
 };
 
 // Every block's state after one round. The place in the plan and the merged values are saved as
-// one more block, the bookmark, whose id is the block count.
+// one more block, the plan state, whose id is the block count.
 struct Commit {
   Generation generation;  // in which it was cut
   Round round;
   bool replicated = false;  // false only in a job of one machine
-  std::vector<Part> parts;
-  Part output{};  // the log up to `round` (output_log.hpp): its head, and no blocks
+  std::vector<Shard> shards;
+  Shard output{};  // the log up to `round` (output_log.hpp): its head, and no blocks
 };
 
-enum class Verdict : std::uint8_t { done, failed, bad_input };
+enum class OutcomeKind : std::uint8_t { done, failed, bad_input };
 
 using MergeTimes = std::map<std::uint32_t, double>;  // seconds, by the merge's index
 
-struct Ending {
-  Verdict verdict = Verdict::failed;
+struct Outcome {
+  OutcomeKind kind = OutcomeKind::failed;
   std::string reason{};  // unless done
-  Part result{};         // if done: the last bookmark
+  Shard result{};        // if done: the last plan state
   double read_seconds = 0;
   MergeTimes merge_times{};
   std::vector<Hash> pieces{};  // manifests of a gathered list; each holder of `result` has them all
@@ -111,13 +112,13 @@ struct Ending {
 
 // A worker process that died inside a callback, or was killed for lack of memory.
 struct Crash {
-  Life life;
+  IncarnationId incarnation;
   std::optional<CallSite> site;
   std::int32_t signal = 0;  // 0 if it exited
   bool out_of_memory = false;
 };
 
-struct Tally {
+struct Counters {
   std::uint64_t commits = 0;
   std::uint64_t recoveries = 0;
   std::uint64_t blocks_moved = 0;
@@ -133,11 +134,11 @@ struct Record {
   std::shared_ptr<const View> view;      // never null
   std::shared_ptr<const Commit> commit;  // null before the first
   Schedules schedules;
-  Tally tally;
+  Counters counters;
   Health health;
   bool replayed = false;    // blocks have been replayed since the last commit or rollback
   bool start_over = false;  // the operator asks to drop the commit and load the input again
-  std::optional<Ending> ending;
+  std::optional<Outcome> outcome;
   std::string delivered_by;  // the machine that has written the output
 };
 
@@ -147,8 +148,8 @@ Record decode_record(const Bytes& bytes);  // and validates it
 
 enum class JobState : std::uint8_t { starting, running, recovering, paused, done, failed };
 
-// What `--commit auto` has learned of this job. It travels in the pulse, so that it outlives a
-// coordinator. Its times leave out those in which the job was paused or stopped.
+// What `--commit auto` has learned of this job. It travels in the coordinator status, so that it
+// outlives a coordinator. Its times leave out those in which the job was paused or stopped.
 struct CheckpointHistory {
   Seconds run_time{};
   Seconds since_commit{};
@@ -170,9 +171,9 @@ struct LongCallback {
 };
 
 // Written by the coordinator a few times a second, without syncing or comparing.
-struct Pulse {
+struct CoordinatorStatus {
   Epoch epoch;
-  std::uint64_t beat = 0;
+  std::uint64_t sequence = 0;
   JobState state = JobState::starting;
   Round round;                     // the slowest block's
   float progress = 0;              // a guess, from 0 to 1

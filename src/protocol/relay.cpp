@@ -6,10 +6,11 @@ void relay(NodeContext& context, const Record& before, const Record& now) {
   const View& view = *now.view;
   std::vector<const NodeInfo*> heap{&view.coordinator};
   for (const Member& member : view.members) {
-    if (member.alive && member.node.boot != view.coordinator.boot) heap.push_back(&member.node);
+    if (member.alive && member.node.instance != view.coordinator.instance)
+      heap.push_back(&member.node);
   }
   const std::size_t place =
-      std::ranges::find(heap, context.self.boot, &NodeInfo::boot) - heap.begin();
+      std::ranges::find(heap, context.self.instance, &NodeInfo::instance) - heap.begin();
   const std::size_t first = place * context.settings.relay_width + 1;
   const std::size_t end = std::min(first + context.settings.relay_width, heap.size());
   if (first >= end) return;

@@ -15,10 +15,10 @@ struct Settings {
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
 
-  // The most that a worker spends on keeping letters for replay. Beyond it, recovery is by
+  // The most that a worker spends on keeping envelopes for replay. Beyond it, recovery is by
   // rollback.
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
-  std::uint64_t chunk_bytes = hand_back_chunk_bytes;
+  std::uint64_t chunk_bytes = broadcast_chunk_bytes;
   // A node fetches no more saved states for a worker that has this much still to take.
   std::uint64_t restore_window_bytes = std::uint64_t{64} << 20;
   // Blocks wait at a checkpoint while their node has this much of a worker's still to write.

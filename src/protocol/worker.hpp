@@ -5,10 +5,10 @@
 #include "protocol/host.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/worker/emitter.hpp"
-#include "protocol/worker/itinerary.hpp"
+#include "protocol/worker/local_blocks.hpp"
 #include "protocol/worker/merge_watch.hpp"
 #include "protocol/worker/replay_log.hpp"
-#include "protocol/worker/residents.hpp"
+#include "protocol/worker/round_sequence.hpp"
 #include "protocol/worker/spiller.hpp"
 #include "protocol/worker/value_tree.hpp"
 
@@ -20,12 +20,12 @@ namespace bw {
 // short while of that and always before it sleeps.
 class Worker {
  public:
-  Worker(const detail::Plan& plan, const Settings& settings, Life life, std::uint16_t slot,
-         WorkerHost& host);
+  Worker(const detail::Plan& plan, const Settings& settings, IncarnationId incarnation,
+         std::uint16_t slot, WorkerHost& host);
 
   void on_node_message(ToWorker message);
   void on_peer_message(PeerMessage message);
-  void on_broken(Life peer);
+  void on_broken(IncarnationId peer);
 
   // Takes one block as far as its next wait, and then others until `slice` has passed. False if
   // that ended because none could run.
@@ -37,80 +37,81 @@ class Worker {
   // For the host's records: the last round that every block here has finished, whether nothing more
   // will run in this epoch, and the time that each block has used since the last such call.
   std::optional<Round> slowest() const;
-  bool has_stopped() const { return halted() || finished_blocks_ == residents_.size(); }
+  bool has_stopped() const { return halted() || finished_blocks_ == blocks_.size(); }
   void take_costs(const std::function<void(BlockId, float seconds)>& take);
 
  private:
-  using Batches = std::map<WorkerId, Letters>;
+  using Batches = std::map<WorkerId, EnvelopeBatch>;
 
   // What this worker has built up since it last started from a commit or the input. An epoch that
   // restores all of its blocks throws it away. A worker with no blocks has none.
-  struct Journey {
-    Journey(Round start, std::uint64_t chunk_bytes, ValueTree::Send send)
+  struct Execution {
+    Execution(Round start, std::uint64_t chunk_bytes, ValueTree::Send send)
         : log(start), values(start, chunk_bytes, std::move(send)), furthest(start) {}
 
-    std::optional<Itinerary> itinerary;  // waits for the bookmark
+    std::optional<RoundSequence> sequence;  // waits for the plan state
     ReplayLog log;
     ValueTree values;
-    Round furthest;      // that any block has begun
-    Bytes result;        // the last bookmark, on the root's worker
-    bool doubt = false;  // replay cannot be trusted
+    Round furthest;               // that any block has begun
+    Bytes result;                 // the last plan state, on the root's worker
+    bool replay_invalid = false;  // replay cannot be trusted
     std::optional<Failure> failure;
   };
 
   // worker/rounds.cpp: running blocks.
-  void run(Resident& block);
+  void run(LocalBlock& block);
   bool make_room();
-  void load(Resident& block);
+  void load(LocalBlock& block);
   void count_reading_since(Time start);
-  bool prepare(Resident& block, const Leg& leg);
-  bool send(Resident& block, const Leg& leg);
-  void finish(Resident& block, const Leg& leg);
-  bool receive(Resident& block, const Leg& leg);
-  void post(Letter&& letter);
-  void add_to(Batches& batches, Letter&& letter) const;
-  void deliver(Resident& block, Letter&& letter);
-  void on_letters(Epoch epoch, WorkerId from, std::vector<Letter> letters);
-  void send_letters();
+  bool prepare(LocalBlock& block, const RoundSpec& spec);
+  bool send(LocalBlock& block, const RoundSpec& spec);
+  void finish(LocalBlock& block, const RoundSpec& spec);
+  bool receive(LocalBlock& block, const RoundSpec& spec);
+  void post(Envelope&& envelope);
+  void add_to(Batches& batches, Envelope&& envelope) const;
+  void deliver(LocalBlock& block, Envelope&& envelope);
+  void on_envelopes(Epoch epoch, WorkerId from, std::vector<Envelope> envelopes);
+  void send_envelopes();
   void send_to(WorkerId worker, PeerMessage::Body body);
   void guard(BlockId block, Round round, const std::function<void()>& callbacks);
   // What a callback is told: one of the round itself, or one of its local steps.
-  Block as_block(const Resident& block, const Leg& leg, const Leg::Chore* chore = nullptr);
+  Block as_block(const LocalBlock& block, const RoundSpec& spec,
+                 const RoundSpec::LocalStep* local_step = nullptr);
 
   // worker/merges.cpp: entering and leaving merges.
-  bool may_enter_merge(Resident& block, const Leg& leg);
-  const Bytes* value_of_partner(const Resident& block);
-  void enter_merge(Resident& block, const Leg& leg);
-  void take_letters(Resident& block, const Leg& leg, std::span<Letter> letters);
-  Bytes conclude_merge(Resident& block, const Leg& leg);
-  void hand_back(Resident& block, const Leg& leg);
-  void broadcast_decision(const Resident& block, const Leg& leg);
+  bool may_enter_merge(LocalBlock& block, const RoundSpec& spec);
+  const Bytes* value_of_partner(const LocalBlock& block);
+  void enter_merge(LocalBlock& block, const RoundSpec& spec);
+  void take_envelopes(LocalBlock& block, const RoundSpec& spec, std::span<Envelope> envelopes);
+  Bytes conclude_merge(LocalBlock& block, const RoundSpec& spec);
+  void broadcast(LocalBlock& block, const RoundSpec& spec);
+  void broadcast_decision(const LocalBlock& block, const RoundSpec& spec);
   void on_value(bool is_as_before);
-  void stop_watch(const Resident& block, const Leg& leg);
+  void stop_watch(const LocalBlock& block, const RoundSpec& spec);
   void sample_merge();
   bool is_throttled(Round round) const;
 
   // worker/epochs.cpp: following orders, and recovery.
-  void on_orders(Orders orders);
+  void on_config(WorkerConfig config);
   void on_epoch(std::shared_ptr<const View> view);
   void prepare_replay(Epoch known);
-  bool is_replayed(const Letter& letter);
+  bool is_replayed(const Envelope& envelope);
   void ask_for_saved_state();
   void on_restored(Restored restored);
   void acknowledge_restored();
-  void begin_itinerary(const Bytes* bookmark);
-  void raise_doubt(std::string_view why);
+  void begin_sequence(const Bytes* plan_state);
+  void invalidate_replay(std::string_view why);
 
-  // worker/cuts.cpp: saving blocks.
+  // worker/checkpoints.cpp: saving blocks.
   void begin_generation();
   std::optional<Round> find_limit() const;
   bool has_passed(Round round) const;
-  bool pass_cut(Resident& block, const Leg& leg);
+  bool pass_checkpoint(LocalBlock& block, const RoundSpec& spec);
   void save(BlockId block, Bytes state, Saved::Kind kind);
-  void save_piece(const Resident& block);
+  void save_piece(const LocalBlock& block);
   void on_written(std::uint64_t bytes);
-  std::size_t encoded_size(const Resident& block) const;
-  Bytes encode(const Resident& block) const;
+  std::size_t encoded_size(const LocalBlock& block) const;
+  Bytes encode(const LocalBlock& block) const;
   void forget_through(Round round);
   void trim_history();
 
@@ -123,14 +124,14 @@ class Worker {
   float cost_scale();
 
   Round committed() const { return commit_ ? commit_->round : Round(); }
-  bool halted() const { return !journey_ || journey_->doubt || journey_->failure; }
+  bool halted() const { return !execution_ || execution_->replay_invalid || execution_->failure; }
   bool is_blocked() const { return !halted() && spiller_.blocked_until(); }
-  // Every letter and value that a replay is to repeat has come again, and was the same.
-  bool verified() const { return !journey_->log.awaiting() && journey_->values.confirmed(); }
+  // Every envelope and value that a replay is to repeat has come again, and was the same.
+  bool verified() const { return !execution_->log.awaiting() && execution_->values.confirmed(); }
 
   const detail::Plan& plan_;
   const Settings settings_;
-  const Life life_;
+  const IncarnationId incarnation_;
   WorkerHost& host_;
   const BlockOrder order_;
   Emitter emitter_{host_, order_};
@@ -142,12 +143,12 @@ class Worker {
   std::optional<CommitName> commit_;
   Schedules schedules_;
 
-  Residents residents_;
-  std::optional<Journey> journey_;
+  LocalBlocks blocks_;
+  std::optional<Execution> execution_;
   std::size_t unloaded_blocks_ = 0;
   std::size_t finished_blocks_ = 0;
   std::uint64_t taken_bytes_ = 0;  // of restored states, since the node was last told
-  std::vector<Letter> drafted_;    // kept only for its capacity
+  std::vector<Envelope> drafted_;  // kept only for its capacity
   Batches outgoing_;
   std::vector<PeerMessage> from_later_epochs_;
 
@@ -157,13 +158,13 @@ class Worker {
   } early_values_;  // values that were made for a merge before it had a schedule
   MergeWatch watch_;
 
-  Cut cut_;
+  Checkpoint checkpoint_;
   std::optional<Round> limit_;  // the last round that a block may begin
-  std::size_t blocks_in_cut_ = 0;
+  std::size_t blocks_in_checkpoint_ = 0;
   bool told_all_saved_ = false;
   std::uint64_t unwritten_bytes_ = 0;
 
-  WorkerHeat heat_;
+  LoadMeter load_meter_;
   Progress progress_;
   Progress reported_;
   Time reported_at_{};

@@ -21,8 +21,8 @@ namespace {
 using Text = const std::string&;
 
 // Machine ids and slots are 16 bits wide.
-constexpr std::uint64_t most_machines = 4096;
-constexpr std::uint64_t most_processes = 4096;
+constexpr std::uint64_t max_machines = 4096;
+constexpr std::uint64_t max_processes = 4096;
 
 void set_schedule(RunOptions& options, Text text) {
   options.schedule.clear();
@@ -67,7 +67,7 @@ Fault parse_fault(Fault::Kind kind, Text text) {
   if (parts.size() != 2 || !parts[0].starts_with('m')) {
     throw BadInput(fmt::format("name a machine and a round, such as m1@5, not '{}'", text));
   }
-  const auto machine = whole_number(parts[0].substr(1), 0, most_machines, "a machine's number");
+  const auto machine = whole_number(parts[0].substr(1), 0, max_machines, "a machine's number");
   return {kind, static_cast<int>(machine), whole_number(parts[1], 0, UINT32_MAX, "a round")};
 }
 
@@ -89,11 +89,11 @@ const auto& setters() {
   static const std::map<std::string, std::function<void(RunOptions&, Text)>> table = {
       {"--machines",
        [](RunOptions& options, Text text) {
-         options.machines = static_cast<int>(whole_number(text, 1, most_machines, "--machines"));
+         options.machines = static_cast<int>(whole_number(text, 1, max_machines, "--machines"));
        }},
       {"--processes",
        [](RunOptions& options, Text text) {
-         options.processes = static_cast<int>(whole_number(text, 1, most_processes, "--processes"));
+         options.processes = static_cast<int>(whole_number(text, 1, max_processes, "--processes"));
        }},
       {"--dir", [](RunOptions& options, Text text) { options.dir = text; }},
       {"--share-with", [](RunOptions& options, Text text) { options.share_with = text; }},

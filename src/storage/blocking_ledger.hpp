@@ -13,8 +13,9 @@ class BlockingLedger {
   virtual ~BlockingLedger() = default;
 
   virtual std::optional<Ledger::Entry> read(std::uint64_t known_version) = 0;
-  virtual Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) = 0;
-  virtual void write_pulse(const Bytes& pulse) = 0;
+  virtual Ledger::CasResult compare_and_swap(std::uint64_t expected_version,
+                                             const Bytes& record) = 0;
+  virtual void write_status(const Bytes& coordinator_status) = 0;
 
   // Nobody waits for an answer any more. Called from any thread.
   virtual void abandon() {}

@@ -15,15 +15,15 @@
 #include <blockwork/errors.hpp>
 
 #include "storage/blocking_ledger.hpp"
+#include "storage/checked_value.hpp"
 #include "storage/file.hpp"
 #include "storage/permissions.hpp"
-#include "storage/seal.hpp"
 
 namespace bw::storage {
 namespace {
 
 constexpr std::string_view record_prefix = "record-";
-constexpr std::uint64_t most_file_bytes = 256 << 20;
+constexpr std::uint64_t max_file_bytes = 256 << 20;
 constexpr std::uint64_t versions_kept = 16;  // older ones keep only their name
 
 class DirectoryLedger final : public BlockingLedger {
@@ -36,8 +36,8 @@ class DirectoryLedger final : public BlockingLedger {
       const auto record = wanted ? read_file(path_of(*version), *version) : Bytes();
       if (record) {
         if (!make_durable(*version)) break;
-        const auto pulse = read_file(dir_ / "pulse", pulse_version);
-        return Ledger::Entry{*version, *record, pulse.value_or(Bytes())};
+        const auto coordinator_status = read_file(dir_ / "pulse", status_version);
+        return Ledger::Entry{*version, *record, coordinator_status.value_or(Bytes())};
       }
       // Either it was emptied while we looked, or the newest record is damaged.
       refresh_directory(dir_);
@@ -46,33 +46,33 @@ class DirectoryLedger final : public BlockingLedger {
     return std::nullopt;
   }
 
-  Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) override {
-    if (expected_version < durable_version_) return Ledger::Swap::lost;
+  Ledger::CasResult compare_and_swap(std::uint64_t expected_version, const Bytes& record) override {
+    if (expected_version < durable_version_) return Ledger::CasResult::lost;
     if (expected_version == 0 && !(make_private_directory(dir_) && sync_ancestors(dir_))) {
-      return Ledger::Swap::unknown;
+      return Ledger::CasResult::unknown;
     }
     const std::uint64_t version = expected_version + 1;
     const Path scratch = scratch_name(path_of(version));
-    const Ledger::Swap outcome = publish(scratch, version, record);
+    const Ledger::CasResult outcome = publish(scratch, version, record);
     ::unlink(scratch.c_str());
-    if (outcome != Ledger::Swap::won) return outcome;
-    if (!make_durable(version)) return Ledger::Swap::unknown;
+    if (outcome != Ledger::CasResult::won) return outcome;
+    if (!make_durable(version)) return Ledger::CasResult::unknown;
     if (version > versions_kept) File(path_of(version - versions_kept), O_WRONLY).truncate(0);
     return outcome;
   }
 
-  void write_pulse(const Bytes& pulse) override {
+  void write_status(const Bytes& coordinator_status) override {
     if (durable_version_ == 0) make_private_directory(dir_);
-    try_replace_file(dir_ / "pulse", seal(pulse_version, pulse).text(), Durable::no,
-                     Readers::as_directory);
+    try_replace_file(dir_ / "pulse", wrap_checked(status_version, coordinator_status).text(),
+                     Durable::no, Readers::as_directory);
   }
 
  private:
   Path path_of(std::uint64_t version) const { return dir_ / numbered_name(record_prefix, version); }
 
   static std::optional<Bytes> read_file(const Path& path, std::uint64_t version) {
-    const auto sealed = File(path, O_RDONLY).read_whole(most_file_bytes);
-    return sealed ? unseal(version, *sealed) : std::nullopt;
+    const auto checked = File(path, O_RDONLY).read_whole(max_file_bytes);
+    return checked ? unwrap_checked(version, *checked) : std::nullopt;
   }
 
   // Nothing if the file system does not say.
@@ -115,18 +115,20 @@ class DirectoryLedger final : public BlockingLedger {
     return true;
   }
 
-  Ledger::Swap publish(const Path& scratch, std::uint64_t version, const Bytes& record) const {
+  Ledger::CasResult publish(const Path& scratch, std::uint64_t version, const Bytes& record) const {
     const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, Readers::as_directory);
-    if (!file.write(0, seal(version, record).text()) || !file.sync()) return Ledger::Swap::unknown;
+    if (!file.write(0, wrap_checked(version, record).text()) || !file.sync())
+      return Ledger::CasResult::unknown;
     // Versions have no gaps, even if the caller expects one that this directory never had.
     const std::optional<bool> follows = version > 1 ? exists(version - 1) : true;
-    if (follows != true) return follows.has_value() ? Ledger::Swap::lost : Ledger::Swap::unknown;
-    if (::link(scratch.c_str(), path_of(version).c_str()) == 0) return Ledger::Swap::won;
+    if (follows != true)
+      return follows.has_value() ? Ledger::CasResult::lost : Ledger::CasResult::unknown;
+    if (::link(scratch.c_str(), path_of(version).c_str()) == 0) return Ledger::CasResult::won;
     // NFS may repeat a link whose reply was lost, and report that its own first try is in the way.
     const auto ours = file.status();
     const auto winner = File(path_of(version), O_RDONLY).status();
-    if (!ours || !winner) return Ledger::Swap::unknown;
-    return winner->same_file(*ours) ? Ledger::Swap::won : Ledger::Swap::lost;
+    if (!ours || !winner) return Ledger::CasResult::unknown;
+    return winner->same_file(*ours) ? Ledger::CasResult::won : Ledger::CasResult::lost;
   }
 
   const Path dir_;

@@ -80,9 +80,9 @@ std::optional<Bytes> File::read(std::uint64_t offset, std::uint64_t size) const 
   return bytes;
 }
 
-std::optional<Bytes> File::read_whole(std::uint64_t most_bytes) const {
+std::optional<Bytes> File::read_whole(std::uint64_t max_bytes) const {
   const auto found = status();
-  if (!found || !found->regular || found->bytes > most_bytes) return std::nullopt;
+  if (!found || !found->regular || found->bytes > max_bytes) return std::nullopt;
   return read(0, found->bytes);
 }
 

@@ -74,7 +74,7 @@ class File {
 
   // All or nothing.
   std::optional<Bytes> read(std::uint64_t offset, std::uint64_t size) const;
-  std::optional<Bytes> read_whole(std::uint64_t most_bytes) const;
+  std::optional<Bytes> read_whole(std::uint64_t max_bytes) const;
 
   // May have written a part when it fails.
   bool write(std::uint64_t offset, std::string_view data) const;

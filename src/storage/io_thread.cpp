@@ -8,7 +8,7 @@ namespace bw::storage {
 namespace {
 
 // How long the destructor waits for the task in hand.
-constexpr std::chrono::milliseconds patience{250};
+constexpr std::chrono::milliseconds timeout{250};
 
 }  // namespace
 
@@ -53,7 +53,7 @@ IoThread::~IoThread() {
   queue_->stopping = true;
   queue_->tasks.clear();
   queue_->changed.notify_all();
-  const bool idle = queue_->changed.wait_for(lock, patience, [&] { return !queue_->busy; });
+  const bool idle = queue_->changed.wait_for(lock, timeout, [&] { return !queue_->busy; });
   lock.unlock();
   idle ? thread_.join() : thread_.detach();
 }

@@ -38,28 +38,30 @@ class ThreadedLedger final : public Ledger {
          [ledger = ledger_, known_version] { return ledger->read(known_version); });
   }
 
-  void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) override {
-    call(swaps_, std::move(done), Swap::unknown,
+  void compare_and_swap(std::uint64_t expected_version, Bytes record,
+                        std::function<void(CasResult)> done) override {
+    call(swaps_, std::move(done), CasResult::unknown,
          [ledger = ledger_, expected_version, record = std::move(record)] {
-           return ledger->swap(expected_version, record);
+           return ledger->compare_and_swap(expected_version, record);
          });
   }
 
-  void write_pulse(Bytes pulse) override {
-    pulses_.run_instead(
-        [ledger = ledger_, pulse = std::move(pulse)] { ledger->write_pulse(pulse); });
+  void write_status(Bytes coordinator_status) override {
+    statuses_.run_instead([ledger = ledger_, coordinator_status = std::move(coordinator_status)] {
+      ledger->write_status(coordinator_status);
+    });
   }
 
  private:
   // Behind a call that hangs, any more than these only wait for their deadline.
-  static constexpr std::size_t most_waiting = 256;
+  static constexpr std::size_t max_waiting = 256;
 
   template <class Result>
   void call(IoThread& thread, std::function<void(Result)> done, Result unanswered, auto work) {
     auto call = std::make_shared<Call<Result>>();
     call->guarded_post = guarded_post_;
     call->done = std::move(done);
-    if (thread.waiting() < most_waiting) {
+    if (thread.waiting() < max_waiting) {
       thread.run([call, work = std::move(work)] {
         if (!call->completed) call->complete(work());
       });
@@ -70,7 +72,7 @@ class ThreadedLedger final : public Ledger {
   std::shared_ptr<BlockingLedger> ledger_;
   Clock::duration deadline_;
   std::shared_ptr<GuardedPost> guarded_post_;
-  IoThread reads_, swaps_, pulses_, deadlines_;
+  IoThread reads_, swaps_, statuses_, deadlines_;
 };
 
 }  // namespace

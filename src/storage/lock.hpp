@@ -6,7 +6,7 @@
 #include <memory>
 #include <thread>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "storage/file.hpp"
 
 namespace bw::storage {

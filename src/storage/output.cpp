@@ -31,10 +31,10 @@ std::string obstacle_at(const std::string& path) {
 }  // namespace
 
 std::string behind_links(const std::string& path) {
-  constexpr int most_links = 40;  // as in Linux
+  constexpr int max_links = 40;  // as in Linux
   Path file = path;
   std::error_code no_link;
-  for (int i = 0; i < most_links; ++i) {
+  for (int i = 0; i < max_links; ++i) {
     const Path target = read_symlink(file, no_link);
     if (no_link) break;
     file = file.parent_path() / target;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::string_view magic = "\xb7\x77\x42lob1\n";
 constexpr std::uint64_t scan_window_bytes = 16 << 10;
-constexpr std::uint64_t least_direct_bytes = 32 << 10;  // smaller blobs share a write
+constexpr std::uint64_t min_direct_bytes = 32 << 10;  // smaller blobs share a write
 constexpr std::uint64_t writeback_bytes = 4 << 20;
 
 struct Header {
@@ -106,9 +106,9 @@ std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_
     const Header header = header_for(blob, offset + gathered.size());
     gathered.append(reinterpret_cast<const char*>(&header), sizeof header);
     extents.push_back({blob.hash, offset + gathered.size(), blob.bytes.size()});
-    const bool direct = blob.bytes.size() >= least_direct_bytes;
+    const bool direct = blob.bytes.size() >= min_direct_bytes;
     if (!direct) gathered.append(blob.bytes.text());
-    if (direct || gathered.size() >= 8 * least_direct_bytes || &blob == &blobs.back()) {
+    if (direct || gathered.size() >= 8 * min_direct_bytes || &blob == &blobs.back()) {
       if (!write_through(pack, offset, gathered)) return std::nullopt;
       gathered.clear();
     }

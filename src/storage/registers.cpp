@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "storage/checked_value.hpp"
 #include "storage/permissions.hpp"
-#include "storage/seal.hpp"
 
 namespace bw::storage {
 namespace {
@@ -21,8 +21,8 @@ class DirectoryRegisters final : public Registers {
     if (is_name_taken(dir_) == false || is_name_taken(dir_ / name) == false) return Bytes();
     const File file(dir_ / name, O_RDONLY);
     if (!file) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
-    const std::optional<Bytes> sealed = file.read_whole(2 * max_value_bytes);
-    return sealed ? unseal(version, *sealed) : std::nullopt;
+    const std::optional<Bytes> checked = file.read_whole(2 * max_value_bytes);
+    return checked ? unwrap_checked(version, *checked) : std::nullopt;
   }
 
   std::optional<Bytes> propose(const std::string& name, const Bytes& value,
@@ -33,7 +33,8 @@ class DirectoryRegisters final : public Registers {
       const Path scratch = scratch_name(dir_ / name);
       const File file(scratch, O_WRONLY | O_CREAT | O_EXCL);
       // Reading it back tells who won, also where NFS repeats a link whose reply was lost.
-      if (file && file.write(0, seal(version, value).text()) && (!must_sync || file.sync())) {
+      if (file && file.write(0, wrap_checked(version, value).text()) &&
+          (!must_sync || file.sync())) {
         std::ignore = ::link(scratch.c_str(), (dir_ / name).c_str());
       }
       ::unlink(scratch.c_str());

@@ -33,7 +33,8 @@ struct LedgerPlace {
 };
 
 // Throws BadInput for a malformed URL or an unreadable certificate. An etcd cluster that is not
-// ours should run with --auto-compaction-retention, or the pulse fills its quota in the end.
+// ours should run with --auto-compaction-retention, or the coordinator status fills its quota in
+// the end.
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
 
 // For before a job begins. Throws BadInput as open_ledger does, and also for a directory in which
@@ -55,7 +56,7 @@ class EtcdCluster {
   virtual LedgerPlace place() const = 0;
 
   // Call now and then: restarts a member that died, by the safe procedure if its disk is in doubt.
-  virtual void tend() = 0;
+  virtual void supervise() = 0;
 };
 
 }  // namespace bw

@@ -6,7 +6,7 @@
 namespace bw {
 namespace {
 
-constexpr std::uint64_t most_batched_bytes = 64 << 10;
+constexpr std::uint64_t max_batched_bytes = 64 << 10;
 
 // Bytes are encrypted and decrypted this many at a time, while they are in the processor's cache.
 constexpr std::size_t chunk_bytes = 112 << 10;
@@ -22,8 +22,8 @@ bool should_try_again(int error) {
 }
 
 // Straight to sendmsg: Asio gathers only 64 pieces at a time, and would complete through its queue.
-ssize_t send_pieces(Socket& socket, std::span<iovec> pieces) {
-  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+ssize_t send_buffers(Socket& socket, std::span<iovec> buffers) {
+  const msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
   return sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
@@ -98,10 +98,10 @@ ssize_t Channel::read_once() {
   return count;
 }
 
-void Channel::send(Frame frame, Haste haste) {
+void Channel::send(Frame frame, Flush when) {
   queue_.push(std::move(frame));
   if (!writable_) return;
-  if (haste == Haste::at_once || queued_bytes() >= most_batched_bytes) return write();
+  if (when == Flush::now || queued_bytes() >= max_batched_bytes) return write();
   if (std::exchange(batching_, true)) return;
   asio::post(socket_.get_executor(), [self = shared_from_this()] {
     self->batching_ = false;
@@ -120,7 +120,7 @@ void Channel::write() {
   writable_ = true;
   for (std::size_t total = 0; queued_bytes() > 0;) {
     if (total >= turn_bytes) return write_when_ready();
-    const ssize_t written = tls_ ? write_records() : write_pieces();
+    const ssize_t written = tls_ ? write_records() : write_buffers();
     if (written >= 0) {
       total += written;
       continue;
@@ -133,16 +133,16 @@ void Channel::write() {
   }
 }
 
-ssize_t Channel::write_pieces() {
-  std::array<iovec, IOV_MAX> pieces;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+ssize_t Channel::write_buffers() {
+  std::array<iovec, IOV_MAX> buffers;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   std::size_t count = 0;
   std::size_t room = turn_bytes;  // as for reading
-  for (const Bytes& piece : queue_.pieces()) {
-    if (count == pieces.size() || room == 0) break;
-    pieces[count] = {piece.data(), std::min(piece.size(), room)};
-    room -= pieces[count++].iov_len;
+  for (const Bytes& buffer : queue_.buffers()) {
+    if (count == buffers.size() || room == 0) break;
+    buffers[count] = {buffer.data(), std::min(buffer.size(), room)};
+    room -= buffers[count++].iov_len;
   }
-  const ssize_t written = send_pieces(socket_, {pieces.data(), count});
+  const ssize_t written = send_buffers(socket_, {buffers.data(), count});
   if (written > 0) queue_.drop(written);
   return written;
 }
@@ -150,7 +150,7 @@ ssize_t Channel::write_pieces() {
 ssize_t Channel::write_records() {
   if (records_.empty()) records_ = tls_->encrypt(queue_, chunk_bytes);
   iovec whole{records_.data(), records_.size()};
-  const ssize_t written = send_pieces(socket_, {&whole, 1});
+  const ssize_t written = send_buffers(socket_, {&whole, 1});
   if (written <= 0) return written;
   const std::size_t left = records_.size() - written;
   records_ = left == 0 ? Bytes() : records_.slice(written, left);

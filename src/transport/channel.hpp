@@ -28,7 +28,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void open(Socket socket, Handlers handlers, std::optional<TlsSession> tls = std::nullopt);
   void close();  // drops whatever is queued, here and in the kernel
 
-  void send(Frame frame, Haste haste = Haste::at_once);
+  void send(Frame frame, Flush when = Flush::now);
   std::uint64_t queued_bytes() const { return queue_.bytes() + records_.size(); }
   Socket& socket() { return socket_; }
 
@@ -38,7 +38,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   ssize_t read_once();
   void write_when_ready();
   void write();
-  ssize_t write_pieces();
+  ssize_t write_buffers();
   ssize_t write_records();
   void end(std::string_view why);
 

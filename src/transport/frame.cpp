@@ -25,16 +25,16 @@ std::uint64_t physical_memory_bytes() {
 }  // namespace
 
 Frame::Frame(const Bytes& written, Writer::Splices splices) : bytes_(written.size()) {
-  pieces_.reserve(2 * splices.size() + 1);
+  buffers_.reserve(2 * splices.size() + 1);
   std::size_t taken = 0;
   const auto take_up_to = [&](std::size_t end) {
-    if (end > taken) pieces_.push_back(written.slice(taken, end - taken));
+    if (end > taken) buffers_.push_back(written.slice(taken, end - taken));
     taken = end;
   };
   for (auto& [offset, bytes] : splices) {
     take_up_to(sizeof(FrameLength) + offset);
     bytes_ += bytes.size();
-    pieces_.push_back(std::move(bytes));
+    buffers_.push_back(std::move(bytes));
   }
   take_up_to(written.size());
   const FrameLength length = bytes_ - sizeof length;
@@ -43,24 +43,24 @@ Frame::Frame(const Bytes& written, Writer::Splices splices) : bytes_(written.siz
 
 void FrameQueue::push(Frame frame) {
   bytes_ += frame.bytes();
-  for (Bytes& piece : std::move(frame).take_pieces()) pieces_.push_back(std::move(piece));
+  for (Bytes& buffer : std::move(frame).take_pieces()) buffers_.push_back(std::move(buffer));
 }
 
 void FrameQueue::drop(std::size_t count) {
   BW_REQUIRE(count <= bytes_);
   bytes_ -= count;
-  while (count > 0 && count >= pieces_.front().size()) {
-    count -= pieces_.front().size();
-    pieces_.pop_front();
+  while (count > 0 && count >= buffers_.front().size()) {
+    count -= buffers_.front().size();
+    buffers_.pop_front();
   }
-  if (count > 0) pieces_.front() = pieces_.front().slice(count, pieces_.front().size() - count);
+  if (count > 0) buffers_.front() = buffers_.front().slice(count, buffers_.front().size() - count);
 }
 
 void FrameQueue::move_to(std::span<std::byte> out) {
   BW_REQUIRE(out.size() <= bytes_);
   while (!out.empty()) {
-    std::span<const std::byte> piece(pieces_.front().data(), pieces_.front().size());
-    const std::size_t count = take_into(out, piece);
+    std::span<const std::byte> buffer(buffers_.front().data(), buffers_.front().size());
+    const std::size_t count = take_into(out, buffer);
     out = out.subspan(count);
     drop(count);
   }

@@ -20,10 +20,10 @@ class Frame {
   Frame(const Bytes& written, Writer::Splices splices);
 
   std::uint64_t bytes() const { return bytes_; }
-  std::vector<Bytes> take_pieces() && { return std::move(pieces_); }
+  std::vector<Bytes> take_pieces() && { return std::move(buffers_); }
 
  private:
-  std::vector<Bytes> pieces_;
+  std::vector<Bytes> buffers_;
   std::uint64_t bytes_;
 };
 
@@ -37,7 +37,7 @@ Frame make_frame(const auto& message) {
 }
 
 // A batched frame waits for the io_context's next turn, so that many share one system call.
-enum class Haste : std::uint8_t { at_once, batched };
+enum class Flush : std::uint8_t { now, batched };
 
 // Frames that wait to be written, as one stream of bytes.
 class FrameQueue {
@@ -46,14 +46,14 @@ class FrameQueue {
 
   bool empty() const { return bytes_ == 0; }
   std::uint64_t bytes() const { return bytes_; }
-  const std::deque<Bytes>& pieces() const { return pieces_; }
+  const std::deque<Bytes>& buffers() const { return buffers_; }
 
   // Both take bytes from the front, which must be there.
   void drop(std::size_t count);
   void move_to(std::span<std::byte> out);
 
  private:
-  std::deque<Bytes> pieces_;  // none is empty
+  std::deque<Bytes> buffers_;  // none is empty
   std::uint64_t bytes_ = 0;
 };
 

@@ -15,7 +15,7 @@
 namespace bw {
 namespace {
 
-constexpr std::size_t least_secret_bytes = 16;
+constexpr std::size_t min_secret_bytes = 16;
 constexpr std::size_t max_secret_bytes = 1 << 20;
 
 template <class T>
@@ -54,7 +54,7 @@ Secret Secret::load(const std::filesystem::path& file, std::string_view purpose)
   if ((about.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     throw BadInput(fmt::format("others have access to the secret {0}; run: chmod 600 {0}", name));
   }
-  if (text->size() < least_secret_bytes) {
+  if (text->size() < min_secret_bytes) {
     throw BadInput(fmt::format("the secret {} is too short; make one with blockwork secret", name));
   }
   BW_REQUIRE(sodium_init() >= 0);

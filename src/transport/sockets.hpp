@@ -35,7 +35,7 @@ std::uint16_t bound_port(const Fd& socket);
 
 Socket adopt(asio::io_context& io, Fd socket);
 
-// Lets a Unix socket hold a good batch of letters while its reader is inside a callback.
+// Lets a Unix socket hold a good batch of envelopes while its reader is inside a callback.
 void widen_send_buffer(int socket);
 
 // Curbs TCP's backing off, which would keep a stream idle long after a cut or a crowd has gone, and

@@ -253,8 +253,8 @@ Bytes TlsSession::encrypt(FrameQueue& queue, std::size_t max_bytes) {
     std::array<std::byte, record_bytes> gathered;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     while (left > 0) {
       const std::size_t size = std::min(left, record_bytes);
-      if (const Bytes& piece = queue.pieces().front(); piece.size() >= size) {
-        self.write_record({piece.data(), size});
+      if (const Bytes& buffer = queue.buffers().front(); buffer.size() >= size) {
+        self.write_record({buffer.data(), size});
         queue.drop(size);
       } else {
         queue.move_to({gathered.data(), size});

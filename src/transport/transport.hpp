@@ -37,7 +37,7 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
-  virtual void send(Frame frame, Haste haste) = 0;
+  virtual void send(Frame frame, Flush when) = 0;
   virtual std::uint64_t queued_bytes() const = 0;
 
   // Whether to keep only a little in flight, as one of many connections that share a slow link.

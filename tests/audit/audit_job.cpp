@@ -26,7 +26,7 @@ using Word = std::uint64_t;
 using Words = std::vector<Word>;
 using Rows = std::vector<Words>;
 
-constexpr Word least_blocks = 30;
+constexpr Word min_blocks = 30;
 constexpr Word array_length = 37;  // which no group divides evenly
 constexpr Word flood_bytes = 1 << 20;
 constexpr std::int64_t turns_in_a_hot_spell = 30;
@@ -34,12 +34,12 @@ constexpr Word laps_in_one_place = 3;  // then other blocks are the hot ones
 constexpr Word windows_in_one_place = 20;
 constexpr Word max_table_rows = 8;  // of one block in one step
 
-Word blocks = least_blocks;
+Word blocks = min_blocks;
 bool is_fickle = false;
 std::string record;
 
 // For many machines: the hot spot drifts, and one link is flooded now and then.
-bool is_wide() { return blocks > least_blocks; }
+bool is_wide() { return blocks > min_blocks; }
 
 Word mix(Word seed, Word word) {
   seed = (seed ^ word) * 0xff51afd7ed558ccd + 0x9e3779b97f4a7c15;
@@ -155,7 +155,7 @@ void declare_hot_spell(bw::Job<Cell>& job, const auto& exchange) {
     job.each([](Cell& cell) { toil(cell); });
     exchange();
   };
-  job.when([](const bw::Moment& now) { return now.iteration() % laps_in_one_place == 0; },
+  job.when([](const bw::PlanContext& now) { return now.iteration() % laps_in_one_place == 0; },
            [&] { job.repeat(turns_in_a_hot_spell, turn); });
 }
 
@@ -189,9 +189,9 @@ void declare_exchanges(bw::Job<Cell>& job) {
   };
   job.exchange_until_quiet<Words>(links, whisper, receiver("overhear"));
 
-  const auto scatter = [](Cell& cell, bw::Postbox<Words>& postbox, const bw::Block& block) {
+  const auto scatter = [](Cell& cell, bw::RoutedOutbox<Words>& outbox, const bw::Block& block) {
     Entry entry("scatter", cell, block);
-    for (int n = 0; n < 2; ++n) post(entry, cell, postbox, cell.absorb(3) % blocks, block);
+    for (int n = 0; n < 2; ++n) post(entry, cell, outbox, cell.absorb(3) % blocks, block);
   };
   job.redistribute<Words>(scatter, receiver("gather"));
 
@@ -205,7 +205,7 @@ void declare_exchanges(bw::Job<Cell>& job) {
 }
 
 std::vector<std::uint32_t> widened(std::vector<std::uint32_t> schedule) {
-  if (is_wide()) schedule.push_back(blocks / least_blocks);
+  if (is_wide()) schedule.push_back(blocks / min_blocks);
   return schedule;
 }
 
@@ -239,7 +239,7 @@ void declare_array_merges(bw::Job<Cell>& job) {
   job.each([=](Cell& cell, const bw::Block& block) {
     take("take-array", cell, block, {values_of(block.get(array))});
   });
-  job.spread_arrays<Digits>(
+  job.scatter_arrays<Digits>(
       array_length, filler("offer-spread"), append,
       [](Cell& cell, std::size_t first, std::span<const Digits> share, const bw::Block& block) {
         take("take-spread", cell, block, {{first}, values_of(share)});
@@ -265,7 +265,7 @@ void declare_sums(bw::Job<Cell>& job) {
 void declare_merges(bw::Job<Cell>& job) {
   const auto list = job.merge(offer("offer"), concatenate);
   job.each([=](Cell& cell, const bw::Block& block) { take("take", cell, block, block.get(list)); });
-  job.when([=](const bw::Moment& now) { return now.get(list)[0][1] % 2 == 0; },
+  job.when([=](const bw::PlanContext& now) { return now.get(list)[0][1] % 2 == 0; },
            [&] {
              job.each([](Cell& cell, const bw::Block& block) { take("aside", cell, block, {}); });
            });
@@ -281,7 +281,7 @@ void declare_merges(bw::Job<Cell>& job) {
 
 // Now and then every block sends much to one, which fills its link if that is capped.
 void declare_flood(bw::Job<Cell>& job) {
-  const auto is_due = [](const bw::Moment& now) { return now.iteration() % 12 == 9; };
+  const auto is_due = [](const bw::PlanContext& now) { return now.iteration() % 12 == 9; };
   job.when(is_due, [&] {
     job.merge([](Cell&) { return Words(flood_bytes / sizeof(Word)); }, [](Words&, const Words&) {},
               {.schedule = {static_cast<std::uint32_t>(blocks)}});

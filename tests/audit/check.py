@@ -261,7 +261,7 @@ def check(record, skew=0):
     else:
         surviving = histories.surviving(record)
         checks[1] += [check(record, surviving) for check in
-                      [histories.check_merges, histories.check_spread_arrays, histories.check_sums_and_conditions,
+                      [histories.check_merges, histories.check_scatter_arrays, histories.check_sums_and_conditions,
                        histories.check_gathered]]
         checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
         checks[3] += [histories.check_exchanges(surviving), histories.check_discarded_exchanges(record),

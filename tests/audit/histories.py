@@ -87,7 +87,7 @@ def check_merges(record, histories):
             yield f"a merge did not give each block once and in order: {entry}"
 
 
-def check_spread_arrays(record, histories):
+def check_scatter_arrays(record, histories):
     offers = by_lap(record, histories, "offer-spread")
     for lap, entries in by_lap(record, histories, "take-spread").items():
         whole, = fold_arrays(entry["rows"][0] for entry in offers[lap])

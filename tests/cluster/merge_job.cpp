@@ -31,11 +31,11 @@ std::string bits_of(const Numbers& numbers) {
 }
 
 // To a neighbor, to a far block, and twice to block 0.
-void post(State& /*state*/, bw::Postbox<double>& postbox, const bw::Block& block) {
+void post(State& /*state*/, bw::RoutedOutbox<double>& outbox, const bw::Block& block) {
   const std::uint32_t id = block.id().value;
   double serial = 0;
   for (const std::uint32_t to : {id + 1, 0U, id * id + 5, 0U}) {
-    postbox.send(bw::BlockId(to % block.decomposition().block_count()), ++serial);
+    outbox.send(bw::BlockId(to % block.decomposition().block_count()), ++serial);
   }
 }
 
@@ -73,7 +73,7 @@ int main(int argc, char** argv) {
 
   std::map<std::string, bw::Merged<Numbers>> lists;
   lists["split"] = job.merge_arrays<double>(length, fill, std::plus(), {}, split);
-  job.spread_arrays<double>(length, fill, std::plus(), keep, split);
+  job.scatter_arrays<double>(length, fill, std::plus(), keep, split);
   const auto total = job.scan(value_of, 0.1, std::plus(),
                               [](State& state, double before) { state.before = {before}; });
   job.redistribute<double>(post, open_mail, 4);

@@ -88,7 +88,7 @@ int main(int argc, char** argv) try {
   const bw::TableOutput<Row> table = declare_table(words[0]);
   job.load([](const bw::Block&) { return Tile(); }, bw::Rereadable());
   job.each_window([&] {
-    // It carries nothing. A test holds the job up by holding back its letters.
+    // It carries nothing. A test holds the job up by holding back its envelopes.
     job.exchange<int>(
         bw::Links::adjacent(job.decomposition(), bw::Neighbors::faces),
         [](Tile&, bw::Outbox<int>&) {}, [](Tile&, bw::Inbox<int>&) {});

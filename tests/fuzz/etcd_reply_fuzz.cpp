@@ -10,10 +10,10 @@ std::vector<Bytes> seeds() {
       R"({"response_range":{"count":"1","kvs":[)"
       R"({"key":"YQ==","mod_revision":"9","version":"3","value":"YWJjZA=="}]}})";
   const std::string absent = R"({"response_range":{}})";
-  const auto reply = [](std::string_view verdict, const std::string& responses) {
+  const auto reply = [](std::string_view kind, const std::string& responses) {
     return Bytes::copy_of(
         fmt::format(R"({{"header":{{"cluster_id":"148","revision":"12"}},{}"responses":[{}]}})",
-                    verdict, responses));
+                    kind, responses));
   };
   return {reply("", found), reply("", found + "," + found), reply("", absent + "," + absent),
           reply(R"("succeeded":true,)", R"({"response_put":{}},)" + found),
@@ -22,7 +22,8 @@ std::vector<Bytes> seeds() {
 
 bool parse(const Bytes& input) {
   const auto reply = storage::parse_reply(input.text());
-  if (reply) BW_REQUIRE(reply->record.bytes.size() + reply->pulse.bytes.size() < input.size());
+  if (reply)
+    BW_REQUIRE(reply->record.bytes.size() + reply->coordinator_status.bytes.size() < input.size());
   return storage::parse_peers(input.text()) || reply;
 }
 

@@ -6,12 +6,12 @@
 namespace bw::fuzz {
 namespace {
 
-constexpr std::uint64_t most_body_bytes = 1 << 20;
+constexpr std::uint64_t max_body_bytes = 1 << 20;
 
 // The bodies that arrive before the stream ends or is refused.
 std::vector<Bytes> bodies_in(std::string_view stream, std::size_t read_bytes) {
   std::vector<Bytes> bodies;
-  FrameParser parser(most_body_bytes);
+  FrameParser parser(max_body_bytes);
   const auto keep = [&](const Bytes& body) { bodies.push_back(body); };
   try {
     while (!stream.empty()) {
@@ -46,7 +46,7 @@ std::vector<Bytes> seeds() {
   std::string stream;
   for (const std::size_t size : {0, 10, 300, 17'000, 1}) {
     const Bytes message = Bytes::copy_of(std::string(size, 'm'));
-    for (const Bytes& piece : make_frame(message).take_pieces()) stream += piece.text();
+    for (const Bytes& buffer : make_frame(message).take_pieces()) stream += buffer.text();
     streams.push_back(Bytes::copy_of(stream));
   }
   return streams;

@@ -11,21 +11,22 @@ inline Record sample_record() {
   View view{.epoch = Epoch{1}, .rolled_back = Epoch{1}};
   for (const MachineId machine : holders) {
     const std::uint32_t i = machine.value;
-    const NodeInfo node{.name = std::to_string(i), .boot = Boot{i + 1}, .address = {"host", 7}};
-    view.members.push_back({node, Crew{Life{i + 1}, {8, 9}, {10, 11}}});
-    view.placement.runs.push_back({{BlockId{4 * i}, BlockId{4 * i + 4}}, {machine, 1}, Epoch{1}});
+    const NodeInfo node{
+        .name = std::to_string(i), .instance = NodeInstanceId{i + 1}, .address = {"host", 7}};
+    view.members.push_back({node, WorkerGroup{IncarnationId{i + 1}, {8, 9}, {10, 11}}});
+    view.placement.ranges.push_back({{BlockId{4 * i}, BlockId{4 * i + 4}}, {machine, 1}, Epoch{1}});
     view.coordinator = node;
   }
-  const Part part{.manifest = {1, 2}, .blocks = blocks, .holders = holders};
+  const Shard shard{.manifest = {1, 2}, .blocks = blocks, .holders = holders};
   Health health;
   health.add({Incident::Kind::hung, "0", CallSite()});
   return {.version = 3,
           .generation = Generation{2},
           .view = std::make_shared<View>(view),
-          .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {part}}),
+          .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {shard}}),
           .schedules = {{0, MergeChoice{}}},
           .health = health,
-          .ending = Ending{.verdict = Verdict::done, .result = part}};
+          .outcome = Outcome{.kind = OutcomeKind::done, .result = shard}};
 }
 
 }  // namespace bw::fuzz

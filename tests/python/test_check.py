@@ -72,7 +72,7 @@ def test_equal_values_that_pickle_differently_pass(run, value, combine):
 def test_merges_of_arrays_are_checked(run):
     job, _ = job_of()
     merged = job.merge_arrays(3, float, lambda state: state, np.add)
-    job.spread_arrays(3, float, lambda state: state, np.maximum, lambda state, first, share: None)
+    job.scatter_arrays(3, float, lambda state: state, np.maximum, lambda state, first, share: None)
     assert np.allclose(run(job, check=True).get(merged), sum(1 / (block + 3) for block in range(16)))
     job.merge_arrays(3, float, lambda state: state, lambda a, b: (a + b) / 2)
     with pytest.raises(bw.JobFailed, match=re.escape("step 5 (a merge) is not associative, beyond rounding")):

@@ -36,7 +36,7 @@ def test_a_merge_sees_each_block_once_in_the_declared_order(run, schedule):
     job = numbered(12)
     order = np.random.default_rng(0).permutation(12)
     job.order(order)
-    job.hint(weights=np.arange(1, 13))
+    job.placement_hints(weights=np.arange(1, 13))
     ids = gather(job)
     assert run(job, schedule=schedule).get(ids) == order.tolist()
 
@@ -140,7 +140,7 @@ def test_arrays_are_merged_in_order_whether_split_or_not(run, split):
     job = numbered(12)
     whole = job.merge_arrays((5, 7), "2i8", maps_of, compose, split=split)
     largest = job.merge_arrays((5, 7, 2), "f4", maps_of, np.add, np.max, split=split)
-    job.spread_arrays((5, 7), "2i8", maps_of, compose, lambda state, first, share: (first, share),
+    job.scatter_arrays((5, 7), "2i8", maps_of, compose, lambda state, first, share: (first, share),
                       split=split)
     shares = gather(job)
     result = run(job, machines=3, kill="m2@1")

@@ -59,7 +59,7 @@ def test_a_lazy_variable_is_read_again_after_a_kill(run, tmp_path, ocean, kind, 
 @pytest.mark.parametrize("grid", [
     {"blocks": (1, 1, 1)},
     {"blocks": (2, 11, 3)},  # ten chunks of five rows cover the eleven blocks
-    {"blocks": (1, 3, 2), "cuts": ([], [1, 48], [69])},
+    {"blocks": (1, 3, 2), "boundaries": ([], [1, 48], [69])},
 ])
 def test_any_cut_can_be_written(run, tmp_path, ocean, grid):
     run(doubling(ocean, tmp_path / "out.zarr", **grid))

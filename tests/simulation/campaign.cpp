@@ -41,7 +41,7 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
   CampaignResult result;
   for (; batch.next < batch.end; ++batch.next) {
     alarm(longest_seed_seconds);
-    const Outcome outcome = Run(draw_scenario(batch.next), false).finish();
+    const RunResult outcome = Run(draw_scenario(batch.next), false).finish();
     ++result.seeds_run;
     if (outcome.violation) result.failures[batch.next] = *outcome.violation;
     for (const auto& [event, count] : outcome.events) ++result.seeds_reaching[event];
@@ -56,10 +56,11 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
 
 void add(CampaignResult& total, const Batch& batch) {
   if (batch.result_bytes == 0) return;
-  auto part = from_bytes<CampaignResult>(Bytes::copy_of({batch.result.data(), batch.result_bytes}));
-  total.seeds_run += part.seeds_run;
-  total.failures.merge(part.failures);
-  for (const auto& [event, count] : part.seeds_reaching) total.seeds_reaching[event] += count;
+  auto shard =
+      from_bytes<CampaignResult>(Bytes::copy_of({batch.result.data(), batch.result_bytes}));
+  total.seeds_run += shard.seeds_run;
+  total.failures.merge(shard.failures);
+  for (const auto& [event, count] : shard.seeds_reaching) total.seeds_reaching[event] += count;
 }
 
 }  // namespace

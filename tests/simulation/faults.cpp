@@ -72,8 +72,8 @@ void Faults::on_event(std::string_view event, Machine* machine) {
   if (fault.trigger && event.starts_with(*fault.trigger)) triggered(machine);
 }
 
-void Faults::on_letter(const Letter& letter, Machine& to) {
-  if (armed_ && plan_[next_].round == letter.round) triggered(&to);
+void Faults::on_envelope(const Envelope& envelope, Machine& to) {
+  if (armed_ && plan_[next_].round == envelope.round) triggered(&to);
 }
 
 // The trigger "call:again" is a callback of a block that had been further, before a recovery.
@@ -125,7 +125,7 @@ Machine& Faults::choose_victim(const Fault& fault, Machine* actor) {
     return world_.machine_named(record->view->coordinator.name);
   }
   if (fault.aim == Aim::holder && record != nullptr && record->commit) {
-    const auto& holders = record->commit->parts.front().holders;
+    const auto& holders = record->commit->shards.front().holders;
     if (!holders.empty()) {
       return world_.machine_named(record->view->member(world_.random.pick(holders)).node.name);
     }

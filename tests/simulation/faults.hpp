@@ -19,7 +19,7 @@ struct Fault {
   Duration wait{};
   std::optional<std::string> trigger{};
   std::uint32_t skip = 0;
-  std::optional<Round> round{};  // its letters trigger it too, with their receivers as actors
+  std::optional<Round> round{};  // its envelopes trigger it too, with their receivers as actors
   Duration lag{};                // after the trigger
   Aim aim = Aim::anyone;
   std::optional<std::size_t> machine{};  // overrides the aim
@@ -56,7 +56,7 @@ class Faults : public Observer {
 
  private:
   void on_event(std::string_view event, Machine* machine) override;
-  void on_letter(const Letter& letter, Machine& to) override;
+  void on_envelope(const Envelope& envelope, Machine& to) override;
   void on_call(const WorkerProcess& worker, const Call& call) override;
   void arm();
   void triggered(Machine* actor);

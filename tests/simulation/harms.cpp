@@ -22,15 +22,15 @@ Machine& any_machine(World& world) {
 }
 
 WorkerProcess* any_worker(World& world, Machine& machine) {
-  if (!machine.up() || machine.node()->crew().empty()) return nullptr;
-  return world.random.pick(machine.node()->crew());
+  if (!machine.up() || machine.node()->worker_group().empty()) return nullptr;
+  return world.random.pick(machine.node()->worker_group());
 }
 
 // ---- Deaths
 
 Action reboot(Machine& machine) {
   return [&machine] {
-    if (!machine.up()) machine.boot();
+    if (!machine.up()) machine.instance();
   };
 }
 
@@ -62,7 +62,7 @@ Action old_disk(World& /*world*/, Machine& victim) {
     victim.lose_power();
     victim.disk.replace(old);
     victim.disk.lose_power();
-    victim.boot();
+    victim.instance();
   };
 }
 
@@ -88,7 +88,7 @@ Action give_defect(World& world, Machine& victim, Defect defect) {
   victim.defect_one_in = world.random.pick({1, 1, 5, 50});
   return [&victim] {
     victim.defect = Defect::none;
-    for (const Action& wake : std::exchange(victim.on_mended, {})) wake();
+    for (const Action& wake : std::exchange(victim.on_repaired, {})) wake();
   };
 }
 
@@ -98,7 +98,7 @@ void flap(World& world, Machine& victim, Duration period, bool is_whole_node) {
     worker_crash(world, victim);
   } else if (victim.up() && !victim.node()->held() && !victim.node()->has_ended()) {
     victim.kill();
-    victim.boot();
+    victim.instance();
   }
   world.timeline.after(world.random.between(period / 2, period),
                        [=, &world, &victim] { flap(world, victim, period, is_whole_node); });
@@ -148,7 +148,7 @@ Action clock_jump(World& world, Machine& victim) {
 
 // ---- The network
 
-Action cut_between(World& world, std::vector<bool> side, bool outward, bool inward) {
+Action partition_between(World& world, std::vector<bool> side, bool outward, bool inward) {
   return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
     const bool leaves = side[from.machine.index];
     return leaves != side[to.index] && (leaves ? outward : inward);
@@ -165,8 +165,8 @@ std::vector<bool> side_of(World& world, const Machine& victim) {
   return side;
 }
 
-Action two_way_cut(World& world, Machine& victim) {
-  return cut_between(world, side_of(world, victim), true, true);
+Action two_way_partition(World& world, Machine& victim) {
+  return partition_between(world, side_of(world, victim), true, true);
 }
 
 // Without acknowledgements, TCP stops the other way too in the end. A job must get past one cut
@@ -175,37 +175,37 @@ void block_both_ways_later(World& world, const std::vector<bool>& side,
                            const std::shared_ptr<Action>& heal) {
   world.timeline.after(20s, [&world, side, heal] {
     if (!*heal) return;
-    if (world.network.count_cuts() == 1) return block_both_ways_later(world, side, heal);
-    *heal = both(*heal, cut_between(world, side, true, true));
+    if (world.network.count_checkpoints() == 1) return block_both_ways_later(world, side, heal);
+    *heal = both(*heal, partition_between(world, side, true, true));
   });
 }
 
-Action one_way_cut(World& world, Machine& victim) {
+Action one_way_partition(World& world, Machine& victim) {
   const bool outward = world.random.one_in(2);
   const std::vector<bool> side = side_of(world, victim);
-  const auto heal = std::make_shared<Action>(cut_between(world, side, outward, !outward));
+  const auto heal = std::make_shared<Action>(partition_between(world, side, outward, !outward));
   block_both_ways_later(world, side, heal);
   return [heal] { std::exchange(*heal, nullptr)(); };
 }
 
-Action cut_from_all(World& world, Machine& victim) {
+Action partition_from_all(World& world, Machine& victim) {
   const std::vector<bool> side = side_of(world, victim);
-  Action undo = cut_between(world, side, true, true);
+  Action undo = partition_between(world, side, true, true);
   for (Machine& machine : world.machines) {
-    if (side[machine.index]) undo = both(undo, raise(machine.cut_from_ledger));
+    if (side[machine.index]) undo = both(undo, raise(machine.partition_from_ledger));
   }
   return undo;
 }
 
 // Both still reach everyone else.
-Action pair_cut(World& world, Machine& victim) {
+Action pair_partition(World& world, Machine& victim) {
   const std::set<const Machine*> pair{&victim, &any_machine(world)};
   return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
     return &from.machine != &to && pair.contains(&from.machine) && pair.contains(&to);
   });
 }
 
-Action worker_cut(World& world, Machine& victim) {
+Action worker_partition(World& world, Machine& victim) {
   const std::set<const Process*> pair{any_worker(world, victim),
                                       any_worker(world, any_machine(world))};
   return world.network.cut([=](const Process& from, const Machine&, const Process* receiver) {
@@ -226,24 +226,26 @@ Action connection_reset(World& world, Machine& victim) {
 Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
 
 // The queue at its link fills at once, or as senders speed up.
-Action crowded_link(World& world, Machine& victim) {
+Action congested_link(World& world, Machine& victim) {
   const Duration longest = world.random.between(1s, 5s);
   const int steps = world.random.pick({1, 30});
-  const auto crowded = std::make_shared<bool>(true);
+  const auto congested = std::make_shared<bool>(true);
   for (int step = 1; step <= steps; ++step) {
     world.timeline.after(longest * (step - 1) / steps, [=, &victim] {
-      if (*crowded) victim.queue = longest * step / steps;
+      if (*congested) victim.queue = longest * step / steps;
     });
   }
-  return [crowded, &victim] {
-    *crowded = false;
+  return [congested, &victim] {
+    *congested = false;
     victim.queue = {};
   };
 }
 
 // ---- The ledger, disks and the operator
 
-Action ledger_cut(World& /*world*/, Machine& victim) { return raise(victim.cut_from_ledger); }
+Action ledger_partition(World& /*world*/, Machine& victim) {
+  return raise(victim.partition_from_ledger);
+}
 Action ledger_down(World& world, Machine& /*victim*/) { return raise(world.ledger.down); }
 Action ledger_flaky(World& world, Machine& /*victim*/) { return raise(world.ledger.flaky); }
 Action full_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.full); }
@@ -276,15 +278,15 @@ constexpr std::array harms{
     Harm{"node-pause", 1, true, node_pause},
     Harm{"worker-pause", 2, true, worker_pause},
     Harm{"clock-jump", 1, false, clock_jump},
-    Harm{"two-way-cut", 2, true, two_way_cut},
-    Harm{"one-way-cut", 2, true, one_way_cut},
-    Harm{"cut-from-all", 2, true, cut_from_all},
-    Harm{"pair-cut", 1, true, pair_cut},
-    Harm{"worker-cut", 2, true, worker_cut},
+    Harm{"two-way-cut", 2, true, two_way_partition},
+    Harm{"one-way-cut", 2, true, one_way_partition},
+    Harm{"cut-from-all", 2, true, partition_from_all},
+    Harm{"pair-cut", 1, true, pair_partition},
+    Harm{"worker-cut", 2, true, worker_partition},
     Harm{"connection-reset", 3, false, connection_reset},
     Harm{"congestion", 2, false, congestion},
-    Harm{"crowded-link", 0, false, crowded_link},
-    Harm{"ledger-cut", 1, true, ledger_cut},
+    Harm{"crowded-link", 0, false, congested_link},
+    Harm{"ledger-cut", 1, true, ledger_partition},
     Harm{"ledger-down", 1, false, ledger_down},
     Harm{"ledger-flaky", 3, false, ledger_flaky},
     Harm{"full-disk", 2, true, full_disk},

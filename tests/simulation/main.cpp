@@ -10,7 +10,7 @@ namespace bw::sim {
 namespace {
 
 int replay(std::uint64_t seed) {
-  const Outcome outcome = Run(draw_scenario(seed), true).finish();
+  const RunResult outcome = Run(draw_scenario(seed), true).finish();
   fmt::print("seed {} {} (digest {:016x})\n", seed, outcome.violation ? "FAILED" : "passed",
              outcome.digest);
   return outcome.violation ? 1 : 0;
@@ -63,7 +63,7 @@ int main(int argc, char** argv) {
   bw::sim::Campaign campaign{.processes = std::max(1U, std::thread::hardware_concurrency())};
   std::optional<std::uint64_t> traced;
   std::string paths;
-  std::size_t most_failures = 10;
+  std::size_t max_failures = 10;
   std::string checker;
 
   CLI::App app("Runs Blockwork's protocol against seeded faults, and checks its promises.");
@@ -71,7 +71,7 @@ int main(int argc, char** argv) {
   app.add_option("--first", campaign.first_seed, "The first of them");
   app.add_option("--processes", campaign.processes, "How many to run at once")
       ->check(CLI::PositiveNumber);
-  app.add_option("--most-failures", most_failures, "Stop after about this many");
+  app.add_option("--most-failures", max_failures, "Stop after about this many");
   app.add_option("--must-reach", paths, "A file of rare paths, each of which some seed must reach");
   app.add_option("--trace", traced, "Run only this seed, and print all that happens");
   app.add_option("--until-caught-by", checker, "Succeed once this checker fails: for planted bugs");
@@ -79,7 +79,7 @@ int main(int argc, char** argv) {
 
   if (traced) return bw::sim::replay(*traced);
   if (!checker.empty()) return bw::sim::hunt(campaign, checker);
-  campaign.is_enough = [&](const auto& result) { return result.failures.size() >= most_failures; };
+  campaign.is_enough = [&](const auto& result) { return result.failures.size() >= max_failures; };
   const bw::sim::CampaignResult result = run_campaign(campaign);
   bw::sim::print(result);
   const bool covered = paths.empty() || bw::sim::reached_all(result, paths);

@@ -5,7 +5,7 @@ namespace bw::sim {
 namespace {
 
 bool can_finish(Machine& machine) {
-  return machine.up() && !machine.node()->held() && machine.cut_from_ledger == 0 &&
+  return machine.up() && !machine.node()->held() && machine.partition_from_ledger == 0 &&
          machine.disk.full == 0 && machine.defect == Defect::none;
 }
 
@@ -16,7 +16,7 @@ bool has_only_bad_machines(World& world) {
   const auto is_of_use = [&](const Member& member) {
     return member.alive && can_finish(world.machine_named(member.node.name));
   };
-  return record != nullptr && record->view->started() && world.network.count_cuts() > 0 &&
+  return record != nullptr && record->view->started() && world.network.count_checkpoints() > 0 &&
          std::ranges::any_of(world.machines, is_bad) &&
          std::ranges::none_of(record->view->members, is_of_use);
 }
@@ -27,7 +27,7 @@ bool is_out_of_space(World& world) {
   const auto is_full = [&](const Member& member) {
     return !member.alive || world.machine_named(member.node.name).disk.full > 0;
   };
-  return record != nullptr && record->view->started() && world.network.count_cuts() > 0 &&
+  return record != nullptr && record->view->started() && world.network.count_checkpoints() > 0 &&
          std::ranges::all_of(record->view->members, is_full);
 }
 
@@ -38,8 +38,8 @@ std::optional<Time> Operator::calm_since() const {
   return calm ? std::max(calm, started_over_) : std::nullopt;
 }
 
-void Operator::on_pulse(const Pulse& pulse) {
-  if (pulse.state != JobState::paused) {
+void Operator::on_status(const CoordinatorStatus& coordinator_status) {
+  if (coordinator_status.state != JobState::paused) {
     paused_since_.reset();
   } else if (!paused_since_) {
     paused_since_ = world_.now();
@@ -50,13 +50,13 @@ void Operator::on_second() {
   const std::optional<Time> calm = calm_since();
   if (!calm) return;
   const Record* record = world_.ledger.record();
-  // A machine that is cut off or stopped can learn of the ending only once it is repaired.
-  const bool ended = record != nullptr && record->ending;
+  // A machine that is cut off or stopped can learn of the outcome only once it is repaired.
+  const bool ended = record != nullptr && record->outcome;
   if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_) ||
       has_only_bad_machines(world_)) {
     faults_.repair();
-  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + patience) {
-    world_.tell(&Observer::on_stuck, *world_.ledger.pulse());
+  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + timeout) {
+    world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (!faults_.repair() && !started_over_) start_over();
   }
 }
@@ -67,7 +67,7 @@ void Operator::start_over() {
   Record record = *world_.ledger.record();
   record.start_over = true;
   const std::uint64_t expected_version = record.version++;
-  world_.ledger.swap(expected_version, to_bytes(record), world_.now());
+  world_.ledger.compare_and_swap(expected_version, to_bytes(record), world_.now());
 }
 
 }  // namespace bw::sim

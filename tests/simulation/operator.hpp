@@ -9,7 +9,7 @@ namespace bw::sim {
 class Operator : public Observer {
  public:
   // Longer than the protocol waits for anything.
-  static constexpr Duration patience = Timeouts().wait_for_members() + 8s;
+  static constexpr Duration timeout = Timeouts().wait_for_members() + 8s;
 
   Operator(World& world, Faults& faults) : world_(world), faults_(faults) {
     world.add_observer(*this);
@@ -19,7 +19,7 @@ class Operator : public Observer {
   std::optional<Time> calm_since() const;
 
  private:
-  void on_pulse(const Pulse& pulse) override;
+  void on_status(const CoordinatorStatus& coordinator_status) override;
   void on_second() override;
   void start_over();
 

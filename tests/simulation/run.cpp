@@ -8,8 +8,9 @@ namespace bw::sim {
 namespace {
 
 Duration cost_of_callback(const Scenario& scenario, const History& history) {
-  const auto& crews = scenario.hardware.crews;
-  const std::size_t workers = std::accumulate(crews.begin(), crews.end(), std::size_t{0});
+  const auto& worker_groups = scenario.hardware.worker_groups;
+  const std::size_t workers =
+      std::accumulate(worker_groups.begin(), worker_groups.end(), std::size_t{0});
   const std::size_t blocks_each = (history.front().states.size() + workers - 1) / workers;
   return scenario.job_time / (history.size() * blocks_each);
 }
@@ -31,14 +32,14 @@ Run::Run(Scenario scenario, bool tracing)
   for (const auto& checker : checkers_) world_.add_observer(*checker);
 }
 
-Outcome Run::finish() {
+RunResult Run::finish() {
   world_.trace("{}", describe(scenario_));
   for (Machine& machine : world_.machines) {
     const auto late = scenario_.late.find(machine.index);
     const Duration delay =
         late != scenario_.late.end() ? late->second : world_.random.between(0ms, 20ms);
     world_.timeline.after(delay, [&machine] {
-      if (machine.powered() && !machine.up()) machine.boot();
+      if (machine.powered() && !machine.up()) machine.instance();
     });
   }
   faults_.start();
@@ -54,11 +55,11 @@ void Run::each_second() {
   });
 }
 
-// Every node that is up has to learn of the ending, and at least one.
+// Every node that is up has to learn of the outcome, and at least one.
 bool Run::over() {
   if (world_.violation()) return true;
   const Record* record = world_.ledger.record();
-  if (record == nullptr || !record->ending) return false;
+  if (record == nullptr || !record->outcome) return false;
   const auto waits = [](Machine& machine) { return machine.up() && !machine.node()->has_ended(); };
   return std::ranges::any_of(world_.machines, &Machine::up) &&
          std::ranges::none_of(world_.machines, waits);

@@ -5,7 +5,7 @@
 
 namespace bw::sim {
 
-struct Outcome {
+struct RunResult {
   std::optional<Violation> violation;
   EventCounts events;
   std::uint64_t digest = 0;  // of all that happened
@@ -17,7 +17,7 @@ class Run {
  public:
   Run(Scenario scenario, bool tracing);
 
-  Outcome finish();
+  RunResult finish();
   World& world() { return world_; }
 
  private:

@@ -9,11 +9,11 @@ Hardware draw_hardware(Random& random) {
   Hardware hardware;
   // Two draws never share a call: compilers evaluate arguments in different orders.
   const std::uint16_t workers = random.between(1, 3);
-  hardware.crews.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), workers);
+  hardware.worker_groups.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), workers);
   // Only many machines bring several parts each, deep trees, and decisions made once a tick.
-  if (random.one_in(100)) hardware.crews.assign(random.between(10, 40), 1);
+  if (random.one_in(100)) hardware.worker_groups.assign(random.between(10, 40), 1);
   if (random.one_in(3)) {
-    for (std::uint16_t& crew : hardware.crews) crew = random.between(1, 4);
+    for (std::uint16_t& worker_group : hardware.worker_groups) worker_group = random.between(1, 4);
   }
   hardware.latency = random.pick<Duration>({100us, 2ms, 20ms});
   hardware.disk_latency = random.pick<Duration>({100us, 2ms, 20ms});
@@ -56,7 +56,7 @@ void add_windows(Random& random, Grid& grid) {
 
 Settings draw_settings(Random& random, const Scenario& scenario) {
   Settings settings{.fingerprint = {1, 1}};
-  settings.machines = scenario.hardware.crews.size();
+  settings.machines = scenario.hardware.worker_groups.size();
   if (random.one_in(2))
     settings.schedule = draw_schedule(random, scenario.job.grid.blocks.product());
   settings.commit_every = random.pick({0, 0, 1, 2, 3, 5, 8});
@@ -65,7 +65,7 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   // The states are tiny, so only an absurd price keeps `auto` from committing.
   settings.save_bytes_per_second = random.pick({40e6, 1e4, 1.0});
   settings.relay_width = random.pick({1, 2, 16, 16});
-  settings.chunk_bytes = scenario.seed % 3 == 0 ? 24 : hand_back_chunk_bytes;
+  settings.chunk_bytes = scenario.seed % 3 == 0 ? 24 : broadcast_chunk_bytes;
   if (scenario.seed % 4 == 1) settings.restore_window_bytes = scenario.seed % 8 == 1 ? 1 : 200;
   return settings;
 }
@@ -119,7 +119,7 @@ void add_spilling(Random& random, Scenario& scenario) {
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
-  scenario.job = draw_job(random, scenario.hardware.crews.size());
+  scenario.job = draw_job(random, scenario.hardware.worker_groups.size());
   if (seed >= first_seed_with_windows) add_windows(random, scenario.job.grid);
   scenario.settings = draw_settings(random, scenario);
   // Only `auto` waits for the end of a window.
@@ -135,7 +135,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   scenario.job.writes_output = seed >= first_seed_with_output;
   if (scenario.job.writes_output && random.one_in(3)) aim_at_the_output(random, scenario.faults);
   if (scenario.job.gathers) aim_at_the_gathering(random, scenario.faults);
-  // Crowding is a condition rather than an event: it comes first, and the other faults meet it.
+  // Congestion is a condition rather than an event: it comes first, and the other faults meet it.
   if (seed % 10 == 7) {
     scenario.faults.insert(scenario.faults.begin(),
                            {.kind = "crowded-link",
@@ -154,9 +154,10 @@ std::string describe(const Scenario& scenario) {
   return fmt::format(
       "seed {}: workers {}, blocks {}, schedule {}, commit every {}, {}, log budget {}, {}, "
       "flaw: {} (block {}), {} faults",
-      scenario.seed, scenario.hardware.crews, scenario.job.grid.blocks.product(), settings.schedule,
-      settings.commit_every, settings.recovery == Recovery::replay ? "replay" : "rollback",
-      settings.log_budget_bytes, scenario.job.rereadable ? "re-readable" : "read once",
+      scenario.seed, scenario.hardware.worker_groups, scenario.job.grid.blocks.product(),
+      settings.schedule, settings.commit_every,
+      settings.recovery == Recovery::replay ? "replay" : "rollback", settings.log_budget_bytes,
+      scenario.job.rereadable ? "re-readable" : "read once",
       flaws.at(static_cast<std::size_t>(scenario.job.flaw)), scenario.job.culprit.value,
       scenario.faults.size());
 }

@@ -48,13 +48,14 @@ TEST(Balance, GivesANewcomerItsShareInLongRuns) {
   const Placement after = balance(before, costs, machines_of(4, 4), second);
   EXPECT_LE(busiest(after, costs), 1.03 * mean(costs, 16));
   EXPECT_LE(count_moved(before, after), 1024U);
-  EXPECT_LE(after.runs.size(), before.runs.size() + 32);
+  EXPECT_LE(after.ranges.size(), before.ranges.size() + 32);
 }
 
 TEST(Balance, LeavesAloneWhatNoMoveWouldHelp) {
   const auto machines = machines_of(2, 2);
   const Placement before = place(4, {}, machines, first);
-  EXPECT_EQ(balance(before, std::vector<float>{1, 100, 1, 1}, machines, second).runs, before.runs);
+  EXPECT_EQ(balance(before, std::vector<float>{1, 100, 1, 1}, machines, second).ranges,
+            before.ranges);
 }
 
 TEST(Balance, NeverMakesThingsWorseAndMarksExactlyWhatMoved) {

@@ -14,10 +14,10 @@ TEST(BlobChecker, FindsDamageAnywhereInABlobOfAnySize) {
     const Hash hash = hash_of(blob);
     const auto matches = [&] {
       asio::io_context io;
-      std::optional<bool> verdict;
-      check_blob(io, blob, hash, [&](bool found) { verdict = found; });
+      std::optional<bool> kind;
+      check_blob(io, blob, hash, [&](bool found) { kind = found; });
       io.run();
-      return verdict;
+      return kind;
     };
     EXPECT_EQ(matches(), true) << size;
     for (const std::size_t at : {std::size_t{0}, size / 2, size - 1}) {

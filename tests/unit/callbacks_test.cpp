@@ -47,7 +47,7 @@ Bytes filled_by(std::size_t count, const auto& fill) {
   job.load([] { return 0; });
   job.merge_arrays<Element>(count, fill, std::plus());
   const MergedValues none;
-  const Block block(job.decomposition(), BlockId(0), Round(1), Moment(none, 0));
+  const Block block(job.decomposition(), BlockId(0), Round(1), PlanContext(none, 0));
   const detail::Plan& plan = job.plan();
   return std::get<detail::Merge>(plan.steps.at(0)).value_of(plan.load(block).get(), block);
 }
@@ -101,23 +101,23 @@ TEST(Callbacks, AMergeOfAnotherJobIsNotTakenForThisOnes) {
 }
 
 // What block 0 of two sends in a redistribution.
-std::vector<detail::Parcel> parcels_from(const auto& send) {
+std::vector<detail::RoutedMessage> routed_from(const auto& send) {
   Job<int> job(RunOptions(), {.blocks = 2});
   job.load([] { return 0; });
   job.redistribute<int>(send, [](int&, Inbox<int>&) {});
   const MergedValues none;
-  const Block block(job.decomposition(), BlockId(0), Round(1), Moment(none, 0));
+  const Block block(job.decomposition(), BlockId(0), Round(1), PlanContext(none, 0));
   const detail::Plan& plan = job.plan();
   return std::get<detail::Route>(plan.steps.at(0)).send(plan.load(block).get(), block);
 }
 
 TEST(Callbacks, APostboxMayBeTakenByValue) {
-  EXPECT_EQ(parcels_from([](int&, auto postbox) { postbox.send(BlockId(1), 7); }).size(), 1U);
+  EXPECT_EQ(routed_from([](int&, auto outbox) { outbox.send(BlockId(1), 7); }).size(), 1U);
 }
 
 TEST(Callbacks, APostboxRefusesABlockThatDoesNotExist) {
-  const auto send = [](int&, Postbox<int>& postbox) { postbox.send(BlockId(2), 7); };
-  EXPECT_THROW(parcels_from(send), std::invalid_argument);
+  const auto send = [](int&, RoutedOutbox<int>& outbox) { outbox.send(BlockId(2), 7); };
+  EXPECT_THROW(routed_from(send), std::invalid_argument);
 }
 
 }  // namespace

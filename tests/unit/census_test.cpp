@@ -49,19 +49,19 @@ TEST(CensusRuns, OverlapsCountCellsOfTheSameRotationOnly) {
 // Only has a shape.
 class Chunked : public Source {
  public:
-  Chunked(const bw::Coords& shape, const bw::Coords& grain)
-      : ocean_(make_synthetic(shape, 1)), grain_(grain) {}
+  Chunked(const bw::Coords& shape, const bw::Coords& chunk_shape)
+      : ocean_(make_synthetic(shape, 1)), chunk_shape_(chunk_shape) {}
 
   const Axes& axes() const override { return ocean_->axes(); }
   const Components<Encoding>& encodings(std::int64_t t) const override {
     return ocean_->encodings(t);
   }
-  bw::Coords grain() const override { return grain_; }
+  bw::Coords chunk_shape() const override { return chunk_shape_; }
   std::unique_ptr<Reader> open(const bw::Box&, std::int64_t) override { return nullptr; }
 
  private:
   std::unique_ptr<Source> ocean_;
-  bw::Coords grain_;
+  bw::Coords chunk_shape_;
 };
 
 constexpr bw::Resources ample{.machines = 4, .workers = 4, .memory_bytes = 1ULL << 40};

@@ -36,11 +36,11 @@ Components<Rows2d> random_ocean(std::mt19937& random, int rows, int columns) {
       for (float& cell : row) cell = std::normal_distribution<float>()(random);
     }
   }
-  const auto paint = [&](int count, int most_side, float u, std::optional<float> v) {
+  const auto paint = [&](int count, int max_side, float u, std::optional<float> v) {
     for (; count > 0; --count) {
       const int south = random() % rows;
       const int west = random() % columns;
-      const int side = 1 + random() % most_side;
+      const int side = 1 + random() % max_side;
       for (int j = south; j < std::min(south + side, rows); ++j) {
         for (int i = west; i < std::min(west + 2 * side, columns); ++i) {
           ocean[0][j][i] = u;

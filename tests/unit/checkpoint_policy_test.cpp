@@ -119,7 +119,7 @@ TEST(CheckpointPolicy, ASuccessorGoesOnFromTheHistory) {
 Record record_of(std::uint64_t generation, std::uint64_t commits) {
   return {.generation = Generation(generation),
           .view = std::make_shared<View>(),
-          .tally = {.commits = commits}};
+          .counters = {.commits = commits}};
 }
 
 TEST(CheckpointDriver, TimesACheckpointFromAskingToItsCommit) {
@@ -131,9 +131,9 @@ TEST(CheckpointDriver, TimesACheckpointFromAskingToItsCommit) {
 
   driver.advance_clock(1h + 60s, true);
   driver.consider(situation, {.slowest = Round(4)});
-  EXPECT_EQ(driver.cut().stage, Cut::Stage::asking);
+  EXPECT_EQ(driver.checkpoint().stage, Checkpoint::Stage::asking);
   driver.on_answers(Round(6));
-  EXPECT_EQ(driver.cut(), (Cut{Cut::Stage::saving, Round(6)}));
+  EXPECT_EQ(driver.checkpoint(), (Checkpoint{Checkpoint::Stage::saving, Round(6)}));
   driver.advance_clock(1h + 65s, true);
   driver.on_progress({.slowest = Round(6)}, std::nullopt);
   driver.advance_clock(1h + 66s, true);
@@ -141,18 +141,18 @@ TEST(CheckpointDriver, TimesACheckpointFromAskingToItsCommit) {
   driver.advance_clock(1h + 67s, true);
   driver.on_record(record_of(1, 0), record_of(2, 1));
 
-  EXPECT_EQ(driver.cut(), Cut());
+  EXPECT_EQ(driver.checkpoint(), Checkpoint());
   EXPECT_EQ(driver.policy().history().latency, 7s);
   EXPECT_EQ(driver.policy().history().unsaved, 2s);
   EXPECT_NEAR(driver.policy().cost(megabytes(100)).count(), 4, 0.1);
 }
 
 TEST(CheckpointDriver, OpensACheckpointOnlyWhenOneIsWantedAndPossible) {
-  using Stage = Cut::Stage;
+  using Stage = Checkpoint::Stage;
   struct Row {
     CheckpointDriver::Situation situation;
     Progress total;
-    Cut expected;
+    Checkpoint expected;
   };
   const Progress under_way{.slowest = Round(4)};
   for (const Row& row :
@@ -167,7 +167,7 @@ TEST(CheckpointDriver, OpensACheckpointOnlyWhenOneIsWantedAndPossible) {
                         {{.at_risk = true}, {.slowest = Round(4), .recovering = true}, {}}}) {
     CheckpointDriver driver(0s, CheckpointPolicy({}, guess));
     driver.consider(row.situation, row.total);
-    EXPECT_EQ(driver.cut(), row.expected);
+    EXPECT_EQ(driver.checkpoint(), row.expected);
   }
 }
 

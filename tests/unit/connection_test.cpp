@@ -74,7 +74,7 @@ class Tcp : public testing::Test {
 
   Secret secret_ = new_secret();
   Secret other_secret_ = new_secret();
-  CrowdingGauge gauge_{};
+  CongestionGauge gauge_{};
   asio::io_context our_io_, their_io_;
   Fd listening_ = listen_on("127.0.0.1", {});
   Endpoint endpoint_ = bound_endpoint(listening_.get());

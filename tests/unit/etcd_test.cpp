@@ -41,7 +41,7 @@ class Etcd : public testing::Test {
   bool serves(int seat) {
     std::optional<Entry> entry;
     eventually([&] {
-      cluster->tend();
+      cluster->supervise();
       if (member(seat).at("pid").is_null()) return false;
       LedgerPlace place = cluster->place();
       place.endpoints = {place.endpoints[seat]};
@@ -96,7 +96,7 @@ TEST_F(Etcd, WaitsOutTheLossOfAQuorum) {
   signal(0, SIGKILL);
   signal(1, SIGKILL);
   EXPECT_FALSE(ledger.read());
-  EXPECT_EQ(ledger.swap(version + 5, "lonely"), Swap::unknown);
+  EXPECT_EQ(ledger.compare_and_swap(version + 5, "lonely"), CasResult::unknown);
   signal(2, SIGKILL);
   for (int seat = 0; seat < 3; ++seat) ASSERT_TRUE(serves(seat));
   advance();
@@ -126,13 +126,13 @@ TEST_F(Etcd, NeverLetsAnOldDiskVote) {
   copy_disk(0, scratch / "old");
   advance();
   signal(1, SIGSTOP);
-  cluster->tend();
+  cluster->supervise();
   signal(0, SIGKILL);
   // File by file and in place, so that only the content gives it away.
   fs::copy(scratch / "old", disk(0) / "member",
            fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   for (int tries = 0; tries < 2; ++tries) {
-    cluster->tend();
+    cluster->supervise();
     EXPECT_FALSE(OpenLedger(cluster->place()).read());
   }
   EXPECT_TRUE(member(0).at("pid").is_null());
@@ -151,7 +151,7 @@ TEST_F(Etcd, ResumesWithoutADiskThatWasSwappedMeanwhile) {
   restart_cluster();
   EXPECT_TRUE(member(0).at("pid").is_null());
   ASSERT_TRUE(eventually([&] {
-    cluster->tend();
+    cluster->supervise();
     return peer_port(0) != port;
   }));
   restart_cluster();  // in the middle of the replacement
@@ -163,7 +163,7 @@ TEST_F(Etcd, WaitsForADiskWhenTwoAreGone) {
     signal(seat, SIGKILL);
     fs::rename(disk(seat), scratch / std::to_string(seat));
   }
-  cluster->tend();
+  cluster->supervise();
   EXPECT_FALSE(ledger.read());
   EXPECT_THROW(restart_cluster(), JobFailed);
   fs::rename(scratch / "1", disk(1));
@@ -185,12 +185,12 @@ TEST_F(Etcd, AClientRefusesAClusterThatWentBackInTime) {
   // Another history catches up, and even overtakes the revision that our client saw.
   OpenLedger stranger(cluster->place());
   ASSERT_TRUE(eventually([&] {
-    stranger.ledger->write_pulse(to_bytes(1));
-    return !stranger.newest().pulse.empty();
+    stranger.ledger->write_status(to_bytes(1));
+    return !stranger.newest().coordinator_status.empty();
   }));
   ASSERT_TRUE(stranger.wins(version - 1, "other"));
   EXPECT_FALSE(ledger.read(version));
-  EXPECT_NE(ledger.swap(version, "ours"), Swap::won);
+  EXPECT_NE(ledger.compare_and_swap(version, "ours"), CasResult::won);
   EXPECT_EQ(stranger.newest().record.text(), "other");
 }
 
@@ -207,14 +207,14 @@ TEST_F(Etcd, ForgetsNothingWhenMembersDieDuringAReplacement) {
   for (int kills = 0; kills < 4; ++kills) {
     // Until the robbed seat has moved on, or for a while.
     for (auto tries = random() % 400; tries > 0 && member(robbed) == stage; --tries) {
-      cluster->tend();
+      cluster->supervise();
       std::this_thread::sleep_for(20ms);
     }
     stage = member(robbed);
     for (int seat = 0; seat < 3; ++seat) {
       if (!member(seat).at("pid").is_null() && random() % 2 == 0) signal(seat, SIGKILL);
     }
-    cluster->tend();
+    cluster->supervise();
     for (int seat = 0; seat < 3; ++seat) ASSERT_TRUE(seat == robbed || serves(seat));
     advance();
   }

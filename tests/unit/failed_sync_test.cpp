@@ -93,9 +93,9 @@ TEST_P(FailedSync, StopsACompactionBeforeItDeletes) {
 
 TEST_P(FailedSync, KeepsAVersionOfTheLedgerFromWriterAndReaderAlike) {
   const auto writer = directory_ledger(dir);
-  ASSERT_EQ(writer->swap(0, to_bytes(1)), Ledger::Swap::won);
+  ASSERT_EQ(writer->compare_and_swap(0, to_bytes(1)), Ledger::CasResult::won);
   with_failing(GetParam(), [&] {
-    EXPECT_EQ(writer->swap(1, to_bytes(2)), Ledger::Swap::unknown);
+    EXPECT_EQ(writer->compare_and_swap(1, to_bytes(2)), Ledger::CasResult::unknown);
     const auto entry = directory_ledger(dir)->read(0);
     EXPECT_TRUE(!entry || entry->version == 1);
   });

@@ -13,8 +13,8 @@ using Message = std::vector<Bytes>;
 
 // In reads of at most `read_bytes`, of which every other one goes straight into the body.
 std::vector<Message> parse(std::string_view stream, std::size_t read_bytes,
-                           std::uint64_t most_body_bytes = 1 << 20) {
-  FrameParser parser(most_body_bytes);
+                           std::uint64_t max_body_bytes = 1 << 20) {
+  FrameParser parser(max_body_bytes);
   std::vector<Message> messages;
   const auto keep = [&](const Bytes& body) { messages.push_back(from_bytes<Message>(body)); };
   while (!stream.empty()) {
@@ -50,8 +50,8 @@ TEST(Frame, SurvivesAnyCuttingOfTheStream) {
 
 TEST(Frame, RefersToLargeBytesWithoutCopying) {
   const Bytes large = Bytes::copy_of(std::string(100000, 'x'));
-  const std::vector<Bytes> pieces = make_frame(Message{large}).take_pieces();
-  EXPECT_EQ(std::ranges::count(pieces, large.data(), &Bytes::data), 1);
+  const std::vector<Bytes> buffers = make_frame(Message{large}).take_pieces();
+  EXPECT_EQ(std::ranges::count(buffers, large.data(), &Bytes::data), 1);
 }
 
 TEST(Frame, RefusesAnOversizedBodyFromItsLengthAlone) {

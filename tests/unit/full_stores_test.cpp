@@ -11,7 +11,8 @@ using Ids = std::vector<MachineId>;
 class FullStoresTest : public testing::Test {
  protected:
   FullStoresTest() {
-    for (std::uint16_t i = 0; i < 8; ++i) machines.push_back({MachineId(i), Life(i), true});
+    for (std::uint16_t i = 0; i < 8; ++i)
+      machines.push_back({MachineId(i), IncarnationId(i), true});
   }
 
   // Returns whether it was evicted. If so it comes back without blocks, as the node has it.
@@ -20,7 +21,7 @@ class FullStoresTest : public testing::Test {
     machine.is_failing = true;
     machine.is_writable = false;
     if (stores.review(machines, job, now += 1s) != Ids{machine.id}) return false;
-    machine = {machine.id, machine.life + 100, false, !passes_probe, passes_probe};
+    machine = {machine.id, machine.incarnation + 100, false, !passes_probe, passes_probe};
     return true;
   }
 

@@ -45,19 +45,19 @@ void swap_ghosts(const Decomposition& cut, Neighbors neighbors, std::vector<Tile
   const detail::GhostSwap swap(cut, neighbors);
   const MergedValues none;
   const auto as_block = [&](BlockId block) { return Block(cut, block, Round(1), {none, 0}); };
-  std::vector<std::vector<detail::Letter>> letters(tiles.size());
+  std::vector<std::vector<detail::Envelope>> envelopes(tiles.size());
   for (const BlockId block : blocks_of(cut)) {
     const std::span<const BlockId> targets = swap.links().targets(block);
     std::vector<Bytes> bodies(targets.size());
-    detail::Drafts drafts(targets, bodies);
+    detail::OutboxBuffers drafts(targets, bodies);
     swap.send(as_block(block), tiles[block.value].arrays(), drafts);
     for (std::size_t i = 0; i < targets.size(); ++i) {
       ASSERT_GT(bodies[i].size(), sizeof(std::uint64_t)) << "a link that carries no cell";
-      letters[targets[i].value].push_back({Round(1), block, targets[i], bodies[i]});
+      envelopes[targets[i].value].push_back({Round(1), block, targets[i], bodies[i]});
     }
   }
   for (const BlockId block : blocks_of(cut)) {
-    swap.receive(as_block(block), tiles[block.value].arrays(), letters[block.value]);
+    swap.receive(as_block(block), tiles[block.value].arrays(), envelopes[block.value]);
   }
 }
 

@@ -31,8 +31,9 @@ TEST(Decomposition, FillsInDefaults) {
   EXPECT_EQ(Decomposition({.blocks = 5}).bounds(BlockId(3)), (Box{3, 4}));
   EXPECT_EQ(Decomposition({.cells = {4, 6}, .ghost = 2}).ghost_bounds(BlockId(0)),
             (Box{{-2, -2}, {6, 8}}));
-  EXPECT_EQ(Decomposition({.cells = {4, 6}, .cuts = {{}, {1, 5}}}).grid().blocks, (Coords{1, 3}));
-  EXPECT_THAT(Decomposition({.cells = 10, .blocks = 4}).grid().cuts[0],
+  EXPECT_EQ(Decomposition({.cells = {4, 6}, .boundaries = {{}, {1, 5}}}).grid().blocks,
+            (Coords{1, 3}));
+  EXPECT_THAT(Decomposition({.cells = 10, .blocks = 4}).grid().boundaries[0],
               testing::ElementsAre(2, 5, 7));
   EXPECT_EQ(Decomposition({.blocks = {2, 3}}).position(BlockId(4)), (Coords{1, 1}));
 }
@@ -47,9 +48,9 @@ TEST(Decomposition, SaysWhatIsWrongWithAGrid) {
       {{.cells = {4, 4}, .blocks = {1, 5}}, "axis 1 has 4 cells"},
       {{.cells = 4, .ghost = -1}, "-1 cells wide"},
       {{.cells = 4, .periodic = {true, false}}, "`periodic` has 2"},
-      {{.cells = 4, .blocks = 3, .cuts = {{1}}}, "give 2 cuts"},
-      {{.cells = 4, .cuts = {{2, 2}}}, "leave a block empty"},
-      {{.cells = 4, .cuts = {{4}}}, "leave a block empty"}};
+      {{.cells = 4, .blocks = 3, .boundaries = {{1}}}, "give 2 boundaries"},
+      {{.cells = 4, .boundaries = {{2, 2}}}, "leave a block empty"},
+      {{.cells = 4, .boundaries = {{4}}}, "leave a block empty"}};
   for (const auto& [grid, words] : cases) {
     EXPECT_THAT([&grid = grid] { Decomposition{grid}; },
                 testing::ThrowsMessage<BadInput>(testing::HasSubstr(words)));

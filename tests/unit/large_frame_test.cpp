@@ -61,7 +61,7 @@ TEST_F(LargeFrame, IsReadInShortTurns) {
 TEST_F(LargeFrame, IsWrittenInShortTurns) {
   const Bytes body(frame_bytes);
   const std::jthread reader = move_bytes(read);
-  channel_->send(make_frame(body), Haste::batched);
+  channel_->send(make_frame(body), Flush::batched);
   EXPECT_GE(channel_->queued_bytes() + max_bytes_in_a_turn, frame_bytes);
   while (channel_->queued_bytes() > max_bytes_in_a_turn) {
     const std::size_t before = channel_->queued_bytes();

@@ -4,7 +4,7 @@
 
 namespace bw::storage_rig {
 
-using Swap = Ledger::Swap;
+using CasResult = Ledger::CasResult;
 using Entry = Ledger::Entry;
 
 // A ledger whose calls wait for their result.
@@ -14,9 +14,10 @@ struct OpenLedger {
   std::optional<Entry> read(std::uint64_t known_version = 0) {
     return loop.await<std::optional<Entry>>([&](auto done) { ledger->read(known_version, done); });
   }
-  Swap swap(std::uint64_t expected_version, std::string_view record) {
-    return loop.await<Swap>(
-        [&](auto done) { ledger->swap(expected_version, Bytes::copy_of(record), done); });
+  CasResult compare_and_swap(std::uint64_t expected_version, std::string_view record) {
+    return loop.await<CasResult>([&](auto done) {
+      ledger->compare_and_swap(expected_version, Bytes::copy_of(record), done);
+    });
   }
 
   // On a busy host any call may go unanswered. These two go on until they know, as the protocol
@@ -27,9 +28,10 @@ struct OpenLedger {
     return *entry;
   }
   bool wins(std::uint64_t expected_version, std::string_view record) {
-    for (bool doubt = false;; doubt = true) {
-      const Swap outcome = swap(expected_version, record);
-      if (outcome == Swap::won || (outcome == Swap::lost && !doubt)) return outcome == Swap::won;
+    for (bool replay_invalid = false;; replay_invalid = true) {
+      const CasResult outcome = compare_and_swap(expected_version, record);
+      if (outcome == CasResult::won || (outcome == CasResult::lost && !replay_invalid))
+        return outcome == CasResult::won;
       const Entry entry = newest();
       if (entry.version == expected_version) continue;
       return entry.version == expected_version + 1 && entry.record.text() == record;

@@ -46,36 +46,37 @@ TEST_P(LedgerContract, CarriesAnyBytes) {
   }
 }
 
-TEST_P(LedgerContract, ShowsTheLastPulseAndKeepsItsVersion) {
+TEST_P(LedgerContract, ShowsTheLastStatusAndKeepsItsVersion) {
   OpenLedger writer(place);
   OpenLedger reader(place);
   ASSERT_TRUE(writer.wins(0, "record"));
-  EXPECT_TRUE(reader.newest().pulse.empty());
-  for (int beat = 0; beat < 1000; ++beat) writer.ledger->write_pulse(to_bytes(beat));
+  EXPECT_TRUE(reader.newest().coordinator_status.empty());
+  for (int beat = 0; beat < 1000; ++beat) writer.ledger->write_status(to_bytes(beat));
   EXPECT_TRUE(eventually([&] {
-    writer.ledger->write_pulse(to_bytes(1000));
-    return reader.newest(1).pulse == to_bytes(1000);
+    writer.ledger->write_status(to_bytes(1000));
+    return reader.newest(1).coordinator_status == to_bytes(1000);
   }));
   EXPECT_EQ(reader.newest().version, 1);
 }
 
-// Each writer adds its letter to the record, which so tells who made each version. What writers
+// Each writer adds its envelope to the record, which so tells who made each version. What writers
 // were told is kept in memory that they share.
 struct Race {
   static constexpr std::size_t versions = 300;
 
-  bool write_as(char letter, const LedgerPlace& place) {
+  bool write_as(char envelope, const LedgerPlace& place) {
     OpenLedger ledger(place);
     for (;;) {
       const std::uint64_t at_least = confirmed;
       const Entry entry = ledger.newest();
       if (entry.version < at_least || entry.record.size() != entry.version) return false;
       if (entry.version >= versions) return true;
-      const Swap outcome = ledger.swap(entry.version, std::string(entry.record.text()) + letter);
-      if (outcome == Swap::lost) losers[entry.version] |= 1 << (letter - 'a');
-      if (outcome == Swap::unknown) doubters[entry.version] |= 1 << (letter - 'a');
-      if (outcome != Swap::won) continue;
-      if (winners[entry.version].exchange(letter) != 0) return false;
+      const CasResult outcome =
+          ledger.compare_and_swap(entry.version, std::string(entry.record.text()) + envelope);
+      if (outcome == CasResult::lost) losers[entry.version] |= 1 << (envelope - 'a');
+      if (outcome == CasResult::unknown) doubters[entry.version] |= 1 << (envelope - 'a');
+      if (outcome != CasResult::won) continue;
+      if (winners[entry.version].exchange(envelope) != 0) return false;
       confirmed = entry.version + 1;
     }
   }
@@ -90,8 +91,8 @@ TEST_P(LedgerContract, RacingWritersWinEachVersionOnceAndAPausedOneDelaysNobody)
       ::mmap(nullptr, sizeof(Race), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Race& race = *new (shared) Race{};
   std::list<Child> writers;
-  for (const char letter : {'a', 'b', 'c', 'd'}) {
-    writers.emplace_back([&] { return race.write_as(letter, place); });
+  for (const char envelope : {'a', 'b', 'c', 'd'}) {
+    writers.emplace_back([&] { return race.write_as(envelope, place); });
   }
   // Each pause outlasts the versions that the directory ledger keeps whole.
   while (race.confirmed < Race::versions - 50) {
@@ -138,19 +139,19 @@ TEST_F(DirectoryLedger, GivesNoAnswerWhileItsNewestRecordIsDamaged) {
   EXPECT_EQ(ledger.newest().record.text(), "two");
 }
 
-TEST_F(DirectoryLedger, LooksPastAMissingRecordAndADamagedPulse) {
+TEST_F(DirectoryLedger, LooksPastAMissingRecordAndADamagedStatus) {
   fs::remove(place.dir / "record-00000001");
   overwrite(place.dir / "pulse", "noise");
   const Entry entry = OpenLedger(place).newest();
   EXPECT_EQ(entry.version, 2);
-  EXPECT_TRUE(entry.pulse.empty());
+  EXPECT_TRUE(entry.coordinator_status.empty());
 }
 
 TEST_F(DirectoryLedger, ShowsThatItWentBackInTimeAndIsNotWrittenThen) {
   fs::remove(place.dir / "record-00000002");
   EXPECT_EQ(ledger.newest(2).version, 1);
-  EXPECT_NE(ledger.swap(1, "again"), Swap::won);
-  EXPECT_NE(ledger.swap(2, "three"), Swap::won);
+  EXPECT_NE(ledger.compare_and_swap(1, "again"), CasResult::won);
+  EXPECT_NE(ledger.compare_and_swap(2, "three"), CasResult::won);
   EXPECT_EQ(OpenLedger(place).newest().version, 1);
 }
 
@@ -160,29 +161,30 @@ struct HangingLedger : storage::BlockingLedger {
     released.wait(false);
     return Entry{};
   }
-  Swap swap(std::uint64_t /*expected_version*/, const Bytes& /*record*/) override {
+  CasResult compare_and_swap(std::uint64_t /*expected_version*/, const Bytes& /*record*/) override {
     released.wait(false);
-    return Swap::won;
+    return CasResult::won;
   }
-  void write_pulse(const Bytes& /*pulse*/) override { pulsed = true; }
+  void write_status(const Bytes& /*coordinator status*/) override { published = true; }
 
   std::atomic<bool> released = false;
-  std::atomic<bool> pulsed = false;
+  std::atomic<bool> published = false;
 };
 
-TEST(LedgerDeadline, CompletesEveryHungCallOnceAndLetsThePulseAndTheOwnerGo) {
+TEST(LedgerDeadline, CompletesEveryHungCallOnceAndLetsTheStatusAndTheOwnerGo) {
   const auto hanging = std::make_shared<HangingLedger>();
   Loop loop;
   auto ledger = storage::with_deadlines(hanging, 50ms, loop.post());
   int unanswered = 0;
   for (int call = 0; call < 500; ++call) {
     ledger->read(0, [&](const auto& entry) { unanswered += entry ? 1'000'000 : 1; });
-    ledger->swap(0, {}, [&](Swap swap) { unanswered += swap != Swap::unknown ? 1'000'000 : 1; });
+    ledger->compare_and_swap(
+        0, {}, [&](CasResult swap) { unanswered += swap != CasResult::unknown ? 1'000'000 : 1; });
   }
-  ledger->write_pulse({});
+  ledger->write_status({});
   loop.run_until([&] { return unanswered >= 1000; });
   EXPECT_EQ(unanswered, 1000);
-  EXPECT_TRUE(eventually([&] { return hanging->pulsed.load(); }));
+  EXPECT_TRUE(eventually([&] { return hanging->published.load(); }));
   ledger.reset();
   hanging->released = true;
   hanging->released.notify_all();

@@ -15,12 +15,12 @@ struct Situation {
 };
 
 std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time now) {
-  std::array<std::set<Life>, 4> unreachable;
+  std::array<std::set<IncarnationId>, 4> unreachable;
   for (const auto& [from, to] : situation.reports) unreachable.at(from).emplace(to);
   std::vector<LinkMonitor::Sample> members;
   for (int i = 0; i < 4; ++i) {
-    members.push_back({MachineId(i), Life(i), &unreachable.at(i), i == situation.silent ? 0s : now,
-                       i != situation.without_blocks, i == 0});
+    members.push_back({MachineId(i), IncarnationId(i), &unreachable.at(i),
+                       i == situation.silent ? 0s : now, i != situation.without_blocks, i == 0});
   }
   std::vector<int> machines;
   for (const MachineId machine : monitor.machines_to_evict(members, now))

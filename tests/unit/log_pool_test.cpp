@@ -22,7 +22,7 @@ TEST(LogPool, LendsWhatOthersDoNotUseButNeverTakesAnEvenShare) {
   EXPECT_TRUE(cold.claim(40 * mb));
 }
 
-TEST(LogPool, ANewLifeFreesTheClaimOfTheLast) {
+TEST(LogPool, ANewIncarnationFreesTheClaimOfTheLast) {
   std::array<std::atomic<std::uint64_t>, 2> claims{};
   EXPECT_TRUE(LogPool(40 * mb, claims, 0, never).claim(39 * mb));
   const LogPool reborn(40 * mb, claims, 0, never);

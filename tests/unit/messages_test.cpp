@@ -6,11 +6,11 @@
 namespace bw {
 namespace {
 
-// A block with three links, whose letters are read back as if each came from its target.
+// A block with three links, whose envelopes are read back as if each came from its target.
 class Messages : public testing::Test {
  protected:
-  std::vector<detail::Letter> letters() const {
-    std::vector<detail::Letter> all;
+  std::vector<detail::Envelope> envelopes() const {
+    std::vector<detail::Envelope> all;
     for (std::size_t i = 0; i < links.size(); ++i) {
       all.push_back({Round(1), links[i], BlockId(0), bodies[i]});
     }
@@ -19,7 +19,7 @@ class Messages : public testing::Test {
 
   const std::array<BlockId, 3> links{BlockId(2), BlockId(5), BlockId(7)};
   std::array<Bytes, 3> bodies;
-  detail::Drafts drafts{links, bodies};
+  detail::OutboxBuffers drafts{links, bodies};
 };
 
 TEST_F(Messages, ArriveBySenderAndThenInTheOrderOfSending) {
@@ -29,7 +29,7 @@ TEST_F(Messages, ArriveBySenderAndThenInTheOrderOfSending) {
   outbox.send(BlockId(2), "");
   outbox.send(BlockId(2), "a longer third");
 
-  const auto arrived = letters();
+  const auto arrived = envelopes();
   std::vector<std::string> seen;
   for (auto [from, text] : Inbox<std::string>(arrived)) {
     seen.push_back(std::to_string(from.value) + ":" + text);
@@ -37,18 +37,18 @@ TEST_F(Messages, ArriveBySenderAndThenInTheOrderOfSending) {
   EXPECT_THAT(seen, testing::ElementsAre("2:one", "2:", "2:a longer third", "7:last"));
 }
 
-TEST_F(Messages, EmptyLettersMakeAnEmptyInboxButAnEmptyMessageDoesNot) {
+TEST_F(Messages, EmptyEnvelopesMakeAnEmptyInboxButAnEmptyMessageDoesNot) {
   using View = std::span<const int>;
-  EXPECT_TRUE(Inbox<View>(letters()).empty());
+  EXPECT_TRUE(Inbox<View>(envelopes()).empty());
   Outbox<View>(drafts).make(BlockId(5), 0);
-  EXPECT_FALSE(Inbox<View>(letters()).empty());
+  EXPECT_FALSE(Inbox<View>(envelopes()).empty());
 }
 
 TEST_F(Messages, ViewsAreReadInPlaceAndPaddedWithZeros) {
   Outbox<std::span<const char>> outbox(drafts);
   std::ranges::fill(outbox.make(BlockId(5), 3), 'x');
 
-  const auto arrived = letters();
+  const auto arrived = envelopes();
   const auto [from, view] = *Inbox<std::span<const char>>(arrived).begin();
   EXPECT_EQ(from, BlockId(5));
   EXPECT_EQ(view.size(), 3U);

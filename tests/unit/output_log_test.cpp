@@ -11,11 +11,11 @@
 namespace bw {
 namespace {
 
-// A log whose rounds each have one piece, which is a letter.
-struct Letters {
-  explicit Letters(std::string_view text) {
-    for (const char letter : text) {
-      const Bytes piece = Bytes::copy_of({&letter, 1});
+// A log whose rounds each have one piece, which is an envelope.
+struct EnvelopeBatch {
+  explicit EnvelopeBatch(std::string_view text) {
+    for (const char envelope : text) {
+      const Bytes piece = Bytes::copy_of({&envelope, 1});
       const Bytes segment = log.append({{{Round(log.pieces().size() + 1)}, 0, hash_of(piece), 1}});
       blobs[hash_of(piece)] = piece;
       blobs[log.head()] = segment;
@@ -27,7 +27,7 @@ struct Letters {
 };
 
 // Returns how many segments it had to be given.
-int follow(OutputLog& log, const Letters& to) {
+int follow(OutputLog& log, const EnvelopeBatch& to) {
   int supplied = 0;
   for (; const std::optional<Hash> segment = log.seek(to.log.head()); ++supplied) {
     log.supply(*segment, to.blobs.at(*segment));
@@ -38,12 +38,12 @@ int follow(OutputLog& log, const Letters& to) {
 
 TEST(OutputLog, ReadsOnlyTheSegmentsThatItLacks) {
   OutputLog log;
-  EXPECT_EQ(follow(log, Letters("abc")), 3);
-  EXPECT_EQ(follow(log, Letters("abcde")), 2);
-  EXPECT_EQ(follow(log, Letters("ab")), 0);
-  EXPECT_EQ(follow(log, Letters("axc")), 2);
+  EXPECT_EQ(follow(log, EnvelopeBatch("abc")), 3);
+  EXPECT_EQ(follow(log, EnvelopeBatch("abcde")), 2);
+  EXPECT_EQ(follow(log, EnvelopeBatch("ab")), 0);
+  EXPECT_EQ(follow(log, EnvelopeBatch("axc")), 2);
   EXPECT_EQ(log.kept(), 1);
-  EXPECT_EQ(follow(log, Letters("")), 0);
+  EXPECT_EQ(follow(log, EnvelopeBatch("")), 0);
 }
 
 // Records what its writers are given.
@@ -77,9 +77,9 @@ struct Recorder final : Output {
 class OutputFilesTest : public testing::Test {
  protected:
   Hash store(std::string_view text) {
-    const Letters letters(text);
-    for (const auto& [hash, blob] : letters.blobs) EXPECT_TRUE(packs_.put({{hash, blob}}));
-    return letters.log.head();
+    const EnvelopeBatch envelopes(text);
+    for (const auto& [hash, blob] : envelopes.blobs) EXPECT_TRUE(packs_.put({{hash, blob}}));
+    return envelopes.log.head();
   }
 
   const storage_rig::Scratch scratch_;
@@ -89,7 +89,7 @@ class OutputFilesTest : public testing::Test {
 };
 
 TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
-  files_.follow(Letters("abc").log.head());
+  files_.follow(EnvelopeBatch("abc").log.head());
   store("abc");
   recorder_->wait_for_writes(3);
   files_.follow(store("a"));  // as during a replay
@@ -113,10 +113,10 @@ TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {
 }
 
 TEST_F(OutputFilesTest, PublishesNothingIfAPieceIsMissing) {
-  Letters letters("abc");
-  letters.blobs.erase(letters.log.pieces()[1].hash);
-  for (const auto& [hash, blob] : letters.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
-  EXPECT_FALSE(files_.publish(letters.log.head()));
+  EnvelopeBatch envelopes("abc");
+  envelopes.blobs.erase(envelopes.log.pieces()[1].hash);
+  for (const auto& [hash, blob] : envelopes.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
+  EXPECT_FALSE(files_.publish(envelopes.log.head()));
   EXPECT_EQ(recorder_->published, "nothing");
 }
 

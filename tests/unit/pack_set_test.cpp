@@ -152,7 +152,7 @@ TEST(PackSet, LosesNothingWhenKilledInTheMiddleOfCompaction) {
   std::vector<Hash> hashes;
   for (std::size_t i = 0; i < first.size(); i += 10) hashes.push_back(first[i].hash);
   ASSERT_TRUE(open_packs(dir)->put(first));
-  for (int life = 0; life < 30; ++life) {
+  for (int incarnation = 0; incarnation < 30; ++incarnation) {
     const std::uint64_t newest = packs_in(dir).back();
     Child owner([&] {
       const auto packs = open_packs(dir);
@@ -165,7 +165,7 @@ TEST(PackSet, LosesNothingWhenKilledInTheMiddleOfCompaction) {
       }
       return false;
     });
-    ASSERT_TRUE(eventually([&] { return packs_in(dir).back() > newest + life; }));
+    ASSERT_TRUE(eventually([&] { return packs_in(dir).back() > newest + incarnation; }));
     EXPECT_TRUE(read_one(dir, first[0].hash) == first[0].bytes);
     owner.kill();
     ASSERT_TRUE(open_packs(dir)->lacking(hashes).empty());

@@ -6,24 +6,25 @@ namespace bw {
 namespace {
 
 // A packet has just been sent at each look. Returns how many looks it takes to call that a cut.
-std::optional<int> looks_until_cut(Duration between_looks, bool is_each_acknowledged) {
-  CrowdingGauge gauge;
+std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_acknowledged) {
+  CongestionGauge gauge;
   PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);
   for (int look = 1; look <= 100; ++look) {
     tcp_info info{};
     info.tcpi_state = TCP_ESTABLISHED;
     info.tcpi_unacked = 1;
     // The kernel counts in ticks of its own, which may hide a short round trip.
-    info.tcpi_last_ack_recv = between_looks * (is_each_acknowledged ? 1 : look) / 1ms;
-    if (watch.judge(-1, info, 1h + between_looks * look, 3s) == PathWatch::Path::cut) return look;
+    info.tcpi_last_ack_recv = poll_interval * (is_each_acknowledged ? 1 : look) / 1ms;
+    if (watch.judge(-1, info, 1h + poll_interval * look, 3s) == PathWatch::Path::unreachable)
+      return look;
   }
   return std::nullopt;
 }
 
 TEST(PathWatch, ASenderThatLooksJustAfterEachSendSeesNoCutUnlessThereIsOne) {
-  for (const Duration between_looks : {250ms, 270ms, 2000ms}) {
-    EXPECT_EQ(looks_until_cut(between_looks, true), std::nullopt);
-    EXPECT_EQ(looks_until_cut(between_looks, false), 12);
+  for (const Duration poll_interval : {250ms, 270ms, 2000ms}) {
+    EXPECT_EQ(looks_until_unreachable(poll_interval, true), std::nullopt);
+    EXPECT_EQ(looks_until_unreachable(poll_interval, false), 12);
   }
 }
 

@@ -42,7 +42,7 @@ std::vector<double> loads(const Placement& placement, const std::vector<Capacity
     for (std::uint16_t slot = 0; slot < workers; ++slot) by_worker[{machine, slot}] = 0;
   }
   for (BlockId block; block.value < placement.block_count(); ++block.value) {
-    const Placement::Run& run = placement.find(block);
+    const Placement::Range& run = placement.find(block);
     if (run.since != epoch) continue;
     by_worker.at(run.worker) += hints.weights.empty() ? 1 : hints.weights[block.value];
   }
@@ -76,7 +76,7 @@ TEST(Place, GivesEachMachineOneStretchAndEachWorkerAnEvenShare) {
     const Placement placement = place(count, {}, machines, Epoch(1));
     ASSERT_EQ(placement.block_count(), count);
     ASSERT_TRUE(std::ranges::is_sorted(
-        placement.runs, {}, [](const Placement::Run& run) { return run.worker.machine; }));
+        placement.ranges, {}, [](const Placement::Range& run) { return run.worker.machine; }));
     const std::vector<double> given = loads(placement, machines, Epoch(1));
     ASSERT_LE(given.back() - given.front(), 1) << "trial " << trial;
   }
@@ -85,7 +85,7 @@ TEST(Place, GivesEachMachineOneStretchAndEachWorkerAnEvenShare) {
 TEST(Place, PutsAFewBlocksOnDifferentMachines) {
   for (std::uint32_t count = 1; count <= 5; ++count) {
     std::set<MachineId> used;
-    for (const auto& run : place(count, {}, cluster(5, 8), Epoch(1)).runs) {
+    for (const auto& run : place(count, {}, cluster(5, 8), Epoch(1)).ranges) {
       used.insert(run.worker.machine);
     }
     EXPECT_EQ(used.size(), count);
@@ -96,7 +96,7 @@ TEST(Place, GivesAsManyRunsAsTheLinksAllow) {
   const auto runs_per_worker = [](const Coords& blocks) {
     const Decomposition grid(Grid{.cells = blocks, .blocks = blocks});
     const std::array exchanges{Links::adjacent(grid, Neighbors::faces)};
-    return place(grid.block_count(), {}, cluster(4, 4), Epoch(1), exchanges).runs.size() / 16;
+    return place(grid.block_count(), {}, cluster(4, 4), Epoch(1), exchanges).ranges.size() / 16;
   };
   EXPECT_EQ(runs_per_worker({1, 1, 4096}), 8);   // a chain is cheap to cut anywhere
   EXPECT_EQ(runs_per_worker({16, 16, 16}), 64);  // a quarter of each row cuts fewer than 8 runs
@@ -127,16 +127,16 @@ TEST(Place, DealsOutStripes) {
 
 TEST(Place, ShortensStripesThatWouldLeaveWorkersIdle) {
   const Placement placement = place(48, {.stripe = 48}, cluster(2, 3), Epoch(1));
-  EXPECT_EQ(placement.runs.size(), 6);
+  EXPECT_EQ(placement.ranges.size(), 6);
 }
 
 TEST(Place, StripesTooLongToGoRoundLeaveNoWorkerIdleAndHeedWeights) {
-  EXPECT_EQ(place(9, {.stripe = 9}, cluster(1, 8), Epoch(1)).runs.size(), 8);
+  EXPECT_EQ(place(9, {.stripe = 9}, cluster(1, 8), Epoch(1)).ranges.size(), 8);
 
   const PlacementHints hints{.weights = {1, 1, 1, 1, 1, 1, 3, 3}, .stripe = 8};
   const Placement placement = place(8, hints, cluster(1, 2), Epoch(1));
-  ASSERT_EQ(placement.runs.size(), 2);
-  EXPECT_EQ(placement.runs.front().blocks.size(), 6);
+  ASSERT_EQ(placement.ranges.size(), 2);
+  EXPECT_EQ(placement.ranges.front().blocks.size(), 6);
 }
 
 TEST(Spread, MovesOnlyTheLostBlocksToAsManyWorkersAsItCan) {
@@ -146,7 +146,7 @@ TEST(Spread, MovesOnlyTheLostBlocksToAsManyWorkersAsItCan) {
     const auto machines = cluster(pick(random, 1, 5), pick(random, 1, 6));
     const Placement before = place(count, {}, machines, Epoch(1));
     const BlockRanges lost = random_ranges(random, count);
-    const Placement after = spread(before, lost, {}, machines, Epoch(2));
+    const Placement after = reassign(before, lost, {}, machines, Epoch(2));
 
     const std::set<BlockId> lost_blocks = members(lost);
     std::uint32_t moved = 0;
@@ -161,7 +161,7 @@ TEST(Spread, MovesOnlyTheLostBlocksToAsManyWorkersAsItCan) {
     ASSERT_EQ(replayed.size() - std::ranges::count(replayed, 0),
               std::min(replayed.size(), lost_blocks.size()));
     ASSERT_LE(replayed.back(), 1.5 * (replayed.front() + 1));
-    ASSERT_EQ(from_bytes<Placement>(to_bytes(after)).runs, after.runs);
+    ASSERT_EQ(from_bytes<Placement>(to_bytes(after)).ranges, after.ranges);
   }
 }
 
@@ -169,7 +169,7 @@ TEST(Spread, GivesANewcomerMore) {
   const Placement before = place(280, {}, cluster(4, 1), Epoch(1));
   std::vector<Capacity> machines = cluster(5, 1);
   machines.erase(machines.begin());
-  const Placement after = spread(before, {range(0, 45)}, {}, machines, Epoch(2));
+  const Placement after = reassign(before, {range(0, 45)}, {}, machines, Epoch(2));
   EXPECT_THAT(loads(after, machines, Epoch(2)), testing::ElementsAre(10, 10, 10, 15));
   EXPECT_EQ(after.find(BlockId(44)).worker.machine, MachineId(4));
 }
@@ -178,7 +178,7 @@ TEST(Spread, UsesFewMachinesWhereTheyHaveAWorkerForEachBlock) {
   std::vector<Capacity> machines = cluster(256, 16);
   const Placement before = place(65'536, {}, machines, Epoch(1));
   machines.erase(machines.begin());
-  const Placement after = spread(before, {range(0, 256)}, {}, machines, Epoch(2));
+  const Placement after = reassign(before, {range(0, 256)}, {}, machines, Epoch(2));
   std::set<MachineId> takers;
   for (BlockId block; block < BlockId(256); ++block.value) {
     takers.insert(after.find(block).worker.machine);
@@ -195,10 +195,10 @@ TEST(Placement, StaysSmallAtFullScale) {
     const MachineId dead = machines.back().machine;
     machines.pop_back();
     std::vector<BlockRange> lost;
-    for (const Placement::Run& run : placement.runs) {
+    for (const Placement::Range& run : placement.ranges) {
       if (run.worker.machine == dead) lost.push_back(run.blocks);
     }
-    placement = spread(placement, normalized(lost), {}, machines, Epoch(1 + death));
+    placement = reassign(placement, normalized(lost), {}, machines, Epoch(1 + death));
   }
   EXPECT_LT(serialized_size(placement), 50'000U);
 }
@@ -211,7 +211,7 @@ TEST(Placement, WhateverIsReadCoversItsBlocks) {
     for (std::uint8_t& byte : bytes) byte = pick(random, 0, 255);
     try {
       BlockId next;
-      for (const Placement::Run& run : from_bytes<Placement>(to_bytes(bytes)).runs) {
+      for (const Placement::Range& run : from_bytes<Placement>(to_bytes(bytes)).ranges) {
         ASSERT_EQ(run.blocks.first, next);
         ASSERT_GT(run.blocks.end, next);
         next = run.blocks.end;

@@ -24,7 +24,7 @@ inline Grid random_grid(std::mt19937& random) {
     grid.periodic.push_back(pick(random, 0, 1) == 1);
     std::vector<std::int64_t> inner(cells - 1);
     std::iota(inner.begin(), inner.end(), 1);
-    std::ranges::sample(inner, std::back_inserter(grid.cuts.emplace_back()),
+    std::ranges::sample(inner, std::back_inserter(grid.boundaries.emplace_back()),
                         pick(random, 0, 1) * (grid.blocks[axis] - 1), random);
   }
   return grid;

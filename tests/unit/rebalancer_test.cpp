@@ -20,7 +20,7 @@ std::vector<Rebalancer::Sample> samples_of(const std::vector<Machine>& machines,
   std::vector<Rebalancer::Sample> samples;
   for (const auto& [first, second, blocks, processor_share] : machines) {
     const double busiest = std::max(first, second);
-    const Load load = blocks == 0 ? Load{.laps_left = 100}
+    const Load load = blocks == 0 ? Load{.iterations_left = 100}
                                   : Load{first + second,
                                          busiest,
                                          busiest / blocks,

@@ -29,7 +29,7 @@ TEST(Stages, GatherAndSpreadInNarrowRounds) {
   using testing::ElementsAre;
   EXPECT_THAT(strides({{16, 64, 64}, 2}, MergeKind::array),
               ElementsAre(1, 16, 16, 16, 1024, 65'536));
-  EXPECT_THAT(strides({{256, 256}, 0}, MergeKind::spread),
+  EXPECT_THAT(strides({{256, 256}, 0}, MergeKind::scatter),
               ElementsAre(1, 256, 65'536, 1024, 16, 1));
 }
 

@@ -9,7 +9,7 @@
 namespace bw {
 namespace {
 
-using Phase = Resident::Phase;
+using Phase = LocalBlock::Phase;
 
 TEST(SpillFile, KeepsEveryExtentApartAndUsesItsSpaceAgain) {
   storage::SpillFile file(testing::TempDir());
@@ -51,7 +51,7 @@ struct Spilling : testing::Test, Host, SpillHost {
       blocks[i].phase = Phase::sent;
       blocks[i].rank = i;
       blocks[i].data.state.set(
-          job.plan().load(Block(job.decomposition(), BlockId(i), Round(), Moment(none, 0))));
+          job.plan().load(Block(job.decomposition(), BlockId(i), Round(), PlanContext(none, 0))));
     }
   }
 
@@ -71,7 +71,7 @@ struct Spilling : testing::Test, Host, SpillHost {
 
   void make_room() {
     if (!spiller.is_short_of_memory()) return;
-    spiller.make_room(blocks, [](const Resident&, const auto& code) { return code(), true; });
+    spiller.make_room(blocks, [](const LocalBlock&, const auto& code) { return code(), true; });
   }
   bool is_spilled(int block) const { return blocks[block].data.state.if_spilled() != nullptr; }
   Bytes state_of(int block) { return encode_block(job.plan(), {}, blocks[block].data.state.get()); }
@@ -83,7 +83,7 @@ struct Spilling : testing::Test, Host, SpillHost {
   bool is_full = false;
   Time time{};
   Spiller spiller{job.plan(), Settings(), *this, this};
-  std::vector<Resident> blocks{4};
+  std::vector<LocalBlock> blocks{4};
 };
 
 TEST_F(Spilling, FinishedBlocksGoFirstAndThenThoseThatWait) {

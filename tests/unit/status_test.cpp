@@ -7,19 +7,19 @@ namespace bw {
 namespace {
 
 // As just after a takeover. A job that seems to be starting is not saved when it is interrupted.
-TEST(Status, AJobWithBlocksPlacedIsRunningEvenWithNoPulseOfItsEpoch) {
+TEST(Status, AJobWithBlocksPlacedIsRunningEvenWithNoStatusOfItsEpoch) {
   View view;
   EXPECT_EQ(status_of({Record{.view = std::make_shared<View>(view)}}).state, JobState::starting);
-  view.placement.runs.emplace_back();
+  view.placement.ranges.emplace_back();
   EXPECT_EQ(status_of({Record{.view = std::make_shared<View>(view)}}).state, JobState::running);
 }
 
 TEST(Status, SaysHowMuchWorkIsUnsaved) {
   const Record record{.view = std::make_shared<View>(),
                       .commit = std::make_shared<Commit>(Commit{.round = Round(9)})};
-  const Pulse pulse{
+  const CoordinatorStatus coordinator_status{
       .state = JobState::running, .round = Round(12), .checkpoints = {.unsaved = Seconds(41.26)}};
-  const Status status = status_of({record, pulse});
+  const Status status = status_of({record, coordinator_status});
   EXPECT_THAT(as_json(status), testing::HasSubstr(R"("unsaved_rounds":3,"unsaved_seconds":41.3)"));
   EXPECT_THAT(as_text(status), testing::HasSubstr("3 rounds, 41 s of work"));
 }

@@ -51,7 +51,7 @@ TEST(Windows, EveryCellIsInOneBlockOfOneWindowWithinADeclaredBlock) {
 
 TEST(Windows, LongBlocksAreDividedAtMultiplesSoThatChunksStayWhole) {
   const Decomposition first(
-      {.cells = 23, .cuts = {{3, 6}}, .windows = {{.blocks = 1, .max_block_cells = 8}}});
+      {.cells = 23, .boundaries = {{3, 6}}, .windows = {{.blocks = 1, .max_block_cells = 8}}});
   std::vector<std::int64_t> ends;
   for (std::int64_t window = 0; window < first.window_count(); ++window) {
     ends.push_back(first.in_window(window).bounds(BlockId(0)).upper[0]);

@@ -14,7 +14,7 @@ namespace {
 namespace fs = bw::fs;
 
 // Of each kind. A page with more is no easier to read, and much slower.
-constexpr std::size_t most_events = 2000;
+constexpr std::size_t max_events = 2000;
 
 struct Logs {
   std::vector<bw::Profile> profiles;  // the oldest first
@@ -69,7 +69,7 @@ void add_events(Json& history, const Logs& logs, double origin) {
   history["event_counts"] = counts;
   history["events"] = Json::array();
   for (Json note : logs.events) {
-    const std::size_t stride = (counts[note["event"]] - 1) / most_events + 1;
+    const std::size_t stride = (counts[note["event"]] - 1) / max_events + 1;
     if (seen[note["event"]]++ % stride != 0) continue;
     note["time"] = rounded(note["time"].get<double>() - origin);
     history["events"].push_back(std::move(note));
@@ -96,7 +96,7 @@ void add_machines(Json& history, const bw::Status& status, const Logs& logs, dou
     history["machines"].push_back(
         {{"name", name},
          {"alive", member.alive},
-         {"workers", member.crew.pids.size()},
+         {"workers", member.worker_group.pids.size()},
          {"launches", launches.contains(name) ? launches[name] : Json::array()}});
   }
 }
@@ -119,7 +119,7 @@ void add_blocks(Json& history, const bw::Status& status, const Logs& logs) {
   for (const double spent : seconds) history["block_ns"].push_back(std::llround(spent * 1e9));
   history["placement"] = Json::array();
   if (!status.record) return;
-  for (const bw::Placement::Run& run : status.record->view->placement.runs) {
+  for (const bw::Placement::Range& run : status.record->view->placement.ranges) {
     history["placement"].push_back({run.blocks.end.value, run.worker.machine.value});
   }
 }
@@ -128,7 +128,7 @@ void add_merges(Json& history, const bw::Status& status, const Logs& logs) {
   history["merges"] = Json::array();
   if (!status.record || logs.profiles.empty()) return;
   const bw::Record& record = *status.record;
-  const bw::MergeTimes times = record.ending ? record.ending->merge_times : bw::MergeTimes();
+  const bw::MergeTimes times = record.outcome ? record.outcome->merge_times : bw::MergeTimes();
   int number = 0;
   for (const std::uint32_t index : logs.profiles[0].merges) {
     ++number;

@@ -54,7 +54,8 @@ Eddy describe(const Fragment& whole, const double* areas, const Geometry& geomet
           .area = widest};
 }
 
-bw::DisjointSets::Numbering connect(const std::vector<Findings>& blocks, bw::BlockId first_block,
+bw::DisjointSets::Numbering connect(const std::vector<BlockComponents>& blocks,
+                                    bw::BlockId first_block,
                                     const std::vector<std::uint32_t>& starts) {
   bw::DisjointSets sets(starts.back());
   for (std::size_t block = 0; block < blocks.size(); ++block) {
@@ -73,10 +74,11 @@ struct Totals {
   std::vector<double> areas;
 };
 
-Totals add_up(const std::vector<Findings>& blocks, const bw::DisjointSets::Numbering& numbering) {
+Totals add_up(const std::vector<BlockComponents>& blocks,
+              const bw::DisjointSets::Numbering& numbering) {
   Totals totals{std::vector<Fragment>(numbering.sets), {0}};
   auto set = numbering.set_of.begin();
-  for (const Findings& block : blocks) {
+  for (const BlockComponents& block : blocks) {
     for (const Fragment& fragment : block.fragments) totals.wholes[*set++].add(fragment);
   }
   for (const Fragment& whole : totals.wholes) {
@@ -84,7 +86,7 @@ Totals add_up(const std::vector<Findings>& blocks, const bw::DisjointSets::Numbe
   }
   totals.areas.resize(totals.area_starts.back());
   set = numbering.set_of.begin();
-  for (const Findings& block : blocks) {
+  for (const BlockComponents& block : blocks) {
     auto area = block.areas.begin();
     for (const Fragment& fragment : block.fragments) {
       const std::size_t level_zero = totals.area_starts[*set] - totals.wholes[*set].first_level;
@@ -99,11 +101,11 @@ Totals add_up(const std::vector<Findings>& blocks, const bw::DisjointSets::Numbe
 
 }  // namespace
 
-Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
+Collected collect_eddies(std::vector<BlockComponents> blocks, bw::BlockId first_block,
                          const Geometry& geometry, std::int64_t min_cells) {
   Collected result{.lookup = {.snapshot = blocks[0].snapshot, .block_starts = {0}}};
   std::vector<std::uint32_t>& starts = result.lookup.block_starts;
-  for (Findings& block : blocks) {
+  for (BlockComponents& block : blocks) {
     starts.push_back(starts.back() + block.fragments.size());
     result.overlaps.push_back(std::move(block.overlaps));
   }

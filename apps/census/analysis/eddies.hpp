@@ -25,7 +25,7 @@ struct Collected {
 };
 
 // Joins the fragments of one snapshot, found by consecutive blocks from `first_block` on.
-Collected collect_eddies(std::vector<Findings> blocks, bw::BlockId first_block,
+Collected collect_eddies(std::vector<BlockComponents> blocks, bw::BlockId first_block,
                          const Geometry& geometry, std::int64_t min_cells);
 
 // Step 5 of census.md: sets each eddy's `previous`, given the lookup of the snapshot before.

@@ -132,7 +132,7 @@ class Labeller {
     }
 
     Labelled result;
-    Findings& findings = result.findings;
+    BlockComponents& findings = result.findings;
     constexpr std::uint32_t dropped = UINT32_MAX;
     std::vector<std::uint32_t> kept_as(sets, dropped);
     std::vector<std::int64_t> level_zero;  // where each fragment's area at level 0 would be
@@ -241,8 +241,8 @@ class Labeller {
     const std::uint32_t cells = runs_[run].end - runs_[run].begin;
     const auto check = [&](Axis axis, std::int64_t first, std::int64_t end, std::int64_t begin,
                            std::uint32_t count) {
-      if (open_below_[axis] && first == 0) visit(&Outline::lower, axis, begin, count);
-      if (open_above_[axis] && end == shape_[axis]) visit(&Outline::upper, axis, begin, count);
+      if (open_below_[axis] && first == 0) visit(&FaceRuns::lower, axis, begin, count);
+      if (open_above_[axis] && end == shape_[axis]) visit(&FaceRuns::upper, axis, begin, count);
     };
     check(depth_axis, level, level + 1, row * shape_[x_axis] + column, cells);
     check(y_axis, row, row + 1, level * shape_[x_axis] + column, cells);

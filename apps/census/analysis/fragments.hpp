@@ -34,7 +34,7 @@ struct Join {
 };
 
 // What one block found in one snapshot, for the snapshot's collector.
-struct Findings {
+struct BlockComponents {
   std::int64_t snapshot = 0;
   std::vector<Fragment> fragments;
   std::vector<double> areas;  // at each level of each fragment in turn
@@ -43,14 +43,14 @@ struct Findings {
 };
 
 // The runs on a block's sides, by axis. Along time, the side of a snapshot is all of it.
-struct Outline {
+struct FaceRuns {
   std::array<std::vector<Run>, bw::max_axes> lower;
   std::array<std::vector<Run>, bw::max_axes> upper;  // none for time, as it would equal `lower`
 };
 
 struct Labelled {
-  Findings findings;
-  Outline outline;
+  BlockComponents findings;
+  FaceRuns outline;
 };
 
 // The cores of one snapshot of a block, in the levels that have been looked at so far.

@@ -71,7 +71,7 @@ bw::Links ghost_links(const bw::Decomposition& decomposition) {
           }};
 }
 
-RimRects::RimRects(const bw::Block& block, const bw::Links& links) {
+BoundaryRects::BoundaryRects(const bw::Block& block, const bw::Links& links) {
   for (const bw::BlockId to : links.targets(block.id())) {
     for (const Strip& strip : strips(block.decomposition(), block.id(), to)) {
       Rect rect = rects_.emplace_back(Rect::of(strip.box));
@@ -85,22 +85,24 @@ RimRects::RimRects(const bw::Block& block, const bw::Links& links) {
   if (rects_.empty()) rects_.push_back({corner[y_axis], corner[x_axis], 1, 1});
 }
 
-void RimRects::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
-                    std::int64_t snapshot, Rim& rim) const {
+void BoundaryRects::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
+                         std::int64_t snapshot, BoundaryCells& boundary_cells) const {
   std::vector<Velocities> cells = copy_rects(reader, encodings, box, rects_);
   for (std::size_t i = 0; i < destinations_.size(); ++i) {
-    rim[destinations_[i].first].push_back({snapshot, destinations_[i].second, std::move(cells[i])});
+    boundary_cells[destinations_[i].first].push_back(
+        {snapshot, destinations_[i].second, std::move(cells[i])});
   }
 }
 
-Rim read_rim(Source& source, const bw::Box& box, const bw::Block& block, const bw::Links& links) {
-  Rim rim;
-  if (box.cells() == 0) return rim;
-  const RimRects rects(block, links);
+BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::Block& block,
+                                  const bw::Links& links) {
+  BoundaryCells boundary_cells;
+  if (box.cells() == 0) return boundary_cells;
+  const BoundaryRects rects(block, links);
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
-    rects.copy(*source.open(box, t), source.encodings(t), box, t, rim);
+    rects.copy(*source.open(box, t), source.encodings(t), box, t, boundary_cells);
   }
-  return rim;
+  return boundary_cells;
 }
 
 }  // namespace census

@@ -19,19 +19,19 @@ struct Patch {
 };
 
 // What a block has for the ghost layers of others.
-using Rim = std::map<bw::BlockId, std::vector<Patch>>;
+using BoundaryCells = std::map<bw::BlockId, std::vector<Patch>>;
 
 // To each block whose ghost layer holds any of a block's cells.
 bw::Links ghost_links(const bw::Decomposition& decomposition);
 
 // The parts of a block that lie in ghost layers.
-class RimRects {
+class BoundaryRects {
  public:
-  RimRects(const bw::Block& block, const bw::Links& links);
+  BoundaryRects(const bw::Block& block, const bw::Links& links);
 
-  // Adds their cells, through all levels of the reader's box, to `rim`.
+  // Adds their cells, through all levels of the reader's box, to `boundary_cells`.
   void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
-            std::int64_t snapshot, Rim& rim) const;
+            std::int64_t snapshot, BoundaryCells& boundary_cells) const;
 
  private:
   std::vector<Rect> rects_;
@@ -39,6 +39,7 @@ class RimRects {
 };
 
 // Of some of the block's levels: `box` is as wide and as long in time as the block.
-Rim read_rim(Source& source, const bw::Box& box, const bw::Block& block, const bw::Links& links);
+BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::Block& block,
+                                  const bw::Links& links);
 
 }  // namespace census

@@ -9,7 +9,7 @@ namespace {
 
 // See journal/census-deep-smoothing.md for these.
 constexpr std::int64_t widest_single_layer = 48;
-constexpr double most_single_share = 0.75;     // ghosts for each cell of a block
+constexpr double max_single_share = 0.75;      // ghosts for each cell of a block
 constexpr double negligible_ghosts = 1 << 21;  // in all blocks together
 constexpr std::int64_t narrowest_layer = 4;
 constexpr std::int64_t widest_layer = 17;
@@ -50,7 +50,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   const auto share = [&](std::int64_t width) { return ghost_share(cells, blocks, width); };
   const std::int64_t reach = smooth + 1;
   if (reach <= widest_single_layer &&
-      (share(reach) <= most_single_share ||
+      (share(reach) <= max_single_share ||
        share(reach) * static_cast<double>(cells.product()) <= negligible_ghosts)) {
     return {.ghost_width = reach, .single = true};
   }
@@ -81,11 +81,12 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land)
   source.release(box);
 }
 
-Rim Batch::rim(const bw::Block& block, const bw::Links& links) const {
-  Rim rim;
+BoundaryCells Batch::boundary_cells(const bw::Block& block, const bw::Links& links) const {
+  BoundaryCells boundary_cells;
   BatchReader reader(box_, values_);
-  if (box_.cells() > 0) RimRects(block, links).copy(reader, plain_floats, box_, 0, rim);
-  return rim;
+  if (box_.cells() > 0)
+    BoundaryRects(block, links).copy(reader, plain_floats, box_, 0, boundary_cells);
+  return boundary_cells;
 }
 
 void Batch::smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry) {

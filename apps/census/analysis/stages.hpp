@@ -28,7 +28,7 @@ class Batch {
   Batch() = default;
   Batch(Source& source, const bw::Box& box, bool zero_is_land);  // `box` may be empty
 
-  Rim rim(const bw::Block& block, const bw::Links& links) const;
+  BoundaryCells boundary_cells(const bw::Block& block, const bw::Links& links) const;
   void smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry);
 
   // The remaining passes, and W: the slices of each snapshot.

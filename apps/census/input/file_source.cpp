@@ -88,8 +88,8 @@ class FileSource : public Source {
   }
 
   const Axes& axes() const override { return model_.axes; }
-  bw::Coords grain() const override {
-    return u().is_compressed() ? u().chunk_shape() : Source::grain();
+  bw::Coords chunk_shape() const override {
+    return u().is_compressed() ? u().chunk_shape() : Source::chunk_shape();
   }
   std::vector<std::int64_t> chunk_starts() const override {
     return u().chunk_boundaries(time_axis);

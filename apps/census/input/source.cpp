@@ -36,7 +36,7 @@ void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std
 }
 
 std::vector<std::int64_t> Source::chunk_starts() const {
-  const std::int64_t length = grain()[time_axis];
+  const std::int64_t length = chunk_shape()[time_axis];
   std::vector<std::int64_t> starts;
   for (std::int64_t t = length; t < axes().snapshots; t += length) starts.push_back(t);
   return starts;

@@ -89,7 +89,7 @@ class Source {
   virtual const Components<Encoding>& encodings(std::int64_t snapshot) const = 0;
 
   // The shape of the pieces that can only be read whole.
-  virtual bw::Coords grain() const { return {1, 1, 1, 1}; }
+  virtual bw::Coords chunk_shape() const { return {1, 1, 1, 1}; }
   // The first snapshot of each of those but the first. With several files they may be uneven.
   virtual std::vector<std::int64_t> chunk_starts() const;
 

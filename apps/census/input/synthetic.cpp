@@ -14,7 +14,7 @@ namespace census {
 namespace {
 
 constexpr double latitudes = 140;  // degrees, from the southern edge to the northern
-constexpr double most_tilt = 4;    // cells
+constexpr double max_tilt = 4;     // cells
 
 // Random numbers that are a function of a few whole numbers.
 class Dice {
@@ -136,8 +136,7 @@ struct Vortex {
 
   bool may_touch(const Rect& rect) const {
     const auto near = [&](double centre, std::int64_t cells) {
-      return centre > -radius - most_tilt &&
-             centre < static_cast<double>(cells) + radius + most_tilt;
+      return centre > -radius - max_tilt && centre < static_cast<double>(cells) + radius + max_tilt;
     };
     return near(y - static_cast<double>(rect.first_row), rect.rows) &&
            near(static_cast<double>(column - rect.first_column) + x, rect.columns);
@@ -249,8 +248,8 @@ class Currents {
             .y = y + 4.5 * swing(25, 60),
             .radius = static_cast<float>(dice.between(12, 18)),
             .spin = static_cast<float>(sign * life * dice.between(0.05, 0.07) * (1 + 0.3 * jet(y))),
-            .tilt_x = static_cast<float>(dice.between(-most_tilt, most_tilt)),
-            .tilt_y = static_cast<float>(dice.between(-most_tilt, most_tilt))};
+            .tilt_x = static_cast<float>(dice.between(-max_tilt, max_tilt)),
+            .tilt_y = static_cast<float>(dice.between(-max_tilt, max_tilt))};
   }
 
   double rows_;

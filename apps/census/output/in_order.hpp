@@ -15,9 +15,9 @@ class InOrder {
   explicit InOrder(std::function<void(Piece)> consume) : consume_(std::move(consume)) {}
 
   void add(auto make) {
-    if (pending_.size() >= most_pending_) consume_oldest();
+    if (pending_.size() >= max_pending_) consume_oldest();
     const auto policy =
-        most_pending_ > 1 ? std::launch::async | std::launch::deferred : std::launch::deferred;
+        max_pending_ > 1 ? std::launch::async | std::launch::deferred : std::launch::deferred;
     pending_.push_back(std::async(policy, std::move(make)));
   }
 
@@ -32,7 +32,7 @@ class InOrder {
   }
 
   std::function<void(Piece)> consume_;
-  std::size_t most_pending_ = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
+  std::size_t max_pending_ = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
   std::deque<std::future<Piece>> pending_;
 };
 

@@ -197,13 +197,13 @@ Bytes fold_arrays(std::span<const Bytes> values, const auto& combine) {
 }
 
 template <class T>
-Dissected dissect_bytes(const Bytes& value) {
-  return dissect(from_bytes<T>(value));
+SplitFloats split_bytes(const Bytes& value) {
+  return split_floats(from_bytes<T>(value));
 }
 
 template <class Element>
-Dissected dissect_array(const Bytes& value) {
-  return dissect(elements_in<const Element>(value));
+SplitFloats split_array(const Bytes& value) {
+  return split_floats(elements_in<const Element>(value));
 }
 
 template <class T>

@@ -3,7 +3,7 @@
 // A job with its types erased: what Job<State> builds and the engine runs.
 
 #include <blockwork/block.hpp>
-#include <blockwork/detail/dissect.hpp>
+#include <blockwork/detail/split_floats.hpp>
 #include <blockwork/input.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
@@ -25,7 +25,7 @@ struct PlacementHints {
 namespace detail {
 
 using State = std::shared_ptr<void>;
-using Condition = std::function<bool(const Moment&)>;
+using Condition = std::function<bool(const PlanContext&)>;
 
 struct Work {
   std::function<void(void* state, const Block&)> run;
@@ -35,8 +35,8 @@ struct Work {
 
 struct Exchange {
   Links links;
-  std::function<void(void* state, Drafts&, const Block&)> send;
-  std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
+  std::function<void(void* state, OutboxBuffers&, const Block&)> send;
+  std::function<void(void* state, std::span<const Envelope>, const Block&)> receive;
 };
 
 // Says that a merge's values are bare arrays, which can be split anywhere.
@@ -64,13 +64,13 @@ struct Merge {
   MergeHints hints{};
   std::optional<ArrayMerge> array{};
   std::optional<Scan> scan{};
-  std::function<Dissected(const Bytes& value)> dissect{};
+  std::function<SplitFloats(const Bytes& value)> split_floats{};
 };
 
 // A merge within each group of blocks that differ only in their position along `axes`. The result
 // goes to the group's own blocks, and is not one of the MergedValues.
 struct GroupMerge {
-  Merge merge;  // of which only `value_of`, `fold` and `dissect` are used
+  Merge merge;  // of which only `value_of`, `fold` and `split_floats` are used
   std::vector<int> axes;
   GroupMergeOptions options;
   std::function<void(void* state, const Bytes& result, const Block&)> receive;
@@ -79,8 +79,8 @@ struct GroupMerge {
 // Takes messages from any block to any other, in rounds of `ways` - 1 partners.
 struct Route {
   std::uint32_t ways;
-  std::function<std::vector<Parcel>(void* state, const Block&)> send;
-  std::function<void(void* state, std::span<const Letter>, const Block&)> receive;
+  std::function<std::vector<RoutedMessage>(void* state, const Block&)> send;
+  std::function<void(void* state, std::span<const Envelope>, const Block&)> receive;
 };
 
 // Who evaluates a condition. The library's own depend only on iterations and merged values, so each

@@ -34,7 +34,8 @@ struct Column {
 class TableFile : public Output {
  public:
   // The format follows from the end of `path`: .csv, .nc or .zarr. The last two hold a variable for
-  // each column, along `dimension`. Throws BadInput for another ending, or if it cannot be written.
+  // each column, along `dimension`. Throws BadInput for another outcome, or if it cannot be
+  // written.
   static std::shared_ptr<TableFile> make(const std::string& path, std::string dimension,
                                          Attributes attributes = {});
 

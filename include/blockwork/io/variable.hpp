@@ -77,7 +77,8 @@ class Variable {
 
   // The shape of the units in which the first of its files is read.
   Coords chunk_shape() const;
-  // The first cell of every chunk but the first along an axis, over all files, as in Grid::cuts.
+  // The first cell of every chunk but the first along an axis, over all files, as in
+  // Grid::boundaries.
   std::vector<std::int64_t> chunk_boundaries(int axis) const;
   // Whether any file's chunks have to be decoded, so that they can only be read whole.
   bool is_compressed() const;

@@ -74,7 +74,7 @@ class ArrayTable final : public TableBase, private RowChunker {
   std::int64_t count_rows(const Bytes& piece) const override { return rows_in(piece).count; }
 
   void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
-            Postbox<Bytes>& postbox, const EmitPiece& emit) const override {
+            RoutedOutbox<Bytes>& outbox, const EmitPiece& emit) const override {
     std::map<std::int64_t, std::vector<RowSlice>> chunks;
     std::int64_t own_end = place.first;
     for (const Bytes& piece : pieces) {
@@ -93,7 +93,7 @@ class ArrayTable final : public TableBase, private RowChunker {
         const auto share = static_cast<double>(std::midpoint(begin, end) - place.step_begin) /
                            static_cast<double>(place.step_end - place.step_begin);
         const BlockId owner(static_cast<std::uint32_t>(share * block_count));
-        for (const RowSlice& slice : slices) postbox.send(owner, to_bytes(slice));
+        for (const RowSlice& slice : slices) outbox.send(owner, to_bytes(slice));
       } else {
         for (const RowSlice& slice : slices) emit(to_bytes(TablePiece(slice)));
       }

@@ -14,10 +14,10 @@ void CheckpointDriver::advance_clock(Time now, bool is_running) {
 
 void CheckpointDriver::on_record(const Record& before, const Record& after) {
   if (!before.view || before.generation == after.generation) return;
-  if (before.tally.commits != after.tally.commits) policy_.on_commit(timing());
-  if (before.tally.recoveries != after.tally.recoveries) policy_.on_failure();
+  if (before.counters.commits != after.counters.commits) policy_.on_commit(timing());
+  if (before.counters.recoveries != after.counters.recoveries) policy_.on_failure();
   if (before.view->rolled_back != after.view->rolled_back) policy_.on_rollback();
-  cut_ = {};
+  checkpoint_ = {};
   open_.reset();
 }
 
@@ -25,15 +25,15 @@ void CheckpointDriver::consider(const Situation& situation, const Progress& tota
   BW_REQUIRE(!open_);
   const bool between_windows = situation.has_windows && !is_wanted_inside_window(situation, total);
   if (!situation.can_save) {
-    cut_ = {.stage = Cut::Stage::never};
+    checkpoint_ = {.stage = Checkpoint::Stage::never};
   } else if (situation.to_move || is_wanted(situation, total, between_windows)) {
-    cut_ = {.stage = Cut::Stage::asking,
-            .hold = situation.to_move,
-            .urgent = situation.urgent,
-            .between_windows = between_windows};
+    checkpoint_ = {.stage = Checkpoint::Stage::asking,
+                   .hold = situation.to_move,
+                   .urgent = situation.urgent,
+                   .between_windows = between_windows};
     open_ = Open{now_};
   } else {
-    cut_ = {};
+    checkpoint_ = {};
   }
 }
 
@@ -55,8 +55,9 @@ bool CheckpointDriver::is_wanted_inside_window(const Situation& situation,
 }
 
 bool CheckpointDriver::is_overtaken(const Situation& situation, const Progress& total) const {
-  BW_REQUIRE(cut_.stage == Cut::Stage::saving);
-  return cut_.between_windows && !total.window_end && is_wanted_inside_window(situation, total);
+  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::saving);
+  return checkpoint_.between_windows && !total.window_end &&
+         is_wanted_inside_window(situation, total);
 }
 
 CheckpointPolicy::Size CheckpointDriver::expected_size(CheckpointPolicy::Size present,
@@ -65,24 +66,26 @@ CheckpointPolicy::Size CheckpointDriver::expected_size(CheckpointPolicy::Size pr
 }
 
 void CheckpointDriver::on_answers(Round furthest) {
-  BW_REQUIRE(cut_.stage == Cut::Stage::asking);
-  cut_.stage = Cut::Stage::saving;
-  cut_.round = furthest;
+  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::asking);
+  checkpoint_.stage = Checkpoint::Stage::saving;
+  checkpoint_.round = furthest;
 }
 
 void CheckpointDriver::on_progress(const Progress& total,
                                    std::optional<std::uint64_t> saved_bytes) {
-  BW_REQUIRE(cut_.stage == Cut::Stage::saving);
-  BW_REQUIRE(!total.window_end || (cut_.between_windows && total.window_end >= cut_.round));
-  cut_.round = total.window_end.value_or(cut_.round);
-  const bool is_round_known = total.window_end || !cut_.between_windows;
-  if (!open_->reached_at && (saved_bytes || (is_round_known && total.slowest >= cut_.round))) {
+  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::saving);
+  BW_REQUIRE(!total.window_end ||
+             (checkpoint_.between_windows && total.window_end >= checkpoint_.round));
+  checkpoint_.round = total.window_end.value_or(checkpoint_.round);
+  const bool is_round_known = total.window_end || !checkpoint_.between_windows;
+  if (!open_->reached_at &&
+      (saved_bytes || (is_round_known && total.slowest >= checkpoint_.round))) {
     open_->reached_at = now_;
   }
   if (!open_->saved_at && saved_bytes) {
     open_->saved_at = now_;
     open_->saved_bytes = *saved_bytes;
-    if (cut_.between_windows) bytes_between_windows_ = *saved_bytes;
+    if (checkpoint_.between_windows) bytes_between_windows_ = *saved_bytes;
   }
 }
 

@@ -36,14 +36,14 @@ class CheckpointDriver {
   // While saving: how far it has come. `saved_bytes` is the most on one machine, once all have.
   void on_progress(const Progress& total, std::optional<std::uint64_t> saved_bytes);
   // While saving: the job is about to be stopped, so blocks are to wait for the commit.
-  void hurry() { cut_.urgent = true; }
+  void hurry() { checkpoint_.urgent = true; }
 
   // While saving: whether to give up waiting for a window's end, and take another checkpoint now.
   bool is_overtaken(const Situation& situation, const Progress& total) const;
 
   // Of the next checkpoint, if the blocks' states are now of size `present`.
   CheckpointPolicy::Size expected_size(CheckpointPolicy::Size present, bool between_windows) const;
-  const Cut& cut() const { return cut_; }  // what the nodes are told
+  const Checkpoint& checkpoint() const { return checkpoint_; }  // what the nodes are told
   bool is_open() const { return open_.has_value(); }
   const CheckpointPolicy& policy() const { return policy_; }
 
@@ -62,7 +62,7 @@ class CheckpointDriver {
 
   Time now_;
   CheckpointPolicy policy_;
-  Cut cut_;
+  Checkpoint checkpoint_;
   std::uint64_t bytes_between_windows_ = 0;  // as the last such checkpoint found them
   std::optional<Open> open_;                 // set while the stage is `asking` or `saving`
 };

@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
-#include "protocol/bookmark.hpp"
 #include "protocol/coordinator.hpp"
+#include "protocol/plan_state.hpp"
 
 namespace bw {
 namespace {
@@ -24,7 +24,7 @@ std::vector<Links> exchanges_of(const detail::Plan& plan) {
 
 BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machines) {
   std::vector<BlockRange> blocks;
-  for (const Placement::Run& run : placement.runs) {
+  for (const Placement::Range& run : placement.ranges) {
     if (machines[run.worker.machine.value]) blocks.push_back(run.blocks);
   }
   return normalized(std::move(blocks));
@@ -32,10 +32,10 @@ BlockRanges blocks_on(const Placement& placement, const std::vector<bool>& machi
 
 std::optional<Record> Coordinator::change_epoch() {
   if (!view().started() && !may_start()) return std::nullopt;
-  const Roll::Absences absences = roll_.absences(view());
+  const FailureDetector::Absences absences = failure_detector_.absences(view());
   if (!absences.settled) return std::nullopt;
 
-  Change change = survey(absences.silent);
+  Change change = assess_members(absences.silent);
   if (change.why.empty() && !is_anyone_restoring()) {
     missing_.clear();
     return std::nullopt;
@@ -46,13 +46,13 @@ std::optional<Record> Coordinator::change_epoch() {
                     (!lost.empty() && context_.settings.recovery == Recovery::rollback);
 
   // Copies count wherever a node that is present has them, even one that has never been a member.
-  const Copies copies(roll_, change.view, record().generation);
+  const ReplicaMap copies(failure_detector_, change.view, record().generation);
   const BlockRanges missing = find_missing(copies, change.rollback ? everything : lost);
   if (!missing.empty()) {
-    const bool is_checking = std::ranges::any_of(roll_.contacts(), [&](const auto& entry) {
-      const Contact& contact = entry.second;
-      return roll_.present(contact) &&
-             (contact.report->checking || contact.report->version < commit_version_);
+    const bool is_checking = std::ranges::any_of(failure_detector_.peers(), [&](const auto& entry) {
+      const PeerState& peer = entry.second;
+      return failure_detector_.present(peer) &&
+             (peer.heartbeat->checking || peer.heartbeat->version < commit_version_);
     });
     if (is_checking || missing == missing_) return std::nullopt;
     context_.host.note("pause", fmt::format("{} blocks have no live copy", count_blocks(missing)));
@@ -67,23 +67,24 @@ std::optional<Record> Coordinator::change_epoch() {
 bool Coordinator::may_start() const {
   const auto will_not_come = std::ranges::count_if(
       record().health.machines,
-      [&](const auto& entry) { return !roll_.contacts().contains(entry.first); });
-  return roll_.contacts().size() + will_not_come >= context_.settings.machines ||
-         context_.now - roll_.last_arrival() > context_.timeouts().wait_for_members();
+      [&](const auto& entry) { return !failure_detector_.peers().contains(entry.first); });
+  return failure_detector_.peers().size() + will_not_come >= context_.settings.machines ||
+         context_.now - failure_detector_.last_arrival() > context_.timeouts().wait_for_members();
 }
 
 // Finds every reason for a new epoch.
-Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
+Coordinator::Change Coordinator::assess_members(const std::vector<MachineId>& silent) {
   Change change{view(), record().health, std::vector<bool>(view().members.size())};
   change.view.placement = {};  // not worth copying yet
   for (const MachineId machine : silent) change.evict(machine, "is silent");
   for (std::size_t i = 0; i < view().members.size(); ++i) {
     const Member& member = view().members[i];
-    const std::optional<Report>& report = roll_.of(member).report;
-    if (report && report->life != member.crew.life) change.evict(MachineId(i), "lost its workers");
+    const std::optional<Heartbeat>& heartbeat = failure_detector_.of(member).heartbeat;
+    if (heartbeat && heartbeat->incarnation != member.worker_group.incarnation)
+      change.evict(MachineId(i), "lost its workers");
   }
   count_losses(change);
-  evict_troublemakers(change);
+  evict_unhealthy(change);
   evict_failing_machines(change);
   evict_full_machines(change);
   admit_newcomers(change);
@@ -93,7 +94,7 @@ Coordinator::Change Coordinator::survey(const std::vector<MachineId>& silent) {
     change.explain(record().start_over ? "the operator asked to start again"
                                        : "replay is in doubt");
   }
-  if (is_cut_stuck()) change.explain("the open cut cannot be saved");
+  if (is_checkpoint_stuck()) change.explain("the open cut cannot be saved");
   return change;
 }
 
@@ -118,23 +119,24 @@ bool Coordinator::Change::has_healthier_member_than(const std::string& machine) 
 
 // Those that are cut off from others, or cannot write. They come straight back as newcomers, so
 // that their copies stay within reach.
-void Coordinator::evict_troublemakers(Change& change) {
+void Coordinator::evict_unhealthy(Change& change) {
   const auto expel = [&](MachineId machine, std::string_view why) {
-    roll_.shun(machine);
+    failure_detector_.avoid(machine);
     change.evict(machine, why);
   };
-  for (const MachineId machine : roll_.outcasts(view())) expel(machine, "is cut off from another");
+  for (const MachineId machine : failure_detector_.machines_to_evict(view()))
+    expel(machine, "is cut off from another");
 
   std::vector<FullStores::Machine> stores;
   Progress total{.finished = true};
   for (std::size_t i = 0; i < view().members.size(); ++i) {
-    const Report* report = current_report(change.view.members[i]);
-    if (report == nullptr) continue;
-    stores.push_back({MachineId(i), report->life, report->progress.slowest.has_value(),
-                      report->store_failing, report->takes_copies});
-    combine(total, report->progress);
+    const Heartbeat* heartbeat = current_heartbeat(change.view.members[i]);
+    if (heartbeat == nullptr) continue;
+    stores.push_back({MachineId(i), heartbeat->incarnation, heartbeat->progress.slowest.has_value(),
+                      heartbeat->store_failing, heartbeat->takes_replicas});
+    combine(total, heartbeat->progress);
   }
-  const FullStores::Job job{total.finished, has_outputs(), pulse_.round};
+  const FullStores::Job job{total.finished, has_outputs(), status_.round};
   for (const MachineId machine : full_stores_.review(stores, job, context_.now)) {
     expel(machine, "cannot write to its disk");
   }
@@ -142,80 +144,84 @@ void Coordinator::evict_troublemakers(Change& change) {
 
 void Coordinator::admit_newcomers(Change& change) const {
   std::vector<Member>& members = change.view.members;
-  for (const auto& [name, contact] : roll_.contacts()) {
-    if (!roll_.present(contact)) continue;
+  for (const auto& [name, peer] : failure_detector_.peers()) {
+    if (!failure_detector_.present(peer)) continue;
     if (change.health.of(name).last.kind == Incident::Kind::not_started)
       change.health.machines.erase(name);
-    if (!contact.report->crew) continue;
-    const Member newcomer{contact.node, *contact.report->crew};
-    if (contact.machine && members[contact.machine->value].crew.life == newcomer.crew.life)
+    if (!peer.heartbeat->worker_group) continue;
+    const Member newcomer{peer.node, *peer.heartbeat->worker_group};
+    if (peer.machine &&
+        members[peer.machine->value].worker_group.incarnation == newcomer.worker_group.incarnation)
       continue;
     // Probation is waived if the machine is needed: for blocks, or for the result's second replica.
-    if (context_.now - contact.life_began_at < probation(change.health.of(name)) &&
+    if (context_.now - peer.incarnation_began_at < probation(change.health.of(name)) &&
         change.has_healthier_member_than(name) &&
         !is_worth_trying_for_replica(name, change.health)) {
       continue;
     }
-    (contact.machine ? members[contact.machine->value] : members.emplace_back()) = newcomer;
+    (peer.machine ? members[peer.machine->value] : members.emplace_back()) = newcomer;
 
     change.explain(name + " joins");
   }
 }
 
 bool Coordinator::must_roll_back() const {
-  const auto is_in_doubt = [&](const CurrentReport& one) {
-    const Progress& progress = one.report.progress;
-    return progress.doubt || (progress.failure && !find_exception(view().member(one.machine)));
+  const auto is_suspect = [&](const CurrentHeartbeat& one) {
+    const Progress& progress = one.heartbeat.progress;
+    return progress.replay_invalid ||
+           (progress.failure && !find_exception(view().member(one.machine)));
   };
-  return record().start_over || std::ranges::any_of(current_reports(), is_in_doubt);
+  return record().start_over || std::ranges::any_of(current_heartbeats(), is_suspect);
 }
 
 // A disk has failed, or too few machines are left to take copies.
-bool Coordinator::is_cut_stuck() const {
+bool Coordinator::is_checkpoint_stuck() const {
   if (context_.now - generation_began_at_ < full_stores_.retry_interval(context_.now)) return false;
   const bool is_open = checkpoints_.is_open();
-  std::size_t keepers = 0;
+  std::size_t replica_targets = 0;
   for (const Member& member : view().members) {
-    const Report* report = current_report(member);
-    if (report != nullptr && report->store_failing && report->progress.slowest &&
-        (is_open || report->progress.finished)) {
+    const Heartbeat* heartbeat = current_heartbeat(member);
+    if (heartbeat != nullptr && heartbeat->store_failing && heartbeat->progress.slowest &&
+        (is_open || heartbeat->progress.finished)) {
       return true;
     }
-    const Contact& contact = roll_.of(member);
-    keepers += member.alive && contact.report && !contact.report->store_failing ? 1 : 0;
+    const PeerState& peer = failure_detector_.of(member);
+    replica_targets += member.alive && peer.heartbeat && !peer.heartbeat->store_failing ? 1 : 0;
   }
-  return is_open && copies_needed(keepers) == 0;
+  return is_open && replicas_needed(replica_targets) == 0;
 }
 
 bool Coordinator::is_anyone_restoring() const {
-  return std::ranges::any_of(roll_.contacts(), [&](const auto& entry) {
-    return roll_.present(entry.second) && !entry.second.report->needs.empty();
+  return std::ranges::any_of(failure_detector_.peers(), [&](const auto& entry) {
+    return failure_detector_.present(entry.second) && !entry.second.heartbeat->needs.empty();
   });
 }
 
 // If anything that has to be restored has no live copy: all the blocks that have none.
-BlockRanges Coordinator::find_missing(const Copies& copies, const BlockRanges& to_restore) const {
+BlockRanges Coordinator::find_missing(const ReplicaMap& copies,
+                                      const BlockRanges& to_restore) const {
   if (!record().commit || record().start_over) return {};
   // No block can go on without the output that the commit covers.
   const Hash output = record().commit->output.manifest;
   if (output != Hash() && copies.holders(output).empty()) return context_.every_block();
   std::set<Hash> being_restored;
-  for (const auto& [machine, report] : current_reports()) {
-    being_restored.insert(report.needs.begin(), report.needs.end());
+  for (const auto& [machine, heartbeat] : current_heartbeats()) {
+    being_restored.insert(heartbeat.needs.begin(), heartbeat.needs.end());
   }
   std::vector<BlockRange> without_copy;
   bool is_wanted = false;
-  for (const Part& part : record().commit->parts) {
-    if (!copies.holders(part.manifest).empty()) continue;
-    without_copy.insert(without_copy.end(), part.blocks.begin(), part.blocks.end());
-    is_wanted = is_wanted || !intersection(part.blocks, to_restore).empty() ||
-                (!to_restore.empty() && part.blocks.back().contains(bookmark_id(context_.plan))) ||
-                being_restored.contains(part.manifest);
+  for (const Shard& shard : record().commit->shards) {
+    if (!copies.holders(shard.manifest).empty()) continue;
+    without_copy.insert(without_copy.end(), shard.blocks.begin(), shard.blocks.end());
+    is_wanted =
+        is_wanted || !intersection(shard.blocks, to_restore).empty() ||
+        (!to_restore.empty() && shard.blocks.back().contains(plan_state_id(context_.plan))) ||
+        being_restored.contains(shard.manifest);
   }
   if (!is_wanted) return {};
   const BlockRanges everything = context_.every_block();
   const BlockRanges blocks = intersection(normalized(std::move(without_copy)), everything);
-  return blocks.empty() ? everything : blocks;  // without the bookmark, no block can go on
+  return blocks.empty() ? everything : blocks;  // without the plan state, no block can go on
 }
 
 // The machines that are to get blocks: those in the best standing that there is. A failing disk
@@ -226,23 +232,24 @@ std::vector<Capacity> Coordinator::capacities(const View& view, const Health& he
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const Member& member = view.members[i];
     if (!member.alive) continue;
-    const Contact& contact = roll_.of(member);
+    const PeerState& peer = failure_detector_.of(member);
     const MachineHistory& history = health.of(member.node.name);
-    const std::optional standing = std::tuple(
-        !contact.report->store_failing,
-        history.quarantined ? -std::int64_t{history.quarantine_seconds} : 0,
-        history.quarantined ? -std::int64_t{history.failures} : 0, !roll_.shunned(contact));
+    const std::optional standing =
+        std::tuple(!peer.heartbeat->store_failing,
+                   history.quarantined ? -std::int64_t{history.quarantine_seconds} : 0,
+                   history.quarantined ? -std::int64_t{history.failures} : 0,
+                   !failure_detector_.is_avoided(peer));
     if (standing > best_standing) best.clear();
     best_standing = std::max(best_standing, standing);
     if (standing == best_standing) {
-      best.push_back({MachineId(i), static_cast<std::uint16_t>(member.crew.ports.size())});
+      best.push_back({MachineId(i), static_cast<std::uint16_t>(member.worker_group.ports.size())});
     }
   }
   return best;
 }
 
 Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
-                                const Copies& copies) const {
+                                const ReplicaMap& copies) const {
   View& next_view = change.view;
   const Epoch epoch = next_view.epoch = view().epoch + 1;
   std::vector<Capacity> machines = capacities(next_view, change.health);
@@ -257,7 +264,7 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
     placement = place(context_.block_count(), hints, machines, epoch, exchanges_of(context_.plan));
   } else {
     placement =
-        lost.empty() ? view().placement : spread(view().placement, lost, hints, machines, epoch);
+        lost.empty() ? view().placement : reassign(view().placement, lost, hints, machines, epoch);
   }
 
   Record next = record();
@@ -266,12 +273,12 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
   next.start_over = false;
   if (change.rollback) {
     next_view.rolled_back = epoch;
-    for (Placement::Run& run : placement.runs) run.since = epoch;
+    for (Placement::Range& run : placement.ranges) run.since = epoch;
   }
   next.replayed = !change.rollback && (next.replayed || !lost.empty());
   if (view().started() && !lost.empty()) {
-    next.tally.recoveries += change.is_move ? 0 : 1;
-    next.tally.blocks_moved += count_moved(view().placement, placement);
+    next.counters.recoveries += change.is_move ? 0 : 1;
+    next.counters.blocks_moved += count_moved(view().placement, placement);
   }
   note_quarantines(change.health);
   next.health = std::move(change.health);

@@ -32,8 +32,8 @@ std::string describe_fatal_crash(const Incident& crash) {
 std::string_view message_of(const Failure& failure) {
   const std::string_view reason = failure.reason;
   const std::size_t colon = reason.find(": ");
-  return failure.verdict == Verdict::bad_input || colon == reason.npos ? reason
-                                                                       : reason.substr(colon + 2);
+  return failure.kind == OutcomeKind::bad_input || colon == reason.npos ? reason
+                                                                        : reason.substr(colon + 2);
 }
 
 }  // namespace
@@ -42,9 +42,9 @@ std::optional<Record> Coordinator::end_in_failure() const {
   std::vector<std::pair<Incident, Failure>> found;
   for (const Member& member : view().members) {
     if (const std::optional<Incident> crash = find_crash(member)) {
-      found.emplace_back(*crash, Failure{Verdict::failed, describe_fatal_crash(*crash)});
+      found.emplace_back(*crash, Failure{OutcomeKind::failed, describe_fatal_crash(*crash)});
     } else if (const std::optional<Incident> exception = find_exception(member)) {
-      found.emplace_back(*exception, *current_report(member)->progress.failure);
+      found.emplace_back(*exception, *current_heartbeat(member)->progress.failure);
     }
   }
   if (found.empty()) return std::nullopt;
@@ -55,7 +55,7 @@ std::optional<Record> Coordinator::end_in_failure() const {
     health.add(incident);
     if (!is_fault_of_job(incident, health, candidates)) continue;
     Record next = record();
-    next.ending = Ending{failure.verdict, failure.reason};
+    next.outcome = Outcome{failure.kind, failure.reason};
     next.health = {};  // the machines were not to blame
     return next;
   }
@@ -64,10 +64,11 @@ std::optional<Record> Coordinator::end_in_failure() const {
 
 // If the member's workers have ended because one of them died inside a callback.
 std::optional<Incident> Coordinator::find_crash(const Member& member) const {
-  const std::optional<Report>& report = roll_.of(member).report;
-  if (!member.alive || !report) return std::nullopt;
-  const auto crash = std::ranges::find(report->crashes, member.crew.life, &Crash::life);
-  if (crash == report->crashes.end()) return std::nullopt;
+  const std::optional<Heartbeat>& heartbeat = failure_detector_.of(member).heartbeat;
+  if (!member.alive || !heartbeat) return std::nullopt;
+  const auto crash =
+      std::ranges::find(heartbeat->crashes, member.worker_group.incarnation, &Crash::incarnation);
+  if (crash == heartbeat->crashes.end()) return std::nullopt;
   if (crash->out_of_memory) {
     return Incident{Kind::out_of_memory, member.node.name, crash->site,
                     "the system killed a worker"};
@@ -80,11 +81,11 @@ std::optional<Incident> Coordinator::find_crash(const Member& member) const {
 // against nobody, and a rollback shows whether it comes again. That cannot be so if it is about the
 // input, or if the same block has failed there before.
 std::optional<Incident> Coordinator::find_exception(const Member& member) const {
-  const Report* report = current_report(member);
-  if (report == nullptr || !report->progress.failure) return std::nullopt;
-  const Failure& failure = *report->progress.failure;
+  const Heartbeat* heartbeat = current_heartbeat(member);
+  if (heartbeat == nullptr || !heartbeat->progress.failure) return std::nullopt;
+  const Failure& failure = *heartbeat->progress.failure;
   const bool is_about_input =
-      failure.verdict == Verdict::bad_input || failure.site.round == Round();
+      failure.kind == OutcomeKind::bad_input || failure.site.round == Round();
   const bool is_repeated = std::ranges::any_of(record().health.incidents, [&](const Incident& one) {
     return one.kind == Kind::threw && one.site->is_at(failure.site);
   });
@@ -96,33 +97,34 @@ std::optional<Incident> Coordinator::find_exception(const Member& member) const 
 std::vector<std::string> Coordinator::candidates_for_blocks() const {
   std::vector<std::string> able;
   std::vector<std::string> without_store;
-  for (const auto& [name, contact] : roll_.contacts()) {
-    const bool is_awaited = !contact.report && view().member(*contact.machine).alive;
-    if (!roll_.present(contact) && !is_awaited) continue;
-    (contact.report && contact.report->store_failing ? without_store : able).push_back(name);
+  for (const auto& [name, peer] : failure_detector_.peers()) {
+    const bool is_awaited = !peer.heartbeat && view().member(*peer.machine).alive;
+    if (!failure_detector_.present(peer) && !is_awaited) continue;
+    (peer.heartbeat && peer.heartbeat->store_failing ? without_store : able).push_back(name);
   }
   return able.empty() ? without_store : able;
 }
 
 std::vector<LongCall> Coordinator::long_calls() const {
   const auto has_one = [](const auto& entry) {
-    return entry.second.report && entry.second.report->callbacks.running;
+    return entry.second.heartbeat && entry.second.heartbeat->callbacks.running;
   };
-  if (std::ranges::none_of(roll_.contacts(), has_one)) return {};
+  if (std::ranges::none_of(failure_detector_.peers(), has_one)) return {};
   // Not from the reports: a worker that is in its first load has made none.
   std::vector<bool> has_blocks(view().members.size());
-  for (const Placement::Run& run : view().placement.runs)
+  for (const Placement::Range& run : view().placement.ranges)
     has_blocks[run.worker.machine.value] = true;
 
   std::vector<CallbackSample> samples;
   for (MachineId machine; machine.value < view().members.size(); machine = machine + 1) {
     const Member& member = view().member(machine);
-    const Contact& contact = roll_.of(member);
+    const PeerState& peer = failure_detector_.of(member);
     // The report need not be of this generation: a worker that hangs hears of no new one.
-    if (!member.alive || !roll_.present(contact) || contact.report->life != member.crew.life)
+    if (!member.alive || !failure_detector_.present(peer) ||
+        peer.heartbeat->incarnation != member.worker_group.incarnation)
       continue;
     samples.push_back(
-        {machine, member.node.name, &contact.report->callbacks, has_blocks[machine.value]});
+        {machine, member.node.name, &peer.heartbeat->callbacks, has_blocks[machine.value]});
   }
   return find_long_calls(samples, record().health, quarantine_timer_, context_.now);
 }
@@ -169,19 +171,21 @@ void Coordinator::evict_failing_machines(Change& change) const {
 // Those whose blocks fit neither in memory nor on the disk, if another machine may have room.
 // Otherwise they keep their blocks and wait, and the job is paused.
 void Coordinator::evict_full_machines(Change& change) const {
-  std::vector<CurrentReport> full;
+  std::vector<CurrentHeartbeat> full;
   bool is_room_elsewhere = false;
-  for (const CurrentReport& one : current_reports()) {
+  for (const CurrentHeartbeat& one : current_heartbeats()) {
     if (change.lost[one.machine.value]) continue;
-    if (!one.report.progress.spill_error.empty()) {
+    if (!one.heartbeat.progress.spill_error.empty()) {
       full.push_back(one);
-    } else if (!one.report.store_failing && !change.health.of(one.report.node.name).quarantined) {
+    } else if (!one.heartbeat.store_failing &&
+               !change.health.of(one.heartbeat.node.name).quarantined) {
       is_room_elsewhere = true;
     }
   }
   if (!is_room_elsewhere) return;
-  for (const auto& [machine, report] : full) {
-    change.health.add({Kind::cannot_spill, report.node.name, {}, report.progress.spill_error});
+  for (const auto& [machine, heartbeat] : full) {
+    change.health.add(
+        {Kind::cannot_spill, heartbeat.node.name, {}, heartbeat.progress.spill_error});
     change.evict(machine, "has no room for its blocks");
   }
 }

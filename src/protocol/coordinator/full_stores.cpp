@@ -19,11 +19,11 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
   count_working_stores(machines);
 
   std::vector<MachineId> failing;
-  std::map<Life, MachineId> refusing;  // the rest may only have lost a blob, or be slow
+  std::map<IncarnationId, MachineId> refusing;  // the rest may only have lost a blob, or be slow
   for (const Machine& machine : machines) {
     if (!machine.is_failing || !machine.has_blocks) continue;
     failing.push_back(machine.id);
-    if (!machine.is_writable) refusing.emplace(machine.life, machine.id);
+    if (!machine.is_writable) refusing.emplace(machine.incarnation, machine.id);
   }
   if (failing.empty()) return {};
   const bool is_result_waiting = job.is_finished || job.has_outputs;
@@ -40,7 +40,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
       job.is_finished || (job.has_outputs && now - advanced_at_ > pace::min_store_retry);
   if (is_held_up && !refusing.empty()) {
     pause_ = Pause{pause_ ? pause_->since : now, now, {}};
-    for (const auto& [life, machine] : refusing) pause_->machines.push_back(machine);
+    for (const auto& [incarnation, machine] : refusing) pause_->machines.push_back(machine);
     std::ranges::sort(pause_->machines);
   }
   return {};
@@ -50,7 +50,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
 void FullStores::count_working_stores(std::span<const Machine> machines) {
   working_stores_evicted_ += std::erase_if(evicted_, [&](const auto& entry) {
     const auto machine = std::ranges::find(machines, entry.second, &Machine::id);
-    return machine != machines.end() && machine->life != entry.first && machine->is_writable;
+    return machine != machines.end() && machine->incarnation != entry.first && machine->is_writable;
   });
 }
 

@@ -14,7 +14,7 @@ class FullStores {
   // A live member, as it has reported in this generation.
   struct Machine {
     MachineId id;
-    Life life;
+    IncarnationId incarnation;
     bool has_blocks = false;
     bool is_failing = false;  // it cannot store what its blocks have made
     bool is_writable = true;  // it has passed a small probe since it last failed
@@ -46,8 +46,8 @@ class FullStores {
 
   void count_working_stores(std::span<const Machine> machines);
 
-  std::map<Life, MachineId> evicted_;       // for refusing the result, and yet to pass a probe
-  std::size_t working_stores_evicted_ = 0;  // those that have passed one since
+  std::map<IncarnationId, MachineId> evicted_;  // for refusing the result, and yet to pass a probe
+  std::size_t working_stores_evicted_ = 0;      // those that have passed one since
   Round slowest_;
   Time advanced_at_{};
   std::optional<Pause> pause_;

@@ -42,10 +42,10 @@ std::vector<LinkMonitor::BrokenLink> LinkMonitor::confirm_reports(std::span<cons
   std::vector<BrokenLink> links;
   for (const Sample& from : members) {
     if (from.unreachable == nullptr) continue;
-    for (const Life other : *from.unreachable) {
-      const auto to = std::ranges::find(members, other, &Sample::life);
-      if (to == members.end() || other == from.life) continue;
-      const std::pair key(from.life, other);
+    for (const IncarnationId other : *from.unreachable) {
+      const auto to = std::ranges::find(members, other, &Sample::incarnation);
+      if (to == members.end() || other == from.incarnation) continue;
+      const std::pair key(from.incarnation, other);
       const Time since = reported_since_[key] = earlier.contains(key) ? earlier.at(key) : now;
       if (to->unreachable != nullptr &&
           std::min(from.heard_at, to->heard_at) > since + confirm_delay_) {

@@ -16,8 +16,9 @@ class LinkMonitor {
   // One live member.
   struct Sample {
     MachineId machine;
-    Life life;
-    const std::set<Life>* unreachable = nullptr;  // as it reports them; null if it is not heard
+    IncarnationId incarnation;
+    const std::set<IncarnationId>* unreachable =
+        nullptr;  // as it reports them; null if it is not heard
     Time heard_at{};
     bool has_blocks = true;
     bool is_coordinator = false;
@@ -52,7 +53,7 @@ class LinkMonitor {
 
   Duration confirm_delay_;
   std::map<MachineId, History> histories_;
-  std::map<std::pair<Life, Life>, Time> reported_since_;  // who, and about whom
+  std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;  // who, and about whom
 };
 
 }  // namespace bw

@@ -20,10 +20,10 @@ void Coordinator::observe_load(const Progress& total) {
   std::vector<std::uint16_t> workers(view().members.size());  // that may be given blocks
   for (const Capacity one : capacities(view(), record().health))
     workers[one.machine.value] = one.workers;
-  for (const auto& [machine, report] : current_reports()) {
-    const bool has_blocks = report.progress.slowest.has_value();
+  for (const auto& [machine, heartbeat] : current_heartbeats()) {
+    const bool has_blocks = heartbeat.progress.slowest.has_value();
     if (!has_blocks && workers[machine.value] == 0) continue;
-    samples.push_back({machine, workers[machine.value], *report.progress.load, has_blocks});
+    samples.push_back({machine, workers[machine.value], *heartbeat.progress.load, has_blocks});
   }
   rebalancer_.observe(samples, context_.now);
 }
@@ -38,8 +38,8 @@ bool Coordinator::move_pays() const {
 void Coordinator::move_blocks(Record& next) {
   rebalancer_.on_move();
   std::vector<float> costs(context_.block_count());
-  for (const auto& [machine, report] : current_reports()) {
-    for (const auto [block, seconds] : report.costs) costs.at(block.value) = seconds;
+  for (const auto& [machine, heartbeat] : current_heartbeats()) {
+    for (const auto [block, seconds] : heartbeat.costs) costs.at(block.value) = seconds;
   }
   View moved = view();
   moved.epoch = moved.epoch + 1;
@@ -53,25 +53,26 @@ void Coordinator::move_blocks(Record& next) {
                        slowness);
   }
   context_.host.note("move", why);
-  next.tally.blocks_moved += count;
+  next.counters.blocks_moved += count;
   next.view = std::make_shared<View>(std::move(moved));
 }
 
 // The checkpoint of a move is at the furthest round, which a slow machine may need seconds to
 // reach, and it may be too dear to take at all. A replay needs nothing of that machine, which comes
 // straight back with no blocks.
-std::optional<Record> Coordinator::evict_straggler(const Copies& copies,
+std::optional<Record> Coordinator::evict_straggler(const ReplicaMap& copies,
                                                    const std::optional<Progress>& total) {
   if (!total || !total->can_replay || !missing_.empty()) return std::nullopt;
   const std::optional<MachineId> straggler =
       rebalancer_.straggler(checkpoints_.policy().history().unsaved, context_.now);
-  if (!straggler || !roll_.absences(view()).silent.empty() || checkpoint_situation(copies).at_risk)
+  if (!straggler || !failure_detector_.absences(view()).silent.empty() ||
+      checkpoint_situation(copies).at_risk)
     return std::nullopt;
-  const Report& report = *current_report(view().member(*straggler));
-  const bool has_arrived =
-      report.parts || (!cut().between_windows && cut().stage == Cut::Stage::saving &&
-                       report.progress.slowest >= cut().round);
-  if (cut().hold && has_arrived) return std::nullopt;
+  const Heartbeat& heartbeat = *current_heartbeat(view().member(*straggler));
+  const bool has_arrived = heartbeat.shards || (!checkpoint().between_windows &&
+                                                checkpoint().stage == Checkpoint::Stage::saving &&
+                                                heartbeat.progress.slowest >= checkpoint().round);
+  if (checkpoint().hold && has_arrived) return std::nullopt;
 
   Change change{view(), record().health, std::vector<bool>(view().members.size())};
   change.is_move = true;

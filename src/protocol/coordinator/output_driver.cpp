@@ -12,15 +12,16 @@ constexpr std::size_t min_machines_for_a_spare = 16;
 // The last round whose pieces have all been counted in the reports. It never passes an announced
 // cut, since a commit needs the log up to exactly there.
 Round complete_through(const OutputDriver::Situation& situation) {
-  const auto& [record, copies, reports, total, cut, is_last_try] = situation;
+  const auto& [record, copies, reports, total, checkpoint, is_last_try] = situation;
   const Round committed = record.commit ? record.commit->round : Round();
   if (!total) return committed;
   if (total->finished) return every_round;
   const Round slowest = std::max(total->slowest.value_or(committed), committed);
-  if (cut.stage != Cut::Stage::saving) return slowest;
-  const bool all_saved = std::ranges::all_of(reports, [](auto& one) { return !!one.report.parts; });
-  const Round round = total->window_end.value_or(cut.round);
-  const bool is_round_known = total->window_end || !cut.between_windows;
+  if (checkpoint.stage != Checkpoint::Stage::saving) return slowest;
+  const bool all_saved =
+      std::ranges::all_of(reports, [](auto& one) { return !!one.heartbeat.shards; });
+  const Round round = total->window_end.value_or(checkpoint.round);
+  const bool is_round_known = total->window_end || !checkpoint.between_windows;
   return all_saved && is_round_known ? round : std::min(slowest, round);
 }
 
@@ -29,22 +30,22 @@ Round complete_through(const OutputDriver::Situation& situation) {
 void OutputDriver::update(const Situation& situation) {
   choose_replicas(situation);
   assignment_ = {.through = complete_through(situation)};
-  for (const auto& [machine, report] : situation.reports) {
-    if (report.output.pieces_made == 0) continue;
-    assignment_.makers.push_back({report.node.address, report.output.pieces_made});
+  for (const auto& [machine, heartbeat] : situation.reports) {
+    if (heartbeat.output.pieces_made == 0) continue;
+    assignment_.makers.push_back({heartbeat.node.address, heartbeat.output.pieces_made});
   }
 
   holders_.clear();
   damaged_holders_.clear();
   is_missing_ = false;
-  const Part& committed = situation.record.commit ? situation.record.commit->output : Part();
+  const Shard& committed = situation.record.commit ? situation.record.commit->output : Shard();
   if (committed.manifest == Hash()) return;
   const std::vector<MachineId>& whole = situation.copies.holders(committed.manifest);
   is_missing_ = whole.empty();
   for (const MachineId machine : whole.empty() ? committed.holders : whole) {
-    const Contact* contact = situation.copies.contact(machine);
-    if (contact == nullptr) continue;
-    holders_.emplace(machine, contact->node.address);
+    const PeerState* peer = situation.copies.peer(machine);
+    if (peer == nullptr) continue;
+    holders_.emplace(machine, peer->node.address);
     if (whole.empty()) damaged_holders_.push_back(machine);
   }
 }
@@ -53,24 +54,25 @@ void OutputDriver::update(const Situation& situation) {
 // nothing. New ones are far apart in the order of names, and leave the coordinator's link free.
 void OutputDriver::choose_replicas(const Situation& situation) {
   const View& view = *situation.record.view;
-  const Copies& copies = situation.copies;
+  const ReplicaMap& copies = situation.copies;
   const std::size_t wanted = view.count_alive() >= min_machines_for_a_spare ? 3 : 2;
-  std::vector<MachineId> candidates = copies.keeper_ids(situation.is_last_try);
-  std::set<MachineId> cut_off;
-  for (const auto& [machine, report] : situation.reports) {
-    if (report.output.pieces_made == 0) continue;
+  std::vector<MachineId> candidates = copies.target_ids(situation.is_last_try);
+  std::set<MachineId> partitioned;
+  for (const auto& [machine, heartbeat] : situation.reports) {
+    if (heartbeat.output.pieces_made == 0) continue;
     const std::set<MachineId>& others = copies.links().partitioned_from(machine);
-    cut_off.insert(others.begin(), others.end());
+    partitioned.insert(others.begin(), others.end());
   }
   const Hash head = situation.record.commit ? situation.record.commit->output.manifest : Hash();
   const std::size_t stride = std::max<std::size_t>(1, view.members.size() / wanted);
   const auto drawbacks = [&](MachineId machine) {
-    const Contact& contact = *copies.contact(machine);
-    const Report& report = *contact.report;
+    const PeerState& peer = *copies.peer(machine);
+    const Heartbeat& heartbeat = *peer.heartbeat;
     const std::size_t rank = rank_of(machine);
-    return std::tuple(report.store_failing, !copies.is_preferred(machine),
-                      cut_off.contains(machine), rank, report.output.rank.value_or(UINT32_MAX),
-                      !report.holds.contains(head), contact.node.boot == view.coordinator.boot,
+    return std::tuple(heartbeat.store_failing, !copies.is_preferred(machine),
+                      partitioned.contains(machine), rank,
+                      heartbeat.output.rank.value_or(UINT32_MAX), !heartbeat.holds.contains(head),
+                      peer.node.instance == view.coordinator.instance,
                       (machine.value + stride - 1) % stride, machine);
   };
   const auto count = static_cast<std::ptrdiff_t>(std::min(wanted, candidates.size()));
@@ -95,7 +97,7 @@ std::optional<OutputAssignment> OutputDriver::assignment_of(MachineId machine) c
   return assignment;
 }
 
-std::vector<MachineId> OutputDriver::holders_of_result(const Part& log,
+std::vector<MachineId> OutputDriver::holders_of_result(const Shard& log,
                                                        std::span<const MachineId> of_rest) const {
   std::vector<MachineId> holders = log.holders;
   std::erase_if(holders, [&](MachineId one) { return std::ranges::count(of_rest, one) == 0; });
@@ -103,10 +105,10 @@ std::vector<MachineId> OutputDriver::holders_of_result(const Part& log,
   return holders;
 }
 
-Part OutputDriver::synced_through(Round round, std::span<const MemberReport> reports) const {
-  Part log;
-  for (const auto& [machine, report] : reports) {
-    const std::optional<SyncedLog>& synced = report.output.synced;
+Shard OutputDriver::synced_through(Round round, std::span<const MemberHeartbeat> reports) const {
+  Shard log;
+  for (const auto& [machine, heartbeat] : reports) {
+    const std::optional<SyncedLog>& synced = heartbeat.output.synced;
     if (!synced || synced->through != round) continue;
     BW_REQUIRE(log.holders.empty() || log.manifest == synced->head);
     log.manifest = synced->head;

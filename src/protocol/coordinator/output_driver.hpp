@@ -3,24 +3,24 @@
 // The coordinator's share of the output's log (output_log.hpp): it chooses the replicas, tells them
 // how far the log is complete and where its pieces are, and finds those that have synced it.
 
-#include "protocol/coordinator/copies.hpp"
+#include "protocol/coordinator/replica_map.hpp"
 
 namespace bw {
 
 class OutputDriver {
  public:
-  struct MemberReport {
+  struct MemberHeartbeat {
     MachineId machine;
-    const Report& report;
+    const Heartbeat& heartbeat;
   };
 
   // What the coordinator knows when it makes a decision.
   struct Situation {
     const Record& record;
-    const Copies& copies;
-    std::span<const MemberReport> reports;  // of this generation, by rising id
-    const std::optional<Progress>& total;   // if there is one from every member
-    const Cut& cut;
+    const ReplicaMap& copies;
+    std::span<const MemberHeartbeat> reports;  // of this generation, by rising id
+    const std::optional<Progress>& total;      // if there is one from every member
+    const Checkpoint& checkpoint;
     bool is_last_try = false;  // for a second holder of the result
   };
 
@@ -35,11 +35,11 @@ class OutputDriver {
 
   // The log through exactly this round, with the machines that have synced it: first the replicas,
   // by rank. It has no holders if none has.
-  Part synced_through(Round round, std::span<const MemberReport> reports) const;
+  Shard synced_through(Round round, std::span<const MemberHeartbeat> reports) const;
 
   // Those holders of the whole `log` that also have the rest of the result. There are none until
   // the first replica is among them, since it has begun to write the files.
-  std::vector<MachineId> holders_of_result(const Part& log,
+  std::vector<MachineId> holders_of_result(const Shard& log,
                                            std::span<const MachineId> of_rest) const;
 
  private:

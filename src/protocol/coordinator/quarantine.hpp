@@ -6,7 +6,7 @@
 #include <span>
 
 #include "protocol/health.hpp"
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 

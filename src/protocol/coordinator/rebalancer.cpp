@@ -12,8 +12,9 @@ namespace {
 constexpr double noise = 1.4;
 constexpr double noise_with_an_idle_machine = 1.04;
 
-// A machine is slow if even the best lap of its fastest worker takes this many times as long as an
-// average lap on the usual machine. It then counts as such until the ratio is within the noise.
+// A machine is slow if even the best iteration of its fastest worker takes this many times as long
+// as an average iteration on the usual machine. It then counts as such until the ratio is within
+// the noise.
 constexpr double min_slowness = 2;
 
 // Evicting a machine gives up the little that it does, so it must be slower still, and one of
@@ -22,11 +23,11 @@ constexpr double max_processor_share_to_evict = 0.5;
 constexpr double min_slowness_to_evict = 2.5;
 constexpr std::size_t min_machines_to_evict = 4;
 
-// A move off a slow machine has failed if a lap then takes this much longer than it should.
+// A move off a slow machine has failed if an iteration then takes this much longer than it should.
 constexpr double max_shortfall = 1.7;
 
 // The job stands still for the commit, and then for the restoring. Asking for more than that leaves
-// room for the letters that a move sends across more machines.
+// room for the envelopes that a move sends across more machines.
 constexpr double commits_to_repay = 3;
 constexpr int max_doublings = 10;
 
@@ -50,7 +51,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   // If the cost has followed the blocks, they were hot, and their machine was not slow.
   const auto busiest = std::ranges::max_element(
       machines, {}, [](const Sample& one) { return one.load.busiest_seconds; });
-  if (const auto promised = std::exchange(promised_lap_seconds_, std::nullopt);
+  if (const auto promised = std::exchange(promised_iteration_seconds_, std::nullopt);
       promised && busiest->load.busiest_seconds > *promised * max_shortfall &&
       slowness_of(busiest->machine) == 1) {
     distrust_slowness_until_ = now + pace::slowness_remembered;
@@ -60,7 +61,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   double work = 0;  // in seconds of a usual worker
   double workers = 0;
   double heaviest_block = 0;
-  double laps_left = std::numeric_limits<double>::max();
+  double iterations_left = std::numeric_limits<double>::max();
   bool is_steady = true;
   bool has_idle_machine = false;
   for (const auto& [machine, slots, load, has_blocks] : machines) {
@@ -68,7 +69,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
     work += load.total_seconds / slowness;
     workers += slots / slowness;
     heaviest_block = std::max(heaviest_block, load.heaviest_block_seconds / slowness);
-    laps_left = std::min(laps_left, load.laps_left);
+    iterations_left = std::min(iterations_left, load.iterations_left);
     is_steady = is_steady && load.is_steady;
     has_idle_machine = has_idle_machine || (!has_blocks && slowness == 1);
   }
@@ -81,7 +82,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   const Duration must_last = has_idle_machine && is_steady ? Duration()
                              : is_held_up_by_slow_machine  ? pace::slowness_lasts
                                                            : pace::imbalance_lasts;
-  prospect_ = {Seconds(excess * laps_left), must_last, at_best};
+  prospect_ = {Seconds(excess * iterations_left), must_last, at_best};
   const double slowness = slowness_of(busiest->machine);
   if (slowness < min_slowness_to_evict || machines.size() < min_machines_to_evict ||
       busiest->load.processor_share > max_processor_share_to_evict)
@@ -142,7 +143,7 @@ std::optional<MachineId> Rebalancer::straggler(Seconds unsaved, Time now) const 
 
 void Rebalancer::on_move() {
   ++moves_tried_;
-  if (prospect_ && !slowness_.empty()) promised_lap_seconds_ = prospect_->lap_seconds;
+  if (prospect_ && !slowness_.empty()) promised_iteration_seconds_ = prospect_->iteration_seconds;
   prospect_.reset();
 }
 

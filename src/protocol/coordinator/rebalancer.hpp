@@ -39,7 +39,7 @@ class Rebalancer {
   struct Prospect {
     Seconds gain{};
     Duration must_last{};
-    double lap_seconds = 0;  // after it
+    double iteration_seconds = 0;  // after it
     std::optional<MachineId> straggler{};
     double replay_speedup = 1;  // how much faster the others would redo its work
   };
@@ -53,7 +53,8 @@ class Rebalancer {
 
   Slowness slowness_;
   std::map<MachineId, Time> found_slow_at_;
-  std::optional<double> promised_lap_seconds_;  // by a move off slow machines, until it is checked
+  std::optional<double>
+      promised_iteration_seconds_;  // by a move off slow machines, until it is checked
   Time distrust_slowness_until_{};
 };
 

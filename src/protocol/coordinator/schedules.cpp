@@ -13,14 +13,14 @@ MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
   return {.kind = kind_of(merge),
           .sample = sample,
           .result_bytes = merge.array ? merge.array->result_bytes : std::nullopt,
-          .hands_back = is_handed_back(plan, merge)};
+          .hands_back = is_broadcast(plan, merge)};
 }
 
 }  // namespace
 
 std::optional<Record> Coordinator::choose_schedules() {
   Progress asked;
-  for (const auto& [machine, report] : current_reports()) combine(asked, report.progress);
+  for (const auto& [machine, heartbeat] : current_heartbeats()) combine(asked, heartbeat.progress);
   std::erase_if(asked.samples,
                 [&](auto& entry) { return record().schedules.contains(entry.first); });
   if (asked.samples.empty()) return std::nullopt;

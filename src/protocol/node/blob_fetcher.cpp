@@ -25,7 +25,7 @@ void BlobFetcher::want(Hash hash, std::uint64_t bytes, PiecePlace place, Source 
 
 void BlobFetcher::put(Hash hash, Bytes blob, Round round) {
   if (!make_pending(hash, round)) return;
-  keeper_.put_until_stored(hash, std::move(blob), lifeline_.guard([this, hash] {
+  replica_manager_.put_until_stored(hash, std::move(blob), guard_.guard([this, hash] {
     on_stored(hash);
     on_progress_();
   }));
@@ -47,9 +47,9 @@ void BlobFetcher::start() {
     bytes_in_flight_ += wanted.bytes + overhead_bytes;
   }
   if (batch.empty()) return;
-  keeper_.store().lacking(
+  replica_manager_.store().lacking(
       std::move(hashes),
-      lifeline_.guard([this, batch = std::move(batch)](const std::vector<Hash>& lacking) {
+      guard_.guard([this, batch = std::move(batch)](const std::vector<Hash>& lacking) {
         on_checked(batch, lacking);
       }));
 }
@@ -71,7 +71,7 @@ void BlobFetcher::on_checked(const std::vector<Wanted>& batch, const std::vector
 
 Transfer& BlobFetcher::transfer_from(const Source& source) {
   const auto store = [this](Hash hash, Bytes blob, const std::function<void()>& done) {
-    keeper_.put_until_stored(hash, std::move(blob), lifeline_.guard([this, hash, done] {
+    replica_manager_.put_until_stored(hash, std::move(blob), guard_.guard([this, hash, done] {
       done();
       on_stored(hash);
       on_progress_();
@@ -107,12 +107,12 @@ void BlobFetcher::cancel() {
   in_flight_.clear();
   bytes_in_flight_ = 0;
   transfers_.clear();
-  lifeline_ = {};
+  guard_ = {};
 }
 
-void BlobFetcher::distrust(const std::function<bool(Hash)>& is_in_doubt) {
+void BlobFetcher::mark_corrupt(const std::function<bool(Hash)>& is_suspect) {
   for (auto& [hash, blob] : blobs_) {
-    if (blob.state == State::stored && is_in_doubt(hash)) blob.state = State::unknown;
+    if (blob.state == State::stored && is_suspect(hash)) blob.state = State::unknown;
   }
 }
 

@@ -4,7 +4,7 @@
 // and fetches it if need be. It goes in the order of the log and a bounded amount at a time, so
 // that the launcher can write the files as they arrive and a thousand makers do not flood one link.
 
-#include "protocol/node/keeper.hpp"
+#include "protocol/node/replica_manager.hpp"
 
 namespace bw {
 
@@ -14,8 +14,11 @@ class BlobFetcher {
   using Source = std::optional<Address>;
 
   // `on_progress` is called whenever a blob has been stored, or found to be absent.
-  BlobFetcher(NodeContext& context, Keeper& keeper, std::function<void()> on_progress)
-      : context_(context), keeper_(keeper), on_progress_(std::move(on_progress)) {}
+  BlobFetcher(NodeContext& context, ReplicaManager& replica_manager,
+              std::function<void()> on_progress)
+      : context_(context),
+        replica_manager_(replica_manager),
+        on_progress_(std::move(on_progress)) {}
 
   void want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source);
   void put(Hash hash, Bytes blob, Round round);  // one that was made here
@@ -27,8 +30,8 @@ class BlobFetcher {
 
   // Drops all that is wanted and has not been stored.
   void cancel();
-  // The blobs for which `is_in_doubt` holds no longer count as stored.
-  void distrust(const std::function<bool(Hash)>& is_in_doubt);
+  // The blobs for which `is_suspect` holds no longer count as stored.
+  void mark_corrupt(const std::function<bool(Hash)>& is_suspect);
   // Lets the store delete the blobs that were last wanted for a round up to `round`, except these.
   void release(Round round, const std::set<Hash>& kept);
   void list_blobs(std::vector<Hash>& blobs) const;
@@ -54,7 +57,7 @@ class BlobFetcher {
   void on_stored(Hash hash);
 
   NodeContext& context_;
-  Keeper& keeper_;
+  ReplicaManager& replica_manager_;
   std::function<void()> on_progress_;
   std::map<Hash, Blob> blobs_;
   std::multimap<PiecePlace, Wanted> queue_;
@@ -62,7 +65,7 @@ class BlobFetcher {
   std::uint64_t bytes_in_flight_ = 0;
   std::map<Source, Transfer> transfers_;
   std::vector<Address> committed_sources_;
-  Lifeline lifeline_;
+  CallbackGuard guard_;
 };
 
 }  // namespace bw

@@ -2,11 +2,12 @@
 
 namespace bw {
 
-OutputReplica::OutputReplica(NodeContext& context, Keeper& keeper, std::function<void()> changed)
+OutputReplica::OutputReplica(NodeContext& context, ReplicaManager& replica_manager,
+                             std::function<void()> changed)
     : context_(context),
-      keeper_(keeper),
+      replica_manager_(replica_manager),
       changed_(std::move(changed)),
-      fetcher_(context, keeper, [this] { advance(); }) {}
+      fetcher_(context, replica_manager, [this] { advance(); }) {}
 
 // A replica is dropped only here, since until the generation is over a commit may come to name it.
 void OutputReplica::on_record(const Record& record) {
@@ -21,11 +22,12 @@ void OutputReplica::on_record(const Record& record) {
     assignment_->makers.clear();
   }
   // Whatever an earlier process left on this disk is worth something only if the commit names it.
-  const bool may_have_it = !keeper_.is_admitted() || (held && committed_head() == head_before);
+  const bool may_have_it =
+      !replica_manager_.is_admitted() || (held && committed_head() == head_before);
   if (assignment_ || is_listed() || (may_have_it && committed_head() != Hash())) return restart();
   stage_ = Stage::absent;
   collector_.reset();
-  lifeline_ = {};
+  guard_ = {};
   log_ = {};
   synced_ = 0;
   fetcher_.cancel();
@@ -41,7 +43,7 @@ void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignm
   const auto is_first = [](const auto& one) { return one && one->rank == 0; };
   if (is_first(assignment) && !is_first(assignment_)) {
     context_.host.note("output-writer",
-                       record_.tally.recoveries == 0
+                       record_.counters.recoveries == 0
                            ? "this machine is to write the output"
                            : "this machine is to write the output, after a recovery");
   }
@@ -65,7 +67,7 @@ void OutputReplica::on_pieces(const PiecesGiven& given) {
 void OutputReplica::on_missing(Hash blob) {
   if (!fetcher_.has(blob)) return;
   context_.host.note("output-damaged", "the replica of the output on this disk is incomplete");
-  fetcher_.distrust([&](Hash hash) { return hash == blob; });
+  fetcher_.mark_corrupt([&](Hash hash) { return hash == blob; });
   synced_ = 0;
   restart();
   changed_();
@@ -75,7 +77,7 @@ void OutputReplica::on_missing(Hash blob) {
 // leaves as it was is not fetched again.
 void OutputReplica::restart() {
   stage_ = Stage::indexing;
-  lifeline_ = {};
+  guard_ = {};
   is_waiting_for_store_ = false;
   fetcher_.cancel();
   collector_.emplace(context_, record_.generation, committed_round());
@@ -106,7 +108,7 @@ void OutputReplica::index_committed() {
   if (const std::optional<Hash> unknown = log_.seek(committed_head())) {
     if (!fetcher_.has(*unknown)) return fetcher_.want(*unknown, 0, {}, std::nullopt);
     is_waiting_for_store_ = true;
-    keeper_.store().get(*unknown, lifeline_.guard([this, unknown](std::optional<Bytes> blob) {
+    replica_manager_.store().get(*unknown, guard_.guard([this, unknown](std::optional<Bytes> blob) {
       is_waiting_for_store_ = false;
       if (!blob) return on_missing(*unknown);
       log_.supply(*unknown, *blob);
@@ -151,9 +153,9 @@ void OutputReplica::count_stored() {
 void OutputReplica::sync() {
   if (is_waiting_for_store_ || awaits_disk_ || synced_ >= stored_) return;
   is_waiting_for_store_ = true;
-  keeper_.sync_store(lifeline_.guard([this, stored = stored_](bool /*ok*/) {
+  replica_manager_.sync_store(guard_.guard([this, stored = stored_](bool /*ok*/) {
     is_waiting_for_store_ = false;
-    if (keeper_.failed_syncs() != failed_syncs_) return notice_failed_syncs();
+    if (replica_manager_.failed_syncs() != failed_syncs_) return notice_failed_syncs();
     synced_ = stored;
     advance();
     changed_();
@@ -162,9 +164,11 @@ void OutputReplica::sync() {
 
 // A failed sync, whoever asked for it, may have taken every blob that had not been synced before.
 void OutputReplica::notice_failed_syncs() {
-  if (std::exchange(failed_syncs_, keeper_.failed_syncs()) == keeper_.failed_syncs()) return;
+  if (std::exchange(failed_syncs_, replica_manager_.failed_syncs()) ==
+      replica_manager_.failed_syncs())
+    return;
   const std::set<Hash> safe = blobs_of_first(synced_);
-  fetcher_.distrust([&](Hash hash) { return !safe.contains(hash); });
+  fetcher_.mark_corrupt([&](Hash hash) { return !safe.contains(hash); });
   awaits_disk_ = true;
   if (stage_ != Stage::absent) restart();
 }
@@ -175,7 +179,7 @@ void OutputReplica::for_each_transfer(const std::function<void(Transfer&)>& visi
 
 void OutputReplica::tick() {
   notice_failed_syncs();
-  awaits_disk_ = awaits_disk_ && !keeper_.writable();
+  awaits_disk_ = awaits_disk_ && !replica_manager_.writable();
   if (stage_ == Stage::absent) return;
   fetcher_.tick();
   if (assignment_) collector_->ask();
@@ -183,23 +187,23 @@ void OutputReplica::tick() {
 }
 
 bool OutputReplica::holds_committed() const {
-  return stage_ == Stage::growing && synced_ >= committed_ && !keeper_.is_stalled();
+  return stage_ == Stage::growing && synced_ >= committed_ && !replica_manager_.is_stalled();
 }
 
-void OutputReplica::add_to(Report& report) const {
+void OutputReplica::add_to(Heartbeat& heartbeat) const {
   if (stage_ == Stage::absent) return;
-  if (assignment_) report.output.rank = assignment_->rank;
+  if (assignment_) heartbeat.output.rank = assignment_->rank;
   if (holds_committed() && synced_ == log_.segments().size()) {
-    report.output.synced = {collector_->through(), log_.head()};
+    heartbeat.output.synced = {collector_->through(), log_.head()};
   }
   if (committed_head() == Hash()) return;
   if (holds_committed()) {
-    report.holds.insert(committed_head());
+    heartbeat.holds.insert(committed_head());
     return;
   }
-  if (assignment_) report.needs.insert(committed_head());
-  report.checking = report.checking ||
-                    (!fetcher_.is_fetching_committed() && !awaits_disk_ && !keeper_.is_stalled());
+  if (assignment_) heartbeat.needs.insert(committed_head());
+  heartbeat.checking = heartbeat.checking || (!fetcher_.is_fetching_committed() && !awaits_disk_ &&
+                                              !replica_manager_.is_stalled());
 }
 
 bool OutputReplica::list_blobs(std::vector<Hash>& blobs) const {

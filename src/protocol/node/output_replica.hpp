@@ -12,7 +12,8 @@ namespace bw {
 class OutputReplica {
  public:
   // `changed` is called when the node has something new to report.
-  OutputReplica(NodeContext& context, Keeper& keeper, std::function<void()> changed);
+  OutputReplica(NodeContext& context, ReplicaManager& replica_manager,
+                std::function<void()> changed);
 
   // Call it before the Keeper hears of the record.
   void on_record(const Record& record);
@@ -23,7 +24,7 @@ class OutputReplica {
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void tick();
 
-  void add_to(Report& report) const;
+  void add_to(Heartbeat& heartbeat) const;
   // False if it does not know yet which blobs it needs, so that none may be deleted.
   bool list_blobs(std::vector<Hash>& blobs) const;
 
@@ -48,7 +49,7 @@ class OutputReplica {
   void notice_failed_syncs();
 
   NodeContext& context_;
-  Keeper& keeper_;
+  ReplicaManager& replica_manager_;
   std::function<void()> changed_;
   BlobFetcher fetcher_;
   Record record_;
@@ -67,7 +68,7 @@ class OutputReplica {
   std::uint64_t failed_syncs_ = 0;     // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
   Hash announced_;                     // to the launcher
-  Lifeline lifeline_;                  // ends with each restart
+  CallbackGuard guard_;                // ends with each restart
 };
 
 }  // namespace bw

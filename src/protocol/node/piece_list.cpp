@@ -8,13 +8,13 @@ void PieceList::on_generation(const Record& record) {
   lost_count_ = std::ranges::count(entries_, true, &Entry::lost);
 }
 
-void PieceList::on_new_workers(Life life) {
-  life_ = life;
+void PieceList::on_new_workers(IncarnationId incarnation) {
+  incarnation_ = incarnation;
   entries_.clear();
   lost_count_ = 0;
 }
 
-// Like a letter, a piece outlives its epoch but not the restoring of its block.
+// Like an envelope, a piece outlives its epoch but not the restoring of its block.
 bool PieceList::is_current(const Entry& entry) const {
   return record_.view->placement.find(entry.block).since <= entry.epoch &&
          (!record_.commit || entry.piece.place.round > record_.commit->round);
@@ -22,12 +22,12 @@ bool PieceList::is_current(const Entry& entry) const {
 
 void PieceList::on_emitted(std::uint16_t slot, Emitted emitted) {
   const Entry entry{emitted.epoch, emitted.block, emitted.piece};
-  const auto acknowledge = [this, slot, life = life_, bytes = entry.piece.bytes] {
-    if (life == life_) context_.host.tell_worker(slot, EmittedStored{bytes});
+  const auto acknowledge = [this, slot, incarnation = incarnation_, bytes = entry.piece.bytes] {
+    if (incarnation == incarnation_) context_.host.tell_worker(slot, EmittedStored{bytes});
   };
   if (!is_current(entry)) return acknowledge();
   entries_.push_back(entry);
-  keeper_.put_until_stored(entry.piece.hash, std::move(emitted.contents), acknowledge);
+  replica_manager_.put_until_stored(entry.piece.hash, std::move(emitted.contents), acknowledge);
 }
 
 void PieceList::serve(const PiecesWanted& request) const {

@@ -4,17 +4,18 @@
 // its store, unsynced, for the output's replicas to fetch. If the machine dies, so do the blocks
 // that made them, and those make them again.
 
-#include "protocol/node/keeper.hpp"
+#include "protocol/node/replica_manager.hpp"
 
 namespace bw {
 
 class PieceList {
  public:
-  PieceList(NodeContext& context, Keeper& keeper) : context_(context), keeper_(keeper) {}
+  PieceList(NodeContext& context, ReplicaManager& replica_manager)
+      : context_(context), replica_manager_(replica_manager) {}
 
   // Drops the pieces that a commit now covers, and those of blocks that have been restored.
   void on_generation(const Record& record);
-  void on_new_workers(Life life);
+  void on_new_workers(IncarnationId incarnation);
 
   void on_emitted(std::uint16_t slot, Emitted emitted);
   void serve(const PiecesWanted& request) const;
@@ -38,9 +39,9 @@ class PieceList {
   bool is_current(const Entry& entry) const;
 
   NodeContext& context_;
-  Keeper& keeper_;
+  ReplicaManager& replica_manager_;
   Record record_;
-  Life life_;
+  IncarnationId incarnation_;
   std::vector<Entry> entries_;  // in the order of their arrival
   std::size_t lost_count_ = 0;
 };

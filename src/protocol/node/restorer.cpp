@@ -1,7 +1,7 @@
 #include "protocol/node/restorer.hpp"
 
 #include "core/require.hpp"
-#include "protocol/bookmark.hpp"
+#include "protocol/plan_state.hpp"
 
 namespace bw {
 namespace {
@@ -13,7 +13,7 @@ std::vector<Address> sources_among(const std::vector<MachineId>& machines, const
   for (const MachineId machine : machines) members.push_back(&view.member(machine));
   // Each node starts at another of them, to share out the reading.
   if (!members.empty()) {
-    std::ranges::rotate(members, members.begin() + self.boot.value % members.size());
+    std::ranges::rotate(members, members.begin() + self.instance.value % members.size());
   }
   std::ranges::stable_sort(members, {}, [&](const Member* member) {
     return std::pair(member->node.name != self.name, !member->alive);
@@ -36,8 +36,8 @@ void Restorer::on_record(const Record& record) {
     for (auto& [slot, window] : windows_) window.fetching_bytes = 0;
     return;
   }
-  for (const Part& part : record.commit->parts) {
-    if (restores_.contains(part.manifest)) restore_of(part);
+  for (const Shard& shard : record.commit->shards) {
+    if (restores_.contains(shard.manifest)) restore_of(shard);
   }
 }
 
@@ -47,10 +47,10 @@ void Restorer::on_wanted(std::uint16_t slot, const RestoreWanted& wanted) {
   for (const BlockId block : wanted.blocks) singles.push_back({block, block + 1});
   const BlockRanges ranges = normalized(std::move(singles));
 
-  for (const Part& part : record_.commit->parts) {
-    const BlockRanges here = intersection(part.blocks, ranges);
+  for (const Shard& shard : record_.commit->shards) {
+    const BlockRanges here = intersection(shard.blocks, ranges);
     if (here.empty()) continue;
-    Restore& restore = restore_of(part);
+    Restore& restore = restore_of(shard);
     for (const BlockRange& range : here) {
       for (BlockId block = range.first; block < range.end; block = block + 1) {
         restore.waiting.emplace(slot, block);
@@ -73,17 +73,17 @@ void Restorer::forget_workers() {
 }
 
 // Also brings its sources up to date.
-Restorer::Restore& Restorer::restore_of(const Part& part) {
-  Restore& restore = restores_[part.manifest];
+Restorer::Restore& Restorer::restore_of(const Shard& shard) {
+  Restore& restore = restores_[shard.manifest];
   if (!restore.transfer) {
-    restore.transfer.emplace(
-        context_, [this, manifest = part.manifest](Hash hash, const Bytes& blob, const auto& done) {
-          on_blob(manifest, hash, blob);
-          done();
-        });
-    restore.transfer->want(part.manifest, 0);
+    restore.transfer.emplace(context_, [this, manifest = shard.manifest](
+                                           Hash hash, const Bytes& blob, const auto& done) {
+      on_blob(manifest, hash, blob);
+      done();
+    });
+    restore.transfer->want(shard.manifest, 0);
   }
-  restore.transfer->set_sources(sources_among(part.holders, *record_.view, context_.self));
+  restore.transfer->set_sources(sources_among(shard.holders, *record_.view, context_.self));
   return restore;
 }
 
@@ -102,11 +102,11 @@ void Restorer::on_blob(Hash manifest, Hash hash, const Bytes& blob) {
 }
 
 void Restorer::ask(Restore& restore) {
-  const BlockId bookmark = bookmark_id(context_.plan);
+  const BlockId plan_state = plan_state_id(context_.plan);
   for (auto claim = restore.waiting.begin(); restore.manifest && claim != restore.waiting.end();) {
     const auto [slot, block] = *claim;
-    if (block != bookmark && !has_room(slot)) {  // without the bookmark, no block can begin
-      claim = restore.waiting.lower_bound({slot, bookmark});
+    if (block != plan_state && !has_room(slot)) {  // without the plan state, no block can begin
+      claim = restore.waiting.lower_bound({slot, plan_state});
       continue;
     }
     const auto entry =

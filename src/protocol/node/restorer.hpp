@@ -34,7 +34,7 @@ class Restorer {
     std::uint64_t sent_bytes = 0;
   };
 
-  Restore& restore_of(const Part& part);
+  Restore& restore_of(const Shard& shard);
   void on_blob(Hash manifest, Hash hash, const Bytes& blob);
   void ask(Restore& restore);
   bool has_room(std::uint16_t slot);

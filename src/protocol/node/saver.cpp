@@ -7,25 +7,26 @@ namespace {
 
 // Each part's second copy goes to another machine. More parts make recovery quicker, and more
 // pairs of failures fatal, so only a large job has several.
-constexpr std::size_t machines_for_each_part = 8;
-constexpr std::size_t most_parts = 3;
+constexpr std::size_t machines_per_shard = 8;
+constexpr std::size_t max_shards = 3;
 
 // Well below what a worker may have unwritten.
-constexpr std::uint64_t least_acknowledged_bytes = 1 << 20;
+constexpr std::uint64_t min_acknowledged_bytes = 1 << 20;
 
 }  // namespace
 
-void Saver::begin(const Record& record, const Crew& crew) {
-  if (crew.life != life_) unacknowledged_bytes_.assign(crew.ports.size(), 0);
+void Saver::begin(const Record& record, const WorkerGroup& worker_group) {
+  if (worker_group.incarnation != incarnation_)
+    unacknowledged_bytes_.assign(worker_group.ports.size(), 0);
   generation_ = record.generation;
-  life_ = crew.life;
+  incarnation_ = worker_group.incarnation;
   const std::size_t machines = record.view ? record.view->count_alive() : 1;
-  part_count_ = std::clamp<std::size_t>(machines / machines_for_each_part, 1, most_parts);
-  workers_left_ = crew.ports.size();
+  shard_count_ = std::clamp<std::size_t>(machines / machines_per_shard, 1, max_shards);
+  workers_left_ = worker_group.ports.size();
   entries_.clear();
   saved_bytes_ = 0;
   costs_.clear();
-  parts_.reset();
+  shards_.reset();
   result_.reset();
   piece_entries_.clear();
   pieces_.reset();
@@ -33,9 +34,11 @@ void Saver::begin(const Record& record, const Crew& crew) {
 
 void Saver::on_saved(std::uint16_t slot, Saved saved) {
   const ManifestEntry entry{saved.block, saved.hash, saved.state.size()};
-  if (saved.generation != generation_) return acknowledge(life_, slot, entry.bytes);
-  keeper_.put(saved.hash, std::move(saved.state),
-              [this, life = life_, slot, bytes = entry.bytes] { acknowledge(life, slot, bytes); });
+  if (saved.generation != generation_) return acknowledge(incarnation_, slot, entry.bytes);
+  replica_manager_.put(saved.hash, std::move(saved.state),
+                       [this, incarnation = incarnation_, slot, bytes = entry.bytes] {
+                         acknowledge(incarnation, slot, bytes);
+                       });
   switch (saved.kind) {
     case Saved::Kind::state:
       entries_.push_back(entry);
@@ -58,7 +61,7 @@ void Saver::on_progress(std::span<const Progress> workers) {
   };
   if (pieces_ || piece_entries_.empty() || !std::ranges::all_of(workers, has_finished)) return;
   std::ranges::sort(piece_entries_, {}, &ManifestEntry::block);
-  pieces_ = Pieces{keeper_.hold_own(piece_entries_)};
+  pieces_ = Pieces{replica_manager_.hold_own(piece_entries_)};
   for (const ManifestEntry& entry : piece_entries_) pieces_->bytes += entry.bytes;
 }
 
@@ -67,26 +70,28 @@ void Saver::on_all_saved(const AllSaved& all) {
   costs_.insert(costs_.end(), all.costs.begin(), all.costs.end());
   if (--workers_left_ > 0) return;
   std::ranges::sort(entries_, {}, &ManifestEntry::block);
-  const std::size_t count = std::min(part_count_, entries_.size());
-  parts_.emplace();
+  const std::size_t count = std::min(shard_count_, entries_.size());
+  shards_.emplace();
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t first = entries_.size() * i / count;
     const std::size_t end = entries_.size() * (i + 1) / count;
-    parts_->push_back(hold(std::span(entries_).subspan(first, end - first)));
+    shards_->push_back(hold(std::span(entries_).subspan(first, end - first)));
   }
 }
 
-Part Saver::hold(std::span<const ManifestEntry> entries) {
+Shard Saver::hold(std::span<const ManifestEntry> entries) {
   std::vector<BlockRange> blocks;
   for (const ManifestEntry& entry : entries) blocks.push_back({entry.block, entry.block + 1});
-  return {keeper_.hold_own({entries.begin(), entries.end()}), normalized(std::move(blocks)), {}};
+  return {replica_manager_.hold_own({entries.begin(), entries.end()}),
+          normalized(std::move(blocks)),
+          {}};
 }
 
-void Saver::acknowledge(Life life, std::uint16_t slot, std::uint64_t bytes) {
-  if (life != life_) return;
+void Saver::acknowledge(IncarnationId incarnation, std::uint16_t slot, std::uint64_t bytes) {
+  if (incarnation != incarnation_) return;
   std::uint64_t& owed = unacknowledged_bytes_[slot];
   owed += bytes;
-  if (owed >= least_acknowledged_bytes) {
+  if (owed >= min_acknowledged_bytes) {
     context_.host.tell_worker(slot, Written{std::exchange(owed, 0)});
   }
 }

@@ -9,7 +9,7 @@ constexpr std::uint64_t window_bytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t overhead_bytes = 2048;  // so that the window bounds the count as well
 constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
 constexpr Duration slow_answer_counts_for = 30s;
-constexpr Duration longest_learned_patience = 8s;
+constexpr Duration longest_learned_timeout = 8s;
 
 }  // namespace
 
@@ -66,7 +66,7 @@ void Transfer::on_blob(const BlobGiven& given) {
   }
   heard_at_ = context_.now;
   failures_in_a_row_ = 0;
-  sink_(given.hash, *given.blob, lifeline_.guard([this, bytes] {
+  sink_(given.hash, *given.blob, guard_.guard([this, bytes] {
     bytes_in_sink_ -= bytes;
     ask();
   }));
@@ -77,7 +77,7 @@ void Transfer::on_broken(const Address& node) {
 }
 
 void Transfer::tick() {
-  if (!asked_.empty() && context_.now - heard_at_ > patience()) {
+  if (!asked_.empty() && context_.now - heard_at_ > timeout()) {
     context_.host.note("transfer-timeout", "a machine did not send the copies asked of it");
     try_next_source();
   }
@@ -86,13 +86,13 @@ void Transfer::tick() {
 
 // Grows with each failure, so that a very slow source is not asked for the same thing for ever.
 // The lag is added once: failures from before it was known are no sign of a still longer one.
-Duration Transfer::patience() const {
+Duration Transfer::timeout() const {
   const Duration once =
       1s + std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
   // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
   const Duration learned =
-      sources_.size() == 1 ? std::min(3 * slowest_answer(), longest_learned_patience) : 0s;
-  const Duration for_lag = context_.crowding().stretched(1s) - 1s;
+      sources_.size() == 1 ? std::min(3 * slowest_answer(), longest_learned_timeout) : 0s;
+  const Duration for_lag = context_.congestion().scaled_for_congestion(1s) - 1s;
   return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) + for_lag;
 }
 

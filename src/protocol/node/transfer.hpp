@@ -31,7 +31,7 @@ class Transfer {
 
  private:
   void try_next_source();
-  Duration patience() const;
+  Duration timeout() const;
   Duration slowest_answer() const;
 
   NodeContext& context_;
@@ -48,7 +48,7 @@ class Transfer {
   Time heard_at_{};
   Time waiting_since_{};  // unlike heard_at_, through tries that failed
   Time resume_at_{};
-  Lifeline lifeline_;
+  CallbackGuard guard_;
 };
 
 }  // namespace bw

@@ -28,7 +28,7 @@ class WatchedStore final : public Store {
   }
 
   void tick() {
-    if (stalled_ || unanswered_ == 0 || context_.now - heard_at_ < patience_) return;
+    if (stalled_ || unanswered_ == 0 || context_.now - heard_at_ < timeout_) return;
     stalled_ = true;
     context_.host.note("store-stalled", context_.self.store + " does not answer");
   }
@@ -42,7 +42,7 @@ class WatchedStore final : public Store {
     return [this, done = std::move(done)](Answer answer) {
       --unanswered_;
       heard_at_ = context_.now;
-      if (std::exchange(stalled_, false)) patience_ *= 2;  // it was only slow, or had much to do
+      if (std::exchange(stalled_, false)) timeout_ *= 2;  // it was only slow, or had much to do
       done(std::move(answer));
     };
   }
@@ -50,7 +50,7 @@ class WatchedStore final : public Store {
   NodeContext& context_;
   std::size_t unanswered_ = 0;
   Time heard_at_{};
-  Duration patience_ = pace::disk_silence;
+  Duration timeout_ = pace::disk_timeout;
   bool stalled_ = false;
 };
 

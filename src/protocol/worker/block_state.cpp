@@ -13,26 +13,26 @@ Bytes SpilledBytes::read() const {
   throw SpillFailed("a state that was spilled to the machine's disk came back damaged");
 }
 
-std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& carried,
+std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
                         const void* state, std::byte* out) {
   Writer writer(out);
-  writer(carried);
+  writer(partial_values);
   plan.save(state, writer);
   return writer.size();
 }
 
-Bytes encode_block(const detail::Plan& plan, const std::vector<Bytes>& carried, const void* state,
-                   const std::function<Bytes(std::size_t)>& allocate) {
-  Bytes bytes = allocate(write_block(plan, carried, state, nullptr));
-  const std::size_t written = write_block(plan, carried, state, bytes.data());
+Bytes encode_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
+                   const void* state, const std::function<Bytes(std::size_t)>& allocate) {
+  Bytes bytes = allocate(write_block(plan, partial_values, state, nullptr));
+  const std::size_t written = write_block(plan, partial_values, state, bytes.data());
   BW_REQUIRE(written == bytes.size());
   return bytes;
 }
 
 detail::State decode_block(const detail::Plan& plan, const Bytes& bytes,
-                           std::vector<Bytes>& carried) {
+                           std::vector<Bytes>& partial_values) {
   Reader reader(bytes);
-  reader(carried);
+  reader(partial_values);
   detail::State state = plan.restore(reader);
   if (reader.left() > 0) throw Malformed("its state reads back shorter than it was written");
   return state;
@@ -45,8 +45,8 @@ void BlockState::spill(const detail::Plan& plan, SpillHost& host, const Bytes& e
 }
 
 void BlockState::read_back() const {
-  std::vector<Bytes> nothing_carried;
-  state_ = decode_block(spilled_->plan, spilled_->bytes.read(), nothing_carried);
+  std::vector<Bytes> no_partial_values;
+  state_ = decode_block(spilled_->plan, spilled_->bytes.read(), no_partial_values);
   spilled_.reset();
 }
 

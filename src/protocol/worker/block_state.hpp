@@ -26,16 +26,16 @@ class SpilledBytes {
 };
 
 // Serializes a block as a checkpoint has it. With a null `out`, it only returns the size.
-std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& carried,
+std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
                         const void* state, std::byte* out);
 Bytes encode_block(
-    const detail::Plan& plan, const std::vector<Bytes>& carried, const void* state,
+    const detail::Plan& plan, const std::vector<Bytes>& partial_values, const void* state,
     const std::function<Bytes(std::size_t)>& allocate = [](std::size_t bytes) {
       return Bytes(bytes);
     });
 // Throws Malformed, or whatever the job's own code does.
 detail::State decode_block(const detail::Plan& plan, const Bytes& bytes,
-                           std::vector<Bytes>& carried);
+                           std::vector<Bytes>& partial_values);
 
 class BlockState {
  public:

@@ -15,7 +15,7 @@ class Emitter final : public detail::PieceSink {
   void on_epoch(Epoch epoch) { epoch_ = epoch; }
 
   // Says which callback is about to run: the chore with this index, or else the round's own.
-  static constexpr std::uint32_t after_chores = UINT32_MAX;
+  static constexpr std::uint32_t after_local_steps = UINT32_MAX;
   void begin_call(std::uint32_t call) { call_ = call; }
 
   void emit(BlockId block, Round round, std::uint32_t output, Bytes piece) override {
@@ -41,7 +41,7 @@ class Emitter final : public detail::PieceSink {
   WorkerHost& host_;
   const BlockOrder& order_;
   Epoch epoch_;
-  std::uint32_t call_ = after_chores;
+  std::uint32_t call_ = after_local_steps;
   std::uint64_t unstored_bytes_ = 0;
 };
 

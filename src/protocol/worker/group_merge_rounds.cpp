@@ -1,6 +1,7 @@
 // A merge along axes. Within each group, values are folded up a k-ary tree to the first member, and
 // the result is broadcast down the same tree. The way down is taken even if only the first member
-// wants the result, with empty letters, so that in a loop no block can run far ahead of its group.
+// wants the result, with empty envelopes, so that in a loop no block can run far ahead of its
+// group.
 
 #include <algorithm>
 
@@ -51,21 +52,22 @@ class ReduceLevel final : public TreeLevel {
 
   std::size_t expects(BlockId block) const override { return count_children(block); }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
-    if (is_lowest()) data.carried.push_back(step().merge.value_of(data.state.get(), block));
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
+    if (is_lowest()) data.partial_values.push_back(step().merge.value_of(data.state.get(), block));
     if (!is_child(block.id())) return;
     out.push_back({block.round(), block.id(), parent_of(block.id()), data.take_last()});
   }
 
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    if (letters.empty()) return;
-    std::ranges::sort(letters, {}, [&](const Letter& letter) { return rank_of(letter.from); });
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
+    if (envelopes.empty()) return;
+    std::ranges::sort(envelopes, {},
+                      [&](const Envelope& envelope) { return rank_of(envelope.from); });
     std::vector<Bytes> values{data.take_last()};
-    for (Letter& letter : letters) {
-      check_letters(letter.from == child_of(block.id(), values.size() - 1));
-      values.push_back(std::move(letter.body));
+    for (Envelope& envelope : envelopes) {
+      check_envelopes(envelope.from == child_of(block.id(), values.size() - 1));
+      values.push_back(std::move(envelope.body));
     }
-    data.carried.push_back(step().merge.fold(values));
+    data.partial_values.push_back(step().merge.fold(values));
   }
 };
 
@@ -75,17 +77,17 @@ class BroadcastLevel final : public TreeLevel {
 
   std::size_t expects(BlockId block) const override { return is_child(block) ? 1 : 0; }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
     for (std::size_t index = 0; index < count_children(block.id()); ++index) {
       out.push_back({block.round(), block.id(), child_of(block.id(), index),
-                     is_for_all() ? data.carried.back() : Bytes()});
+                     is_for_all() ? data.partial_values.back() : Bytes()});
     }
   }
 
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    for (Letter& letter : letters) {
-      check_letters(letter.from == parent_of(block.id()));
-      data.carried.push_back(std::move(letter.body));
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
+    for (Envelope& envelope : envelopes) {
+      check_envelopes(envelope.from == parent_of(block.id()));
+      data.partial_values.push_back(std::move(envelope.body));
     }
     if (!is_lowest()) return;
     const Bytes result = data.take_last();

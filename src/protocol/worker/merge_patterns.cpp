@@ -41,33 +41,33 @@ class FoldRound final : public GroupRound {
     return followers_of(order_.position_of(block));
   }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
-    if (data.carried.empty()) return;
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
+    if (data.partial_values.empty()) return;
     const std::uint64_t position = order_.position_of(block.id());
     if (!follows(position)) return;
     const BlockId leader = order_.at(position - position % span_);
     out.push_back({block.round(), block.id(), leader, data.take_last()});
   }
 
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    if (letters.empty()) return;
-    BW_REQUIRE(merge_.scan ? !data.carried.empty() : data.carried.size() == 1);
-    data.carried.resize(data.carried.size() + letters.size());
-    const std::span<Bytes> values = std::span(data.carried).last(letters.size() + 1);
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
+    if (envelopes.empty()) return;
+    BW_REQUIRE(merge_.scan ? !data.partial_values.empty() : data.partial_values.size() == 1);
+    data.partial_values.resize(data.partial_values.size() + envelopes.size());
+    const std::span<Bytes> values = std::span(data.partial_values).last(envelopes.size() + 1);
 
     // Each value must begin where the one before it ends.
     const std::uint64_t first = order_.position_of(block.id());
     std::vector<bool> taken(values.size());
-    for (Letter& letter : letters) {
-      const std::uint64_t position = order_.position_of(letter.from);
+    for (Envelope& envelope : envelopes) {
+      const std::uint64_t position = order_.position_of(envelope.from);
       const std::uint64_t member = (position - first) / stride_;
-      check_letters(follows(position) && member < values.size() && !taken[member]);
+      check_envelopes(follows(position) && member < values.size() && !taken[member]);
       taken[member] = true;
-      values[member] = std::move(letter.body);
+      values[member] = std::move(envelope.body);
     }
     Bytes folded = merge_.fold(values);
-    if (!merge_.scan) data.carried.clear();
-    data.carried.push_back(std::move(folded));
+    if (!merge_.scan) data.partial_values.clear();
+    data.partial_values.push_back(std::move(folded));
   }
 };
 
@@ -81,25 +81,26 @@ class PrefixRound final : public GroupRound {
     return follows(order_.position_of(block)) ? 1 : 0;
   }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
     const std::uint64_t position = order_.position_of(block.id());
     const std::size_t members = followers_of(position) + 1;
     if (members == 1) return;
-    BW_REQUIRE(data.carried.size() > members);
+    BW_REQUIRE(data.partial_values.size() > members);
     Bytes own = data.take_last();
     std::vector<Bytes> prefixes;
-    descend(position == 0 ? merge_.scan->initial : own, std::span(data.carried).last(members),
-            prefixes);
+    descend(position == 0 ? merge_.scan->initial : own,
+            std::span(data.partial_values).last(members), prefixes);
     for (std::size_t member = 1; member < members; ++member) {
       out.push_back({block.round(), block.id(), order_.at(position + member * stride_),
                      std::move(prefixes[member])});
     }
-    data.carried.resize(data.carried.size() - members);
-    data.carried.push_back(std::move(own));
+    data.partial_values.resize(data.partial_values.size() - members);
+    data.partial_values.push_back(std::move(own));
   }
 
-  void receive(BlockData& data, const Block& /*block*/, std::span<Letter> letters) const override {
-    for (Letter& letter : letters) data.carried.push_back(std::move(letter.body));
+  void receive(BlockData& data, const Block& /*block*/,
+               std::span<Envelope> envelopes) const override {
+    for (Envelope& envelope : envelopes) data.partial_values.push_back(std::move(envelope.body));
   }
 
  private:
@@ -142,19 +143,19 @@ Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& d
                const Block& block) {
   const bool is_root = block.id() == order.root();
   const MergeKind kind = kind_of(merge);
-  BW_REQUIRE(data.carried.size() == (is_root || kind == MergeKind::scan ? 1 : 0) ||
-             (kind == MergeKind::spread && data.carried.size() == 1));
-  Bytes carried = data.carried.empty() ? Bytes() : data.take_last();
-  if (kind == MergeKind::spread) {
+  BW_REQUIRE(data.partial_values.size() == (is_root || kind == MergeKind::scan ? 1 : 0) ||
+             (kind == MergeKind::scatter && data.partial_values.size() == 1));
+  Bytes partial_values = data.partial_values.empty() ? Bytes() : data.take_last();
+  if (kind == MergeKind::scatter) {
     const EvenSplit split{merge.array->count, order.size()};
     const std::uint64_t first = split.begin(order.position_of(block.id()));
-    merge.array->keep(data.state.get(), first, carried, block);
+    merge.array->keep(data.state.get(), first, partial_values, block);
     return {};
   }
   if (kind == MergeKind::scan) {
-    merge.scan->receive(data.state.get(), is_root ? merge.scan->initial : carried, block);
+    merge.scan->receive(data.state.get(), is_root ? merge.scan->initial : partial_values, block);
   }
-  return kind == MergeKind::array && is_root ? merge.array->finish(carried) : carried;
+  return kind == MergeKind::array && is_root ? merge.array->finish(partial_values) : partial_values;
 }
 
 }  // namespace bw

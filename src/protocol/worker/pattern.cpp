@@ -5,7 +5,7 @@
 namespace bw {
 namespace {
 
-// A binary search without branches, since letters come in no order that a processor can predict.
+// A binary search without branches, since envelopes come in no order that a processor can predict.
 std::size_t place_among(std::span<const BlockId> rising, BlockId block) {
   std::size_t place = 0;
   for (std::size_t left = rising.size(); left > 1; left -= left / 2) {
@@ -22,35 +22,35 @@ class ExchangeRound final : public Pattern {
     return exchange_.links.partners(block).size();
   }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
     const std::span<const BlockId> targets = exchange_.links.targets(block.id());
     if (bodies_.size() < targets.size()) bodies_.resize(targets.size());
     Bytes* body = bodies_.data();
-    detail::Drafts drafts(targets, {body, targets.size()});
+    detail::OutboxBuffers drafts(targets, {body, targets.size()});
     exchange_.send(data.state.get(), drafts, block);
 
     auto target = targets.begin();
     for (const BlockId partner : exchange_.links.partners(block.id())) {
-      Letter& letter = out.emplace_back(block.round(), block.id(), partner);
+      Envelope& envelope = out.emplace_back(block.round(), block.id(), partner);
       if (target == targets.end() || *target != partner) continue;
-      letter.body = std::move(*body++);
+      envelope.body = std::move(*body++);
       ++target;
     }
   }
 
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
     const std::span<const BlockId> partners = exchange_.links.partners(block.id());
     if (ordered_.size() < partners.size()) ordered_.resize(partners.size());
-    const std::span<Letter> ordered(ordered_.data(), partners.size());
-    for (Letter& letter : letters) {
-      const std::size_t place = place_among(partners, letter.from);
-      check_letters(partners[place] == letter.from && ordered[place].round == Round());
-      ordered[place] = std::move(letter);
+    const std::span<Envelope> ordered(ordered_.data(), partners.size());
+    for (Envelope& envelope : envelopes) {
+      const std::size_t place = place_among(partners, envelope.from);
+      check_envelopes(partners[place] == envelope.from && ordered[place].round == Round());
+      ordered[place] = std::move(envelope);
     }
     exchange_.receive(data.state.get(), ordered, block);
-    for (Letter& letter : ordered) {
-      letter.round = {};
-      letter.body = {};
+    for (Envelope& envelope : ordered) {
+      envelope.round = {};
+      envelope.body = {};
     }
   }
 
@@ -58,12 +58,12 @@ class ExchangeRound final : public Pattern {
   const detail::Exchange& exchange_;
   // Blank between calls. After a failure, the patterns are made anew.
   mutable std::vector<Bytes> bodies_;
-  mutable std::vector<Letter> ordered_;
+  mutable std::vector<Envelope> ordered_;
 };
 
 }  // namespace
 
-void check_letters(bool as_expected) {
+void check_envelopes(bool as_expected) {
   if (!as_expected) throw Malformed("it got letters that do not belong to this round");
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A pattern says who writes to whom in one round, and what the letters mean. Exchanges and the
+// A pattern says who writes to whom in one round, and what the envelopes mean. Exchanges and the
 // levels of merges are all patterns, so rounds, commits and replay treat them alike.
 
 #include <blockwork/detail/plan.hpp>
@@ -14,12 +14,12 @@ namespace bw {
 // All that a commit saves of one block.
 struct BlockData {
   BlockState state;
-  // Between the rounds of one step: partial values, or parcels. After the last: its piece.
-  std::vector<Bytes> carried;
+  // Between the rounds of one step: partial values, or routed messages. After the last: its piece.
+  std::vector<Bytes> partial_values;
 
   Bytes take_last() {
-    Bytes last = std::move(carried.back());
-    carried.pop_back();
+    Bytes last = std::move(partial_values.back());
+    partial_values.pop_back();
     return last;
   }
 };
@@ -28,19 +28,20 @@ class Pattern {
  public:
   virtual ~Pattern() = default;
 
-  // How many letters `block` gets, each from a different sender.
+  // How many envelopes `block` gets, each from a different sender.
   virtual std::size_t expects(BlockId block) const = 0;
 
-  virtual void send(BlockData& data, const Block& block, std::vector<Letter>& out) const = 0;
+  virtual void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const = 0;
 
-  // `letters` are as many as it expects, in any order.
-  virtual void receive(BlockData& data, const Block& block, std::span<Letter> letters) const = 0;
+  // `envelopes` are as many as it expects, in any order.
+  virtual void receive(BlockData& data, const Block& block,
+                       std::span<Envelope> envelopes) const = 0;
 };
 
 // A replay whose merged values came out differently may take another way through the plan, and meet
-// letters from the first. So this throws, which leads to a rollback, where an invariant would
+// envelopes from the first. So this throws, which leads to a rollback, where an invariant would
 // abort.
-void check_letters(bool as_expected);
+void check_envelopes(bool as_expected);
 
 using Patterns = std::vector<std::unique_ptr<const Pattern>>;
 

@@ -20,72 +20,73 @@ EvenSplit RadixRound::split_in(Stage stage, std::uint64_t first) const {
   return {count_, (blocks - 1) / stage.stride + 1};
 }
 
-RadixRound::Piece RadixRound::piece_at(Stage stage, std::uint64_t position) const {
+RadixRound::Slice RadixRound::slice_at(Stage stage, std::uint64_t position) const {
   const std::uint64_t offset = position % stage.span;
   if (offset % stage.stride != 0) return {};
   const EvenSplit split = split_in(stage, position - offset);
   return {position, split.begin(offset / stage.stride), split.end(offset / stage.stride)};
 }
 
-// Cuts `piece` by who holds its elements, in the run of `stage` that begins at `first`.
-std::vector<RadixRound::Piece> RadixRound::parts_of(const Piece& piece, Stage stage,
+// Cuts `slice` by who holds its elements, in the run of `stage` that begins at `first`.
+std::vector<RadixRound::Slice> RadixRound::parts_of(const Slice& slice, Stage stage,
                                                     std::uint64_t first) const {
   const EvenSplit split = split_in(stage, first);
-  std::vector<Piece> parts;
-  for (std::uint64_t next = piece.begin; next < piece.end; next = parts.back().end) {
+  std::vector<Slice> parts;
+  for (std::uint64_t next = slice.begin; next < slice.end; next = parts.back().end) {
     const std::uint64_t holder = split.slice_of(next);
-    parts.push_back({first + holder * stage.stride, next, std::min(piece.end, split.end(holder))});
+    parts.push_back({first + holder * stage.stride, next, std::min(slice.end, split.end(holder))});
   }
   return parts;
 }
 
 // The parts that make up the block's next piece, for each of the runs that become one.
-std::vector<std::vector<RadixRound::Piece>> RadixRound::sources_of(BlockId block) const {
+std::vector<std::vector<RadixRound::Slice>> RadixRound::sources_of(BlockId block) const {
   const std::uint64_t position = order_.position_of(block);
-  const Piece piece = piece_at(to_, position);
-  if (piece.begin == piece.end) return {};
+  const Slice slice = slice_at(to_, position);
+  if (slice.begin == slice.end) return {};
   const std::uint64_t begin = position - position % to_.span;
   const std::uint64_t end = std::min<std::uint64_t>(begin + to_.span, order_.size());
-  std::vector<std::vector<Piece>> sources;
+  std::vector<std::vector<Slice>> sources;
   for (std::uint64_t first = begin; first < end; first += from_.span) {
-    sources.push_back(parts_of(piece, from_, first));
+    sources.push_back(parts_of(slice, from_, first));
   }
   return sources;
 }
 
 std::size_t RadixRound::expects(BlockId block) const {
-  std::size_t letters = 0;
-  for (const std::vector<Piece>& parts : sources_of(block)) letters += parts.size();
-  return letters;
+  std::size_t envelopes = 0;
+  for (const std::vector<Slice>& parts : sources_of(block)) envelopes += parts.size();
+  return envelopes;
 }
 
-void RadixRound::send(BlockData& data, const Block& block, std::vector<Letter>& out) const {
-  if (data.carried.empty()) return;
+void RadixRound::send(BlockData& data, const Block& block, std::vector<Envelope>& out) const {
+  if (data.partial_values.empty()) return;
   const Bytes value = data.take_last();
-  const Piece own = piece_at(from_, order_.position_of(block.id()));
-  BW_REQUIRE(data.carried.empty() && value.size() == (own.end - own.begin) * element_bytes_);
-  for (const Piece& part : parts_of(own, to_, own.position - own.position % to_.span)) {
+  const Slice own = slice_at(from_, order_.position_of(block.id()));
+  BW_REQUIRE(data.partial_values.empty() && value.size() == (own.end - own.begin) * element_bytes_);
+  for (const Slice& part : parts_of(own, to_, own.position - own.position % to_.span)) {
     out.push_back({block.round(), block.id(), order_.at(part.position),
                    value.slice((part.begin - own.begin) * element_bytes_,
                                (part.end - part.begin) * element_bytes_)});
   }
 }
 
-void RadixRound::receive(BlockData& data, const Block& block, std::span<Letter> letters) const {
-  if (letters.empty()) return;
-  std::ranges::sort(letters, {}, [&](const Letter& one) { return order_.position_of(one.from); });
-  auto letter = letters.begin();
+void RadixRound::receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const {
+  if (envelopes.empty()) return;
+  std::ranges::sort(envelopes, {},
+                    [&](const Envelope& one) { return order_.position_of(one.from); });
+  auto envelope = envelopes.begin();
   std::vector<Bytes> values;
-  for (const std::vector<Piece>& parts : sources_of(block.id())) {
+  for (const std::vector<Slice>& parts : sources_of(block.id())) {
     std::vector<Bytes> bodies;
-    for (const Piece& part : parts) {
-      check_letters(letter->from == order_.at(part.position) &&
-                    letter->body.size() == (part.end - part.begin) * element_bytes_);
-      bodies.push_back(std::move(letter++->body));
+    for (const Slice& part : parts) {
+      check_envelopes(envelope->from == order_.at(part.position) &&
+                      envelope->body.size() == (part.end - part.begin) * element_bytes_);
+      bodies.push_back(std::move(envelope++->body));
     }
     values.push_back(Bytes::joined(bodies));
   }
-  data.carried = {merge_.fold(values)};
+  data.partial_values = {merge_.fold(values)};
 }
 
 }  // namespace bw

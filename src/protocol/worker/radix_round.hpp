@@ -14,21 +14,21 @@ class RadixRound final : public Pattern {
   RadixRound(const detail::Merge& merge, const BlockOrder& order, Stage from, Stage to);
 
   std::size_t expects(BlockId block) const override;
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override;
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override;
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override;
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override;
 
  private:
   // The elements that the block at `position` holds of its run's value.
-  struct Piece {
+  struct Slice {
     std::uint64_t position = 0;
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
   };
 
   EvenSplit split_in(Stage stage, std::uint64_t first) const;
-  Piece piece_at(Stage stage, std::uint64_t position) const;
-  std::vector<Piece> parts_of(const Piece& piece, Stage stage, std::uint64_t first) const;
-  std::vector<std::vector<Piece>> sources_of(BlockId block) const;
+  Slice slice_at(Stage stage, std::uint64_t position) const;
+  std::vector<Slice> parts_of(const Slice& slice, Stage stage, std::uint64_t first) const;
+  std::vector<std::vector<Slice>> sources_of(BlockId block) const;
 
   const detail::Merge& merge_;
   const BlockOrder& order_;

@@ -1,8 +1,8 @@
 #pragma once
 
 // What a worker keeps, since the last commit, so that another machine's blocks can run again
-// without its own going back: the letters that it sent to other machines, and a digest of each
-// that it got from them. Blocks of one machine are lost together, so their letters are not kept.
+// without its own going back: the envelopes that it sent to other machines, and a digest of each
+// that it got from them. Blocks of one machine are lost together, so their envelopes are not kept.
 
 #include <deque>
 #include <functional>
@@ -16,10 +16,10 @@ class ReplayLog {
  public:
   explicit ReplayLog(Round start) : forgotten_(start) {}
 
-  void on_sent(const Letters& letters);
-  void on_received(const Letter& letter);
+  void on_sent(const EnvelopeBatch& envelopes);
+  void on_received(const Envelope& envelope);
 
-  void for_each_sent(const std::function<void(Letter)>& take) const;
+  void for_each_sent(const std::function<void(Envelope)>& take) const;
   std::size_t bytes() const { return sent_bytes_ + receipts_.size() * sizeof(Receipt); }
 
   // Whether it has everything after `round`.
@@ -31,13 +31,13 @@ class ReplayLog {
   void resume() { keeping_ = true; }
   bool keeping() const { return keeping_; }
 
-  // These senders will send all of their letters again, and each must match its receipt.
+  // These senders will send all of their envelopes again, and each must match its receipt.
   void await_replay(const std::function<bool(BlockId)>& is_restored);
   bool awaiting() const { return unmatched_ > 0; }
   Round last_awaited() const { return awaiting() ? awaited_.back().round : Round(); }
 
   enum class Match : std::uint8_t { is_new, same, differs };
-  Match match(const Letter& letter);
+  Match match(const Envelope& envelope);
 
  private:
   struct Receipt {
@@ -52,7 +52,7 @@ class ReplayLog {
 
   bool keeping_ = true;
   Round forgotten_;
-  std::deque<Letters> sent_;
+  std::deque<EnvelopeBatch> sent_;
   std::size_t sent_bytes_ = 0;
   std::deque<Receipt> receipts_;
   std::vector<Receipt> awaited_;  // by key

@@ -1,6 +1,6 @@
 // A redistribution. Each round cuts every run of block ids into a few even slices, and takes each
-// parcel to the slice that its receiver is in, until the slices are single blocks. So a block has
-// few partners in a round, and a parcel for a nearby block never goes far.
+// routed message to the slice that its receiver is in, until the slices are single blocks. So a
+// block has few partners in a round, and a routed message for a nearby block never goes far.
 
 #include <algorithm>
 
@@ -10,7 +10,7 @@
 namespace bw {
 namespace {
 
-using Parcels = std::vector<detail::Parcel>;
+using RoutedMessages = std::vector<detail::RoutedMessage>;
 
 // A run of block ids, cut into slices.
 struct Slices {
@@ -24,7 +24,7 @@ struct Slices {
 };
 
 // A block writes to the one with the same offset in each slice. Between rounds it carries the
-// parcels that stayed and the letters that came, each an encoded list.
+// routed messages that stayed and the envelopes that came, each an encoded list.
 class RouteRound final : public Pattern {
  public:
   RouteRound(const detail::Route& route, std::uint32_t block_count, int depth, bool is_last)
@@ -34,26 +34,27 @@ class RouteRound final : public Pattern {
     const Slices slices = slices_around(block);
     const std::uint64_t own = slices.of(block);
     const std::uint64_t offset = block.value - slices.begin(own);
-    std::size_t letters = 0;
+    std::size_t envelopes = 0;
     for (std::uint64_t slice = 0; slice < slices.count(); ++slice) {
       if (slice == own || offset >= slices.size(slice)) continue;
-      letters += (slices.size(slice) - offset - 1) / slices.size(own) + 1;
+      envelopes += (slices.size(slice) - offset - 1) / slices.size(own) + 1;
     }
-    return letters;
+    return envelopes;
   }
 
-  void send(BlockData& data, const Block& block, std::vector<Letter>& out) const override {
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
     const Slices slices = slices_around(block.id());
-    std::vector<Parcels> by_slice(slices.count());
-    for (detail::Parcel& parcel : depth_ == 0 ? route_.send(data.state.get(), block) : open(data)) {
-      by_slice.at(slices.of(parcel.to)).push_back(std::move(parcel));
+    std::vector<RoutedMessages> by_slice(slices.count());
+    for (detail::RoutedMessage& routed_message :
+         depth_ == 0 ? route_.send(data.state.get(), block) : open(data)) {
+      by_slice.at(slices.of(routed_message.to)).push_back(std::move(routed_message));
     }
     const std::uint64_t own = slices.of(block.id());
     const std::uint64_t offset = block.id().value - slices.begin(own);
     for (std::uint64_t slice = 0; slice < slices.count(); ++slice) {
       Bytes list = by_slice[slice].empty() ? Bytes() : to_bytes(by_slice[slice]);
       if (slice == own) {
-        data.carried.push_back(std::move(list));
+        data.partial_values.push_back(std::move(list));
       } else {
         const BlockId partner(slices.begin(slice) + offset % slices.size(slice));
         out.push_back({block.round(), block.id(), partner, std::move(list)});
@@ -61,37 +62,39 @@ class RouteRound final : public Pattern {
     }
   }
 
-  void receive(BlockData& data, const Block& block, std::span<Letter> letters) const override {
-    std::ranges::sort(letters, {}, &Letter::from);
-    for (Letter& letter : letters) data.carried.push_back(std::move(letter.body));
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
+    std::ranges::sort(envelopes, {}, &Envelope::from);
+    for (Envelope& envelope : envelopes) data.partial_values.push_back(std::move(envelope.body));
     if (!is_last_) return;
-    std::vector<Letter> arrived;
-    for (detail::Parcel& parcel : open(data)) {
-      check_letters(parcel.to == block.id());
-      arrived.push_back({block.round(), parcel.from, parcel.to, std::move(parcel.body)});
+    std::vector<Envelope> arrived;
+    for (detail::RoutedMessage& routed_message : open(data)) {
+      check_envelopes(routed_message.to == block.id());
+      arrived.push_back(
+          {block.round(), routed_message.from, routed_message.to, std::move(routed_message.body)});
     }
-    std::ranges::sort(arrived, {}, &Letter::from);
+    std::ranges::sort(arrived, {}, &Envelope::from);
     route_.receive(data.state.get(), arrived, block);
   }
 
  private:
   Slices slices_around(BlockId block) const {
-    const auto cut = [&](std::uint64_t first, std::uint64_t size) {
+    const auto checkpoint = [&](std::uint64_t first, std::uint64_t size) {
       return Slices{first, {size, std::min<std::uint64_t>(size, route_.ways)}};
     };
-    Slices slices = cut(0, block_count_);
+    Slices slices = checkpoint(0, block_count_);
     for (int depth = 0; depth < depth_; ++depth) {
-      slices = cut(slices.begin(slices.of(block)), slices.size(slices.of(block)));
+      slices = checkpoint(slices.begin(slices.of(block)), slices.size(slices.of(block)));
     }
     return slices;
   }
 
-  static Parcels open(BlockData& data) {
-    Parcels parcels;
-    for (const Bytes& list : std::exchange(data.carried, {})) {
-      if (!list.empty()) std::ranges::move(from_bytes<Parcels>(list), std::back_inserter(parcels));
+  static RoutedMessages open(BlockData& data) {
+    RoutedMessages routed;
+    for (const Bytes& list : std::exchange(data.partial_values, {})) {
+      if (!list.empty())
+        std::ranges::move(from_bytes<RoutedMessages>(list), std::back_inserter(routed));
     }
-    return parcels;
+    return routed;
   }
 
   const detail::Route& route_;

@@ -5,22 +5,22 @@
 namespace bw {
 namespace {
 
-using Phase = Resident::Phase;
+using Phase = LocalBlock::Phase;
 
 // When there is nothing to spill, looking for it takes no more than this share of the time.
 constexpr int rest_per_futile_try = 30;
 
 // Blocks run in cycles, so the one that ran last is the one that is needed last. The best victim is
 // at the back: finished, else waiting for others, else the furthest ahead and last in its round.
-std::vector<Resident*> choose_victims(std::span<Resident> blocks) {
-  std::vector<Resident*> victims;
+std::vector<LocalBlock*> choose_victims(std::span<LocalBlock> blocks) {
+  std::vector<LocalBlock*> victims;
   // A lone block would be read back at once, which takes twice the memory of keeping it.
   if (blocks.size() < 2) return victims;
-  for (Resident& block : blocks) {
+  for (LocalBlock& block : blocks) {
     if (block.data.state.if_in_memory() != nullptr || !block.saved.empty())
       victims.push_back(&block);
   }
-  std::ranges::sort(victims, {}, [](const Resident* block) {
+  std::ranges::sort(victims, {}, [](const LocalBlock* block) {
     return std::tuple(block->phase == Phase::finished, !block->queued, block->round, block->rank);
   });
   return victims;
@@ -35,11 +35,11 @@ bool Spiller::is_short_of_memory() {
   return false;
 }
 
-void Spiller::make_room(std::span<Resident> blocks, const Guard& guard) {
+void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
   const Time start = host_.now();
   // Until something has been spilled, it may be enough to give back what is free already.
   if (largest_state_bytes_ == 0) spill_host_->return_free_memory();
-  std::vector<Resident*> victims = choose_victims(blocks);
+  std::vector<LocalBlock*> victims = choose_victims(blocks);
   std::uint64_t spilled_bytes = 0;
   try {
     while (const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_)) {
@@ -58,10 +58,10 @@ void Spiller::make_room(std::span<Resident> blocks, const Guard& guard) {
   }
 }
 
-std::uint64_t Spiller::spill_some(std::vector<Resident*>& victims, std::uint64_t wanted_bytes,
+std::uint64_t Spiller::spill_some(std::vector<LocalBlock*>& victims, std::uint64_t wanted_bytes,
                                   const Guard& guard) {
   bool has_thrown = false;
-  const Guard until_it_throws = [&](const Resident& block, const std::function<void()>& code) {
+  const Guard until_it_throws = [&](const LocalBlock& block, const std::function<void()>& code) {
     has_thrown = !guard(block, code);
     return !has_thrown;
   };
@@ -75,7 +75,7 @@ std::uint64_t Spiller::spill_some(std::vector<Resident*>& victims, std::uint64_t
 
 // Returns how many bytes it wrote. The write is inside the guard too, so that a disk which hangs is
 // found out as a callback that hangs would be.
-std::uint64_t Spiller::spill(Resident& block, const Guard& guard) {
+std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
   std::uint64_t written_bytes = 0;
   std::optional<std::string> error;
   guard(block, [&] {

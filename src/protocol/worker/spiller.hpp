@@ -5,14 +5,14 @@
 // when memory is short, and by how much. See journal/memory.md.
 
 #include "protocol/settings.hpp"
-#include "protocol/worker/residents.hpp"
+#include "protocol/worker/local_blocks.hpp"
 
 namespace bw {
 
 class Spiller {
  public:
   // Runs the job's own code for a block. False if that threw.
-  using Guard = std::function<bool(const Resident&, const std::function<void()>&)>;
+  using Guard = std::function<bool(const LocalBlock&, const std::function<void()>&)>;
 
   // Without a SpillHost, memory is never short.
   Spiller(const detail::Plan& plan, const Settings& settings, Host& host, SpillHost* spill_host)
@@ -21,7 +21,7 @@ class Spiller {
   // Whether to call make_room(). Called very often.
   bool is_short_of_memory();
   // Spills until memory is no longer short, nothing is left to spill, or the disk fails.
-  void make_room(std::span<Resident> blocks, const Guard& guard);
+  void make_room(std::span<LocalBlock> blocks, const Guard& guard);
 
   // While the disk takes no more, no block may run. This is when to try again.
   std::optional<Time> blocked_until() const;
@@ -35,9 +35,9 @@ class Spiller {
     Time last_try;
   };
 
-  std::uint64_t spill_some(std::vector<Resident*>& victims, std::uint64_t wanted_bytes,
+  std::uint64_t spill_some(std::vector<LocalBlock*>& victims, std::uint64_t wanted_bytes,
                            const Guard& guard);
-  std::uint64_t spill(Resident& block, const Guard& guard);
+  std::uint64_t spill(LocalBlock& block, const Guard& guard);
 
   const detail::Plan& plan_;
   std::uint64_t min_bytes_;

@@ -9,7 +9,7 @@ void ValueTree::on_epoch(const Placement& placement, WorkerId self, BlockId root
   self_ = self;
   relays_ = {placement.find(root).worker};
   std::set<MachineId> relayed{relays_[0].machine};
-  for (const Placement::Run& run : placement.runs) {
+  for (const Placement::Range& run : placement.ranges) {
     if (relayed.insert(run.worker.machine).second) relays_.push_back(run.worker);
   }
   own_relay_ = std::ranges::find(relays_, self.machine, &WorkerId::machine) - relays_.begin();

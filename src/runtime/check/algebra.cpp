@@ -10,7 +10,7 @@
 namespace bw::check {
 namespace {
 
-using detail::Dissected;
+using detail::SplitFloats;
 using enum Remark::Kind;
 
 // Relative to the numbers involved, so many units in the last place still count as rounding.
@@ -39,15 +39,15 @@ struct Gap {
 
 // A sum that cancels is small beside its error, so the operands set the scale too.
 template <class Real>
-void widen(Gap& gap, std::vector<Real> Reals::*kind, const Dissected& left, const Dissected& right,
-           std::span<const Dissected> operands) {
+void widen(Gap& gap, std::vector<Real> FloatValues::*kind, const SplitFloats& left,
+           const SplitFloats& right, std::span<const SplitFloats> operands) {
   const std::vector<Real>& lefts = left.reals.*kind;
   for (std::size_t i = 0; i < lefts.size(); ++i) {
     const double x = lefts[i];
     const double y = (right.reals.*kind)[i];
     if (x == y || (std::isnan(x) && std::isnan(y))) continue;
     double scale = std::max(std::abs(x), std::abs(y));
-    for (const Dissected& operand : operands) {
+    for (const SplitFloats& operand : operands) {
       const std::vector<Real>& reals = operand.reals.*kind;
       if (reals.size() != lefts.size() || !std::isfinite(reals[i])) continue;
       scale = std::max<double>(scale, std::abs(reals[i]));
@@ -103,7 +103,7 @@ class Examiner {
   // The list shares each value, so none is written over.
   Bytes fold(std::initializer_list<Bytes> values) const { return merge_.fold(values); }
   bool same(const Bytes& a, const Bytes& b) const {
-    return a == b || to_bytes(merge_.dissect(a)) == to_bytes(merge_.dissect(b));
+    return a == b || to_bytes(merge_.split_floats(a)) == to_bytes(merge_.split_floats(b));
   }
 
   std::optional<Remark> flaw_in_pair(const Partial& a, const Partial& b) const {
@@ -125,8 +125,8 @@ class Examiner {
                       "a+b is saved on the way",
                       operands())};
     }
-    const Dissected left = merge_.dissect(left_first);
-    const Dissected right = merge_.dissect(fold({a.value, fold({b.value, c.value})}));
+    const SplitFloats left = merge_.split_floats(left_first);
+    const SplitFloats right = merge_.split_floats(fold({a.value, fold({b.value, c.value})}));
     if (left.rest != right.rest || left.reals.singles.size() != right.reals.singles.size() ||
         left.reals.doubles.size() != right.reals.doubles.size()) {
       return Remark{
@@ -135,11 +135,11 @@ class Examiner {
                       "(a+b)+c differs from a+(b+c), if perhaps only in the order of a list",
                       operands())};
     }
-    const std::array parts{merge_.dissect(a.value), merge_.dissect(b.value),
-                           merge_.dissect(c.value)};
+    const std::array parts{merge_.split_floats(a.value), merge_.split_floats(b.value),
+                           merge_.split_floats(c.value)};
     Gap gap;
-    widen(gap, &Reals::singles, left, right, parts);
-    widen(gap, &Reals::doubles, left, right, parts);
+    widen(gap, &FloatValues::singles, left, right, parts);
+    widen(gap, &FloatValues::doubles, left, right, parts);
     rounding_ = std::max(rounding_, gap.relative);
     if (gap.over_tolerance <= 1) return std::nullopt;
     return Remark{

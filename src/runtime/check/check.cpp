@@ -102,7 +102,7 @@ class Checker {
   Result run() {
     reference_ = attempt({"in one process", layout(1, 1), 0, {.keeps_values = true}});
     if (!reference_.result) throw JobFailed(reference_.failure);
-    const Tracing bounded{.most_calls = 2 * reference_.trace.calls.back().serial + 100};
+    const Tracing bounded{.max_calls = 2 * reference_.trace.calls.back().serial + 100};
     check_merges();
 
     const std::uint32_t blocks = plan_.decomposition.block_count();
@@ -235,7 +235,7 @@ class Checker {
       const Bytes ours = result.values.bytes(merge->index);
       const Bytes theirs = before.bytes(merge->index);
       const auto is_equal = [&] {
-        return to_bytes(merge->dissect(ours)) == to_bytes(merge->dissect(theirs));
+        return to_bytes(merge->split_floats(ours)) == to_bytes(merge->split_floats(theirs));
       };
       if (ours == theirs || (!merge->array && in_a_worker<bool>(is_equal))) continue;
       fail(fmt::format("{} is not deterministic: the same values gave another result when run {}",

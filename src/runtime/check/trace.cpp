@@ -33,7 +33,7 @@ struct Tracer {
   void trace(void* held, const Block& block, Callback callback, const auto& run,
              const std::optional<Bytes>& value = std::nullopt) const {
     Traced& traced = *static_cast<Traced*>(held);
-    if (traced.calls > tracing.most_calls) throw JobFailed("its loop goes on for much longer");
+    if (traced.calls > tracing.max_calls) throw JobFailed("its loop goes on for much longer");
     if (tracing.restores_state && callback != Callback::load) restore(traced.state);
     const std::uint64_t output = run(traced.state.get());
     const auto save = [&](Writer& out) { plan.save(traced.state.get(), out); };
@@ -43,7 +43,7 @@ struct Tracer {
                     callback,
                     block.iteration(),
                     block.round(),
-                    digest_of(to_bytes(detail::dissect_writing(save))),
+                    digest_of(to_bytes(detail::split_while_writing(save))),
                     output};
     const Bytes entry = to_bytes(to_bytes(Entry{call, value}).text());
     if (write(file, entry.data(), entry.size()) != std::ssize(entry.text())) {
@@ -77,7 +77,7 @@ struct Tracer {
 
   void operator()(detail::Exchange& exchange) const {
     exchange.receive = plain(Callback::receive, exchange.receive);
-    exchange.send = [*this, send = exchange.send](void* held, detail::Drafts& drafts,
+    exchange.send = [*this, send = exchange.send](void* held, detail::OutboxBuffers& drafts,
                                                   const Block& block) {
       trace(held, block, Callback::send, [&](void* state) {
         send(state, drafts, block);
@@ -89,10 +89,10 @@ struct Tracer {
   void operator()(detail::Route& route) const {
     route.receive = plain(Callback::receive, route.receive);
     route.send = [*this, send = route.send](void* held, const Block& block) {
-      std::vector<detail::Parcel> parcels;
+      std::vector<detail::RoutedMessage> routed;
       trace(held, block, Callback::send,
-            [&](void* state) { return digest_of(to_bytes(parcels = send(state, block))); });
-      return parcels;
+            [&](void* state) { return digest_of(to_bytes(routed = send(state, block))); });
+      return routed;
     };
   }
 
@@ -104,7 +104,7 @@ struct Tracer {
       const auto make = [&](void* state) {
         value = inner.value_of(state, block);
         if (tracing.keeps_values && std::has_single_bit(times)) kept = value;
-        return digest_of(to_bytes(inner.dissect(value)));
+        return digest_of(to_bytes(inner.split_floats(value)));
       };
       trace(held, block, Callback::value, make, kept);
       return value;

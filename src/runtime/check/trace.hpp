@@ -33,9 +33,9 @@ struct MergeInput {
 };
 
 struct Tracing {
-  bool keeps_values = false;              // of the 1st, 2nd, 4th, 8th ... run of each merge
-  bool restores_state = false;            // saves and restores it before every callback
-  std::uint64_t most_calls = UINT64_MAX;  // by one block: a flaw may keep a loop from ending
+  bool keeps_values = false;             // of the 1st, 2nd, 4th, 8th ... run of each merge
+  bool restores_state = false;           // saves and restores it before every callback
+  std::uint64_t max_calls = UINT64_MAX;  // by one block: a flaw may keep a loop from outcome
 };
 
 // Workers append to one file, which they inherit. So a killed one leaves all that it did.

@@ -6,13 +6,13 @@
 #include <csignal>
 #include <thread>
 
-#include "protocol/outcome.hpp"
+#include "protocol/result_reader.hpp"
 #include "runtime/input.hpp"
 
 namespace bw {
 namespace {
 
-constexpr Clock::duration pulse_timeout = 2s;
+constexpr Clock::duration status_timeout = 2s;
 
 [[noreturn]] void throw_result_is_gone(const PreparedJob& job, const Record& record) {
   throw JobFailed(
@@ -33,8 +33,8 @@ Result read_result(const PreparedJob& job, const Record& record,
 
 // Tells the second holder of the result that the first is still getting on with the output. The
 // program's own `finish` shows no progress, so it is given as long as a stalled write is.
-void keep_pulse_going(const std::stop_token& stop, const LedgerPlace& place,
-                      const OutputFiles& outputs) {
+void keep_status_fresh(const std::stop_token& stop, const LedgerPlace& place,
+                       const OutputFiles& outputs) {
   Clock::time_point progressed_at = Clock::now();
   std::uint64_t progress = outputs.progress();
   std::mutex mutex;
@@ -45,12 +45,13 @@ void keep_pulse_going(const std::stop_token& stop, const LedgerPlace& place,
     while (!woken.wait_for(lock, stop, 250ms, [&] { return stop.stop_requested(); })) {
       const std::uint64_t latest = outputs.progress();
       if (std::exchange(progress, latest) != latest) progressed_at = Clock::now();
-      if (Clock::now() - progressed_at > pace::output_stall_timeout - pulse_timeout) continue;
+      if (Clock::now() - progressed_at > pace::output_stall_timeout - status_timeout) continue;
       if (!ledger) ledger.emplace(place);
       if (!ledger->latest().record) ledger->refresh(500ms);
-      ledger->beat();
+      ledger->sequence();
     }
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a pulse is only advice
+  } catch (
+      const std::exception&) {  // NOLINT(bugprone-empty-catch): a coordinator status is only advice
   }
 }
 
@@ -58,22 +59,23 @@ bool is_delivered(const LedgerClient& ledger) {
   return !ledger.latest().record->delivered_by.empty();
 }
 
-// Until it has written the output, or its pulse has stopped. The ledger says only who has written
-// it, and not who is about to: a machine that made such a claim might then die.
+// Until it has written the output, or its coordinator status has stopped. The ledger says only who
+// has written it, and not who is about to: a machine that made such a claim might then die.
 void wait_for_first_holder(LedgerClient& ledger) {
-  Clock::time_point pulse_at = Clock::now();
-  while (!is_delivered(ledger) && Clock::now() < pulse_at + pulse_timeout) {
-    const Bytes pulse = to_bytes(ledger.latest().pulse);
+  Clock::time_point status_at = Clock::now();
+  while (!is_delivered(ledger) && Clock::now() < status_at + status_timeout) {
+    const Bytes coordinator_status = to_bytes(ledger.latest().coordinator_status);
     std::this_thread::sleep_for(50ms);
     ledger.refresh();
-    if (to_bytes(ledger.latest().pulse) != pulse) pulse_at = Clock::now();
+    if (to_bytes(ledger.latest().coordinator_status) != coordinator_status)
+      status_at = Clock::now();
   }
 }
 
 void record_delivery(LedgerClient& ledger, const std::string& machine) {
   try {
     ledger.amend([&](Record& record) {
-      if (!record.ending || !record.delivered_by.empty()) return false;
+      if (!record.outcome || !record.delivered_by.empty()) return false;
       record.delivered_by = machine;
       return true;
     });
@@ -86,7 +88,7 @@ void record_delivery(LedgerClient& ledger, const std::string& machine) {
 
 std::vector<std::string> result_holders(const Record& record) {
   std::vector<std::string> names;
-  for (const MachineId holder : record.ending->result.holders) {
+  for (const MachineId holder : record.outcome->result.holders) {
     names.push_back(record.view->member(holder).node.name);
   }
   return names;
@@ -105,7 +107,7 @@ OutputFiles prepare_outputs(const PreparedJob& job) {
   for (const std::shared_ptr<Output>& output : job.setup.plan.outputs) output->prepare(context);
   std::vector<fs::path> stores;
   for (int i = 0; i < (node ? 1 : job.file.machines); ++i) {
-    stores.push_back(job.dir.store(node ? node->name : stand_in_name(i)));
+    stores.push_back(job.dir.store(node ? node->name : local_machine_name(i)));
   }
   return {job.setup.plan.outputs, std::move(stores)};
 }
@@ -118,8 +120,9 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, Outp
   if (node && std::ranges::count(holders, node->name) == 0) return std::nullopt;
 
   const bool is_first_holder = node && node->name == holders.front();
-  std::jthread pulse;
-  if (is_first_holder) pulse = std::jthread(keep_pulse_going, job.setup.ledger, std::cref(outputs));
+  std::jthread coordinator_status;
+  if (is_first_holder)
+    coordinator_status = std::jthread(keep_status_fresh, job.setup.ledger, std::cref(outputs));
   Result result = read_result(job, record, node ? std::vector{node->name} : holders);
   if (node && !again) {
     if (!is_first_holder) wait_for_first_holder(ledger);
@@ -129,7 +132,7 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, Outp
   // A file may have changed after a worker opened it.
   check_inspected_input(job.setup.plan);
   try {
-    if (!outputs.publish(record.ending->output)) throw_result_is_gone(job, record);
+    if (!outputs.publish(record.outcome->output)) throw_result_is_gone(job, record);
   } catch (const JobFailed&) {
     // The other holder has taken this one for dead, written the files, and removed its drafts.
     if (node && !again && ledger.refresh() && is_delivered(ledger)) return std::nullopt;

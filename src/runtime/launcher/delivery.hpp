@@ -1,6 +1,6 @@
 #pragma once
 
-// From an ending in the ledger to an answer in the caller's hands.
+// From an outcome in the ledger to an answer in the caller's hands.
 
 #include "runtime/launcher/ledger_client.hpp"
 #include "runtime/launcher/output_files.hpp"

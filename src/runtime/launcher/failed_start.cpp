@@ -22,7 +22,7 @@ void leave_word(const NodeOptions& node, std::string_view reason) {
     std::this_thread::sleep_for(100ms + 1ms * node.machines);
   }
   ledger.amend([&](Record& record) {
-    if (record.ending || record.health.machines.size() >= max_machines_named) return false;
+    if (record.outcome || record.health.machines.size() >= max_machines_named) return false;
     record.health.add({Incident::Kind::not_started, node.name, std::nullopt, std::string(reason)});
     return true;
   });

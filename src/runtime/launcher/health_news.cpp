@@ -1,6 +1,6 @@
 #include "runtime/launcher/health_news.hpp"
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 namespace {
@@ -11,7 +11,7 @@ constexpr std::size_t max_quarantines_named_at_once = 8;
 }  // namespace
 
 bool HealthNews::is_awaiting_retry(const Status& status, Clock::time_point now) {
-  if (!status.record || status.record->ending) return false;
+  if (!status.record || status.record->outcome) return false;
   if (std::ranges::count(status.record->health.incidents, Incident::Kind::threw, &Incident::kind) ==
       0)
     return false;

@@ -101,7 +101,7 @@ void Handover::put_in_environment() const {
   checked(setenv(handover_variable, text_of(*this, -1).c_str(), 1), "set the environment");
 }
 
-std::string stand_in_name(std::size_t number) { return fmt::format("m{}", number); }
+std::string local_machine_name(std::size_t number) { return fmt::format("m{}", number); }
 
 JobDir::JobDir(const fs::path& path) : path_(fs::absolute(path).lexically_normal()) {}
 

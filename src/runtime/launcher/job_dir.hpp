@@ -3,7 +3,7 @@
 // What a job keeps on one host:
 //
 //   job.json      how it was started
-//   secret        for stand-in machines
+//   secret        for local machines
 //   lock          held by its launcher
 //   running       likewise, if the directory is shared: the group may not open the lock
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
@@ -56,7 +56,7 @@ struct Handover {
   void put_in_environment() const;
 };
 
-std::string stand_in_name(std::size_t number);  // m0, m1, ...
+std::string local_machine_name(std::size_t number);  // m0, m1, ...
 
 class JobDir {
  public:

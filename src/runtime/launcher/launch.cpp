@@ -29,7 +29,7 @@ void point_elsewhere(const Record& record, const RunOptions& options) {
   if (options.json) print_delivery_elsewhere(output_writer(record));
 }
 
-// Runs the job's machines on this host: stand-ins for all of them, or the one real one.
+// Runs the job's machines on this host: local machines for all of them, or the one real one.
 // Returns nothing if another machine writes the output.
 std::optional<Result> run(const PreparedJob& job, const RunOptions& options, const Finish& finish) {
   for (const std::string& line : options.announcements) say(line);
@@ -48,11 +48,11 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   watch_until_ended(job, machines, ledger, outputs, log);
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
-  const Ending ending = *ledger.latest().record->ending;
-  log.write("ended", ending.reason);
-  if (ending.verdict != Verdict::done) {
+  const Outcome outcome = *ledger.latest().record->outcome;
+  log.write("ended", outcome.reason);
+  if (outcome.kind != OutcomeKind::done) {
     if (!ledger.latest().record->commit) outputs.on_job_over();  // a resume would begin afresh
-    throw_failure(ending.verdict, ending.reason);
+    throw_failure(outcome.kind, outcome.reason);
   }
   thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
@@ -76,7 +76,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
 void remove_stores(const PreparedJob& job) {
   std::error_code ignored;
   for (int i = 0; i < job.file.machines; ++i) {
-    fs::remove_all(job.dir.store(stand_in_name(i)), ignored);
+    fs::remove_all(job.dir.store(local_machine_name(i)), ignored);
   }
 }
 

@@ -7,12 +7,15 @@
 namespace bw {
 namespace {
 
-std::optional<Pulse> decode_pulse(const Bytes& bytes, const std::optional<Record>& record) {
+std::optional<CoordinatorStatus> decode_status(const Bytes& bytes,
+                                               const std::optional<Record>& record) {
   if (bytes.empty() || !record) return std::nullopt;
   try {
-    auto pulse = from_bytes<Pulse>(bytes);
-    if (pulse.epoch >= record->view->epoch && pulse.state <= JobState::failed) return pulse;
-  } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): a pulse is only advice
+    auto coordinator_status = from_bytes<CoordinatorStatus>(bytes);
+    if (coordinator_status.epoch >= record->view->epoch &&
+        coordinator_status.state <= JobState::failed)
+      return coordinator_status;
+  } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): a coordinator status is only advice
   }
   return std::nullopt;
 }
@@ -26,19 +29,19 @@ LedgerClient::LedgerClient(const LedgerPlace& place, LedgerReading known)
       latest_(std::move(known)) {}
 
 template <class Answer>
-std::optional<Answer> LedgerClient::await(Clock::duration patience, const auto& call) {
+std::optional<Answer> LedgerClient::await(Clock::duration timeout, const auto& call) {
   const auto answer = std::make_shared<std::optional<Answer>>();
   call([answer](Answer given) { answer->emplace(std::move(given)); });
   const auto busy = asio::make_work_guard(io_);
-  const Clock::time_point deadline = Clock::now() + patience;
+  const Clock::time_point deadline = Clock::now() + timeout;
   io_.restart();
   while (!*answer && Clock::now() < deadline) io_.run_one_until(deadline);
   return std::move(*answer);
 }
 
-bool LedgerClient::refresh(Clock::duration patience) {
+bool LedgerClient::refresh(Clock::duration timeout) {
   const std::uint64_t known = latest_.record ? latest_.record->version : 0;
-  const auto entry = await<std::optional<Ledger::Entry>>(patience, [&](auto done) {
+  const auto entry = await<std::optional<Ledger::Entry>>(timeout, [&](auto done) {
                        ledger_->read(known, std::move(done));
                      }).value_or(std::nullopt);
   if (!entry || entry->version < known) return false;
@@ -50,21 +53,23 @@ bool LedgerClient::refresh(Clock::duration patience) {
     }
     latest_.record->version = entry->version;
   }
-  latest_.pulse = decode_pulse(entry->pulse, latest_.record);
+  latest_.coordinator_status = decode_status(entry->coordinator_status, latest_.record);
   return true;
 }
 
 void LedgerClient::learn(Record record) {
   if (latest_.record && record.version <= latest_.record->version) return;
-  if (latest_.pulse && latest_.pulse->epoch < record.view->epoch) latest_.pulse.reset();
+  if (latest_.coordinator_status && latest_.coordinator_status->epoch < record.view->epoch)
+    latest_.coordinator_status.reset();
   latest_.record = std::move(record);
 }
 
-void LedgerClient::beat() {
+void LedgerClient::sequence() {
   if (!latest_.record) return;
-  if (!latest_.pulse) latest_.pulse = Pulse{.epoch = latest_.record->view->epoch};
-  ++latest_.pulse->beat;
-  ledger_->write_pulse(to_bytes(*latest_.pulse));
+  if (!latest_.coordinator_status)
+    latest_.coordinator_status = CoordinatorStatus{.epoch = latest_.record->view->epoch};
+  ++latest_.coordinator_status->sequence;
+  ledger_->write_status(to_bytes(*latest_.coordinator_status));
 }
 
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
@@ -77,9 +82,10 @@ void LedgerClient::amend(const std::function<bool(Record&)>& change) {
     std::optional<Record> record = latest_.record;
     if (!record || !change(*record)) return;
     const std::uint64_t expected = record->version++;
-    const auto swap = await<Ledger::Swap>(
-        3s, [&](auto done) { ledger_->swap(expected, to_bytes(*record), std::move(done)); });
-    if (swap == Ledger::Swap::won) {
+    const auto swap = await<Ledger::CasResult>(3s, [&](auto done) {
+      ledger_->compare_and_swap(expected, to_bytes(*record), std::move(done));
+    });
+    if (swap == Ledger::CasResult::won) {
       latest_.record = std::move(record);
       return;
     }

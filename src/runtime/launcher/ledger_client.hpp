@@ -10,9 +10,10 @@ namespace bw {
 // What the ledger held at one moment.
 struct LedgerReading {
   std::optional<Record> record;  // nothing before the first
-  std::optional<Pulse> pulse;    // only one that belongs to the record's epoch
+  std::optional<CoordinatorStatus>
+      coordinator_status;  // only one that belongs to the record's epoch
 
-  bool ended() const { return record && record->ending; }
+  bool ended() const { return record && record->outcome; }
 };
 
 // The ledger for those who may wait for it: launchers and commands. It has threads, so its owner
@@ -22,13 +23,13 @@ class LedgerClient {
   explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
   // False if there was no answer in time, in which case latest() stays as it was.
-  bool refresh(Clock::duration patience = 2500ms);
+  bool refresh(Clock::duration timeout = 2500ms);
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }
 
-  // Writes the last pulse again, with another beat.
-  void beat();
+  // Writes the last coordinator status again, with another beat.
+  void sequence();
 
   // Swaps in what `change` makes of the record, and starts again if that swap is lost or in doubt.
   // `change` returns false to leave the record alone, as it must if its change is there already.
@@ -37,7 +38,7 @@ class LedgerClient {
 
  private:
   template <class Answer>
-  std::optional<Answer> await(Clock::duration patience, const auto& call);
+  std::optional<Answer> await(Clock::duration timeout, const auto& call);
 
   asio::io_context io_{1};
   std::unique_ptr<Ledger> ledger_;

@@ -36,24 +36,25 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
       pids_(machines_.size() * (1 + file.processes)),
       destroyed_(machines_.size()),
       log_claims_(machines_.size() * file.processes),
-      meters_(plan.decomposition.block_count(), machines_.size() * file.processes),
+      profiles_(plan.decomposition.block_count(), machines_.size() * file.processes),
       profile_{file.fingerprint, plan.decomposition.grid(), declared_merges(plan),
-               meters_.launched_at()},
+               profiles_.launched_at()},
       logs_(dir.logs()) {
   const std::size_t each = 1 + file.processes;
   for (std::size_t i = 0; i < machines_.size(); ++i) {
-    const std::string name = file.node ? file.node->name : stand_in_name(i);
-    machines_[i].setup = {.name = name,
-                          .founder = i == 0,  // real machines each try, and the first to start wins
-                          .has_own_launcher = file.node.has_value(),
-                          .network = file.node ? file.node->network : Network(),
-                          .store = dir.store(name),
-                          .log = dir.log(name),
-                          .pids = pids_.all().subspan(i * each, each),
-                          .log_claims = log_claims_.all(),
-                          .first_worker = i * file.processes,
-                          .meters = &meters_,
-                          .marks = meters_.marks().subspan(i * file.processes, file.processes)};
+    const std::string name = file.node ? file.node->name : local_machine_name(i);
+    machines_[i].setup = {
+        .name = name,
+        .is_bootstrap_node = i == 0,  // real machines each try, and the first to start wins
+        .has_own_launcher = file.node.has_value(),
+        .network = file.node ? file.node->network : Network(),
+        .store = dir.store(name),
+        .log = dir.log(name),
+        .pids = pids_.all().subspan(i * each, each),
+        .log_claims = log_claims_.all(),
+        .first_worker = i * file.processes,
+        .profiles = &profiles_,
+        .marks = profiles_.marks().subspan(i * file.processes, file.processes)};
   }
   // The workers of a dead node become our children, so that we can see them out.
   prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
@@ -77,7 +78,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   is_pending_ = SharedArray<std::atomic<bool>>(faults.size());
   for (std::size_t i = 0; i < faults.size(); ++i) {
     // Of separate machines, each is given every fault and inflicts only its own.
-    const auto victim = std::ranges::find(machines_, stand_in_name(faults[i].machine),
+    const auto victim = std::ranges::find(machines_, local_machine_name(faults[i].machine),
                                           [](const Machine& one) { return one.setup.name; });
     if (victim == machines_.end()) continue;
     Fault fault = faults[i];
@@ -87,14 +88,14 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
       is_pending_[i] = false;
       inflict(fault, done[i]);
     };
-    job.tripwires.push_back({Round(fault.round), trip});
+    job.fault_triggers.push_back({Round(fault.round), trip});
   }
-  std::ranges::stable_sort(job.tripwires, {}, &Tripwire::round);
+  std::ranges::stable_sort(job.fault_triggers, {}, &FaultTrigger::round);
 
   for (Machine& machine : machines_) machine.setup.memory.emplace(job.memory_bytes, job.workers);
   prepare_tls(job.secret);
   Fd theirs;
-  std::tie(notices_, theirs) = socket_pair(SOCK_DGRAM);
+  std::tie(events_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
   const auto fork_nodes = [&] {
     const NoOpenMpPool no_pool;
@@ -110,7 +111,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
 // Stand-in machines each bear an equal part of it.
 void Machines::measure_memory() {
   const Clock::time_point start = Clock::now();
-  if (!notices_ || start < next_measurement_) return;
+  if (!events_ || start < next_measurement_) return;
   const std::uint64_t own_bytes = launcher_gauge_.read(*machines_.front().setup.memory).bytes;
   for (Machine& machine : machines_) {
     if (machine.node == 0) continue;
@@ -154,13 +155,13 @@ void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
   if (victim) kill(getpid(), signal);
 }
 
-Notice Machines::wait(std::chrono::milliseconds timeout,
-                      const std::function<void(Hash)>& on_output) {
+NodeEvent Machines::wait(std::chrono::milliseconds timeout,
+                         const std::function<void(Hash)>& on_output) {
   const Clock::time_point deadline = Clock::now() + timeout;
-  Notice heard;
-  pollfd notices{.fd = notices_.get(), .events = POLLIN};
-  while (await(notices, timeout)) {
-    std::optional<Notice> notice = receive_notice(notices_.get());
+  NodeEvent heard;
+  pollfd events{.fd = events_.get(), .events = POLLIN};
+  while (await(events, timeout)) {
+    std::optional<NodeEvent> notice = receive_event(events_.get());
     if (!notice) break;
     if (notice->refusal) return *notice;
     if (notice->output) on_output(*notice->output);
@@ -173,26 +174,26 @@ Notice Machines::wait(std::chrono::milliseconds timeout,
 }
 
 // Goes on measuring meanwhile. False on a signal, or if nothing came.
-bool Machines::await(pollfd& notices, std::chrono::milliseconds timeout) {
-  constexpr std::chrono::milliseconds between_measurements = 100ms;
-  for (;; timeout -= between_measurements) {
+bool Machines::await(pollfd& events, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds measurement_interval = 100ms;
+  for (;; timeout -= measurement_interval) {
     measure_memory();
-    const auto wait = std::min(timeout, between_measurements);
-    const int ready = poll(&notices, 1, static_cast<int>(wait.count()));
+    const auto wait = std::min(timeout, measurement_interval);
+    const int ready = poll(&events, 1, static_cast<int>(wait.count()));
     if (ready != 0 || wait == timeout) return ready > 0;
   }
 }
 
 void Machines::write_profile() {
-  if (!notices_) return;  // they were never started
-  profile_.seconds = meters_.seconds();
+  if (!events_) return;  // they were never started
+  profile_.seconds = profiles_.seconds();
   profile_.machines.clear();
   for (const Machine& machine : machines_) {
     profile_.machines.push_back({machine.setup.name, slowest_of(machine.setup.marks)});
   }
   profile_.costs.clear();
-  for (std::uint32_t block = 0; block < meters_.block_seconds().size(); ++block) {
-    const float seconds = meters_.block_seconds()[block].load(std::memory_order_relaxed);
+  for (std::uint32_t block = 0; block < profiles_.block_seconds().size(); ++block) {
+    const float seconds = profiles_.block_seconds()[block].load(std::memory_order_relaxed);
     if (seconds > 0) profile_.costs.push_back({block, seconds});
   }
   profile_.write(logs_);

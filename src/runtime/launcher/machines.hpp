@@ -21,14 +21,14 @@ class Machines {
   // Call when the job is done, with the faults that start() was given.
   void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
 
-  // The latest that the nodes have said. Returns early on a signal, a refusal or an ending.
+  // The latest that the nodes have said. Returns early on a signal, a refusal or an outcome.
   // Word of the output is not held back so long, but given to `on_output` as it comes.
-  Notice wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
+  NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
 
   // What the workers have measured so far, into the logs. The destructor does so too.
   void write_profile();
 
-  const detail::InputCounters& input_counters() const { return meters_.input_counters(); }
+  const detail::InputCounters& input_counters() const { return profiles_.input_counters(); }
 
   std::uint64_t spilled_bytes() const;
 
@@ -44,7 +44,7 @@ class Machines {
   };
 
   void inflict(const Fault& fault, std::atomic<bool>& done) const;
-  bool await(pollfd& notices, std::chrono::milliseconds timeout);
+  bool await(pollfd& events, std::chrono::milliseconds timeout);
   void measure_memory();
   void reap(std::size_t index);
 
@@ -55,11 +55,11 @@ class Machines {
   SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
   ProcessGauge launcher_gauge_{getpid()};
   Clock::time_point next_measurement_{};
-  Meters meters_;
+  WorkerProfiles profiles_;
   Profile profile_;
   fs::path logs_;
   std::vector<pid_t> orphans_;
-  Fd notices_;
+  Fd events_;
   int was_reaper_ = 0;
 };
 

@@ -98,7 +98,7 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
       own_resources(options, file.node).memory_bytes / file.processes / 32, 2 << 20);
   settings.restore_window_bytes = std::min(settings.restore_window_bytes, in_flight_bytes);
   settings.max_unwritten_bytes = std::min(settings.max_unwritten_bytes, in_flight_bytes);
-  if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between stand-ins
+  if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between local machines
   return settings;
 }
 
@@ -124,14 +124,14 @@ void check_limits(const JobFile& file) {
 // running, of which there are up to three copies while it is read back and saved.
 void check_memory(const detail::Plan& plan, const RunOptions& options, const JobFile& file) {
   constexpr std::uint64_t bytes_per_process = 3 << 20;
-  constexpr std::uint64_t copies_of_block = 3;
+  constexpr std::uint64_t replicas_of_block = 3;
   const std::uint64_t limit = own_resources(options, file.node).memory_bytes;
   const std::uint64_t machines = file.machines;
   const std::uint64_t program = resident_size("/proc/self").bytes() / (file.node ? 1 : machines);
   const std::uint64_t base = program + bytes_per_process * (file.processes + 1);
   const std::uint64_t busy_workers = std::min<std::uint64_t>(
       file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
-  const std::uint64_t blocks = busy_workers * copies_of_block * plan.block_memory_bytes;
+  const std::uint64_t blocks = busy_workers * replicas_of_block * plan.block_memory_bytes;
   if (base + blocks <= limit) return;
   // The program's own size varies a little from run to run, and the figure must do for the next.
   const std::uint64_t needed = base + blocks + program / 16;

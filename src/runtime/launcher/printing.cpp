@@ -20,7 +20,7 @@ void print(const Json& outcome) {
   std::fflush(stdout);
 }
 
-Json json_of(const MergeReport& merge) {
+Json json_of(const MergeStats& merge) {
   return {{"schedule", merge.schedule},
           {"auto", merge.automatic},
           {"split_levels", merge.split_levels},
@@ -34,7 +34,7 @@ Json json_of(const MergeReport& merge) {
 }  // namespace
 
 void say_what_auto_chose(const Result& result) {
-  for (const MergeReport& merge : result.merges) {
+  for (const MergeStats& merge : result.merges) {
     if (!merge.automatic || merge.schedule.empty()) continue;
     const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
     const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
@@ -58,7 +58,7 @@ void print_outcome(const Result& result) {
     outcome["input"] = result.input_counts;
   outcome["schedules"] = result.schedules;
   outcome["merges"] = Json::array();
-  for (const MergeReport& merge : result.merges) outcome["merges"].push_back(json_of(merge));
+  for (const MergeStats& merge : result.merges) outcome["merges"].push_back(json_of(merge));
   outcome["commits"] = result.commits;
   outcome["recoveries"] = result.recoveries;
   outcome["blocks_moved"] = result.blocks_moved;

@@ -3,7 +3,7 @@
 // What one launcher's workers have measured, as it is kept among the job's logs.
 
 #include "runtime/launcher/job_dir.hpp"
-#include "runtime/machine/meter.hpp"
+#include "runtime/machine/worker_profiler.hpp"
 
 namespace bw {
 

@@ -13,7 +13,7 @@ std::string summary(const Status& status) {
   std::string text = fmt::format("{}, round {}, ", name_of(status.state), status.round.value);
   text += status.committed_round ? fmt::format("committed {}", status.committed_round->value)
                                  : "no commit";
-  if (const std::uint64_t count = status.tally.recoveries; count > 0) {
+  if (const std::uint64_t count = status.counters.recoveries; count > 0) {
     text += fmt::format(", {} {}", count, count == 1 ? "recovery" : "recoveries");
   }
   return text;
@@ -83,9 +83,9 @@ void ProgressDisplay::announce_changes(const Status& status) {
     }
   }
   for (const std::string& line : health_news_.take(status)) announce(line);
-  if (status.tally.recoveries > shown_.tally.recoveries) {
-    announce(fmt::format("recovery {}: {} blocks moved", status.tally.recoveries,
-                         status.tally.blocks_moved - shown_.tally.blocks_moved));
+  if (status.counters.recoveries > shown_.counters.recoveries) {
+    announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,
+                         status.counters.blocks_moved - shown_.counters.blocks_moved));
   }
   if (!status.missing.empty() && status.missing != shown_.missing) announce_pause(status);
   if (!status.no_room.empty() && shown_.no_room.empty()) announce("paused: " + status.no_room);
@@ -95,10 +95,10 @@ void ProgressDisplay::announce_changes(const Status& status) {
 }
 
 void ProgressDisplay::announce_pause(const Status& status) {
-  constexpr std::size_t most_places = 20;
+  constexpr std::size_t max_places = 20;
   announce(fmt::format("paused: no live copy of blocks {}, which were held by {}",
                        describe(status.missing), fmt::join(status.missing_holders, ", ")));
-  for (const BlockRange& range : status.missing | std::views::take(most_places)) {
+  for (const BlockRange& range : status.missing | std::views::take(max_places)) {
     if (range.end.value > decomposition_.block_count()) continue;
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(decomposition_, range)));

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/launcher/job_dir.hpp"
 #include "runtime/memory.hpp"
 #include "storage/blocking_ledger.hpp"

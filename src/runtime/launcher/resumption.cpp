@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/launcher/status.hpp"
 #include "runtime/launcher/stop_signals.hpp"
 
@@ -12,7 +12,7 @@ namespace bw {
 namespace {
 
 bool is_done(const Record& record) {
-  return record.ending && record.ending->verdict == Verdict::done;
+  return record.outcome && record.outcome->kind == OutcomeKind::done;
 }
 
 // After a loss of power, a machine may well be up before the ledger is. Silence says nothing about
@@ -35,12 +35,12 @@ void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
 bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   ledger.refresh();
   if (!ledger.latest().record || ledger.latest().ended()) return false;
-  const Bytes first_pulse = to_bytes(ledger.latest().pulse);
+  const Bytes first_status = to_bytes(ledger.latest().coordinator_status);
   const Duration timeout =
       std::max(job.setup.settings.timeouts.failure, pace::default_failure_timeout);
-  if (pulse_moves(ledger, Clock::now() + timeout)) return true;
+  if (status_moves(ledger, Clock::now() + timeout)) return true;
   if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
-  return to_bytes(ledger.latest().pulse) != first_pulse;
+  return to_bytes(ledger.latest().coordinator_status) != first_status;
 }
 
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
@@ -58,29 +58,29 @@ void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
 
 // Whether the coordinator is a process that this machine had not heard of when it stopped.
 bool was_taken_up_since(const std::optional<Record>& seen, const Record& record) {
-  const Boot coordinator = record.view->coordinator.boot;
-  const auto is_it = [&](const Member& member) { return member.node.boot == coordinator; };
-  return !seen || (seen->view->coordinator.boot != coordinator &&
+  const NodeInstanceId coordinator = record.view->coordinator.instance;
+  const auto is_it = [&](const Member& member) { return member.node.instance == coordinator; };
+  return !seen || (seen->view->coordinator.instance != coordinator &&
                    std::ranges::none_of(seen->view->members, is_it));
 }
 
-void take_back_ending(Record& record) {
-  record.ending.reset();
+void take_back_outcome(Record& record) {
+  record.outcome.reset();
   record.health = {};
   record.delivered_by.clear();
 }
 
 void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
-    if (record.fingerprint != job.file.fingerprint || !record.ending || is_done(record)) {
+    if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
       return false;
     }
-    take_back_ending(record);
+    take_back_outcome(record);
     return true;
   });
 }
 
-// Takes back any ending, and drops the commit. Every machine of a cluster may be told to, some of
+// Takes back any outcome, and drops the commit. Every machine of a cluster may be told to, some of
 // them late, so this acts only on a job that has stood still since this machine left it.
 // Returns false if the job has not.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
@@ -90,8 +90,8 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
     has_moved = is_running || (job.file.node && was_taken_up_since(seen, record));
-    if (has_moved || !(record.ending || (record.commit && !record.start_over))) return false;
-    take_back_ending(record);
+    if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
+    take_back_outcome(record);
     record.start_over = record.commit != nullptr;
     return true;
   });

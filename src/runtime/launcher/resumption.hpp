@@ -6,7 +6,7 @@
 namespace bw {
 
 // What earlier launches have left in the ledger, once a resume has taken back what it may. If that
-// is an ending, there is nothing to run. A machine that was in the job before waits until the
+// is an outcome, there is nothing to run. A machine that was in the job before waits until the
 // ledger answers. Throws JobFailed if the ledger has lost a commit, or a signal ends that wait.
 LedgerReading take_up_ledger(const PreparedJob& job);
 

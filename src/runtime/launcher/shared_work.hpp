@@ -3,7 +3,7 @@
 #include <blockwork/sharing.hpp>
 #include <chrono>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "storage/registers.hpp"
 
 namespace bw {

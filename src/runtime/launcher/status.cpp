@@ -13,17 +13,19 @@ namespace bw {
 namespace {
 
 // Every block is missing if the output is, and then it is one of its replicas that must return.
-std::vector<std::string> holders_of_missing(const Pulse& pulse, const Record& record) {
-  if (!record.commit || pulse.missing.empty()) return {};
+std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator_status,
+                                            const Record& record) {
+  if (!record.commit || coordinator_status.missing.empty()) return {};
   std::set<std::string> names;
-  const auto add = [&](const Part& part) {
-    for (const MachineId holder : part.holders) names.insert(record.view->member(holder).node.name);
+  const auto add = [&](const Shard& shard) {
+    for (const MachineId holder : shard.holders)
+      names.insert(record.view->member(holder).node.name);
   };
-  if (pulse.output_is_missing) {
+  if (coordinator_status.output_is_missing) {
     add(record.commit->output);
   } else {
-    for (const Part& part : record.commit->parts) {
-      if (!intersection(part.blocks, pulse.missing).empty()) add(part);
+    for (const Shard& shard : record.commit->shards) {
+      if (!intersection(shard.blocks, coordinator_status.missing).empty()) add(shard);
     }
   }
   return {names.begin(), names.end()};
@@ -44,25 +46,26 @@ std::string describe_full_stores(const std::vector<MachineId>& machines, const V
       fmt::join(places, ", "), machines.size() > max_named ? " and others" : "");
 }
 
-void add_pulse(Status& status, const Pulse& pulse, const Record& record) {
-  status.round = std::max(status.round, pulse.round);
-  if (record.ending) return;
-  if (pulse.state < JobState::done) status.state = pulse.state;  // only the record ends a job
-  status.progress = pulse.progress;
-  status.saving = pulse.saving;
-  status.unsaved = pulse.checkpoints.unsaved;
-  if (!pulse.full_stores.empty()) {
-    status.no_room = describe_full_stores(pulse.full_stores, *record.view);
-  } else if (!pulse.no_room.empty()) {
-    status.no_room =
-        pulse.no_room + "; the job goes on when that disk has room, or a machine joins";
+void add_status(Status& status, const CoordinatorStatus& coordinator_status, const Record& record) {
+  status.round = std::max(status.round, coordinator_status.round);
+  if (record.outcome) return;
+  if (coordinator_status.state < JobState::done)
+    status.state = coordinator_status.state;  // only the record ends a job
+  status.progress = coordinator_status.progress;
+  status.saving = coordinator_status.saving;
+  status.unsaved = coordinator_status.checkpoints.unsaved;
+  if (!coordinator_status.full_stores.empty()) {
+    status.no_room = describe_full_stores(coordinator_status.full_stores, *record.view);
+  } else if (!coordinator_status.no_room.empty()) {
+    status.no_room = coordinator_status.no_room +
+                     "; the job goes on when that disk has room, or a machine joins";
   }
-  status.missing = pulse.missing;
-  status.missing_holders = holders_of_missing(pulse, record);
-  for (const MachineId silent : pulse.silent) {
+  status.missing = coordinator_status.missing;
+  status.missing_holders = holders_of_missing(coordinator_status, record);
+  for (const MachineId silent : coordinator_status.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
   }
-  for (const LongCallback& callback : pulse.long_callbacks) {
+  for (const LongCallback& callback : coordinator_status.long_callbacks) {
     if (callback.machine.value < status.machines.size()) status.long_callbacks.push_back(callback);
   }
 }
@@ -118,8 +121,8 @@ std::optional<Record> read_record_copy(const fs::path& copy) {
   }
 }
 
-bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline) {
-  const auto mark = [&] { return to_bytes(ledger.latest().pulse); };
+bool status_moves(LedgerClient& ledger, Clock::time_point deadline) {
+  const auto mark = [&] { return to_bytes(ledger.latest().coordinator_status); };
   const Bytes first = mark();
   while (mark() == first && Clock::now() < deadline) {
     std::this_thread::sleep_for(50ms);
@@ -133,26 +136,27 @@ Status status_of(const LedgerReading& reading) {
   if (!reading.record) return status;
   const Record& record = *reading.record;
   status.coordinator = record.view->coordinator.name;
-  status.tally = record.tally;
+  status.counters = record.counters;
   status.record = record;
   status.quarantines = quarantines_of(record);
   for (const Member& member : record.view->members) {
     std::vector<std::int32_t> pids = {member.node.pid};
-    pids.insert(pids.end(), member.crew.pids.begin(), member.crew.pids.end());
+    pids.insert(pids.end(), member.worker_group.pids.begin(), member.worker_group.pids.end());
     status.machines.push_back({member.node.name, member.alive, pids, member.node.store});
   }
   if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
   if (record.commit) status.round = record.commit->round;
-  if (record.view->started()) {  // until a pulse says more
-    status.state = record.tally.recoveries > 0 ? JobState::recovering : JobState::running;
+  if (record.view->started()) {  // until a coordinator status says more
+    status.state = record.counters.recoveries > 0 ? JobState::recovering : JobState::running;
   }
-  if (record.ending) {
-    status.state = record.ending->verdict == Verdict::done ? JobState::done : JobState::failed;
+  if (record.outcome) {
+    status.state = record.outcome->kind == OutcomeKind::done ? JobState::done : JobState::failed;
     status.progress = status.state == JobState::done ? 1 : 0;
-    status.reason = record.ending->reason;
-    status.round = std::max(status.round, record.ending->round);  // the last pulse lags
+    status.reason = record.outcome->reason;
+    status.round =
+        std::max(status.round, record.outcome->round);  // the last coordinator status lags
   }
-  if (reading.pulse) add_pulse(status, *reading.pulse, record);
+  if (reading.coordinator_status) add_status(status, *reading.coordinator_status, record);
   return status;
 }
 
@@ -168,7 +172,7 @@ Status look_up_status(const JobDir& dir) {
   const bool answers =
       ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
   if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
-    running = pulse_moves(*ledger, deadline);
+    running = status_moves(*ledger, deadline);
   }
 
   if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
@@ -191,13 +195,13 @@ std::string_view name_of(JobState state) {
 }
 
 std::string describe(const BlockRanges& blocks) {
-  std::vector<std::string> parts;
+  std::vector<std::string> shards;
   for (const BlockRange& range : blocks) {
-    parts.push_back(range.size() == 1
-                        ? std::to_string(range.first.value)
-                        : fmt::format("{}-{}", range.first.value, range.end.value - 1));
+    shards.push_back(range.size() == 1
+                         ? std::to_string(range.first.value)
+                         : fmt::format("{}-{}", range.first.value, range.end.value - 1));
   }
-  return fmt::format("{}", fmt::join(parts, ", "));
+  return fmt::format("{}", fmt::join(shards, ", "));
 }
 
 std::string describe(const Status::Quarantine& quarantine) {
@@ -254,9 +258,9 @@ std::string as_json(const Status& status) {
       {"unsaved_rounds", unsaved_rounds(status)},
       {"unsaved_seconds", std::round(status.unsaved.count() * 10) / 10},
       {"progress", status.progress},
-      {"commits", status.tally.commits},
-      {"recoveries", status.tally.recoveries},
-      {"blocks_moved", status.tally.blocks_moved}};
+      {"commits", status.counters.commits},
+      {"recoveries", status.counters.recoveries},
+      {"blocks_moved", status.counters.blocks_moved}};
   if (!status.no_room.empty()) all["reason"] = status.no_room;
   if (status.state == JobState::failed) all["reason"] = status.reason;
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -284,7 +288,7 @@ std::string as_text(const Status& status) {
     line("unsaved", fmt::format("{} round{}, {:.0f} s of work", rounds, rounds == 1 ? "" : "s",
                                 status.unsaved.count()));
   }
-  line("recoveries", status.tally.recoveries);
+  line("recoveries", status.counters.recoveries);
   line("coordinator", status.coordinator);
   if (!status.missing.empty()) {
     line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),

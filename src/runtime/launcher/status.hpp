@@ -36,7 +36,7 @@ struct Status {
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
   std::vector<LongCallback> long_callbacks;
-  Tally tally;
+  Counters counters;
   std::string reason;  // if it failed
   std::optional<Record> record;
 };
@@ -44,7 +44,7 @@ struct Status {
 std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
 
 // Whether a coordinator on some other machine is at work. Waits for a beat until the deadline.
-bool pulse_moves(LedgerClient& ledger, Clock::time_point deadline);
+bool status_moves(LedgerClient& ledger, Clock::time_point deadline);
 
 Status status_of(const LedgerReading& reading);
 

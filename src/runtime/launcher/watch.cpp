@@ -8,7 +8,7 @@
 namespace bw {
 namespace {
 
-constexpr Clock::duration between_profiles = 5s;
+constexpr Clock::duration profile_interval = 5s;
 
 // For a job that is stopped with no last commit.
 std::string describe_loss(const Status& status) {
@@ -34,21 +34,21 @@ class Watch {
 
   void until_ended() {
     // A node says when the job ends. Hundreds of launchers must not keep one ledger busy.
-    const auto between_looks = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
+    const auto poll_interval = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines_.any_running();
-      Notice notice = machines_.wait(any_running ? between_looks : 0ms,
-                                     [&](Hash head) { outputs_.follow(head); });
-      if (notice.refusal) throw_failure(notice.refusal->verdict, notice.refusal->reason);
+      NodeEvent notice = machines_.wait(any_running ? poll_interval : 0ms,
+                                        [&](Hash head) { outputs_.follow(head); });
+      if (notice.refusal) throw_failure(notice.refusal->kind, notice.refusal->reason);
       if (notice.record) ledger_.learn(std::move(*notice.record));
-      if (job_.etcd) job_.etcd->tend();
+      if (job_.etcd) job_.etcd->supervise();
       const Status status = look();
       display_.show(status);
       if (ledger_.latest().ended()) return;
       if (Clock::now() >= next_profile) {
         machines_.write_profile();
-        next_profile = Clock::now() + between_profiles;
+        next_profile = Clock::now() + profile_interval;
       }
       if (!any_running) {
         stop(job_.file.node ? "this machine's node has died" : "every machine has died");
@@ -82,14 +82,14 @@ class Watch {
   // After a signal: one more commit if it can be had soon, and then out.
   void wind_down(const Status& status) {
     if (!stopping_) {
-      stopping_ = {Clock::now() + grace_to_save - 2s, status.tally.commits};
+      stopping_ = {Clock::now() + grace_to_save - 2s, status.counters.commits};
       display_.announce("saving before it stops; Ctrl-C to quit at once");
       machines_.ask_to_save();
     }
-    const bool saved = status.tally.commits > stopping_->commits;
-    const bool hopeless =
+    const bool saved = status.counters.commits > stopping_->commits;
+    const bool cannot_save =
         !status.saving || status.state == JobState::paused || status.state == JobState::starting;
-    if (saved || hopeless || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
+    if (saved || cannot_save || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
       stop(saved ? "stopped by a signal, after saving" : describe_loss(status));
     }
   }
@@ -123,8 +123,8 @@ void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient&
   Watch(job, machines, ledger, outputs, log).until_ended();
 }
 
-void throw_failure(Verdict verdict, const std::string& reason) {
-  if (verdict == Verdict::bad_input) throw BadInput(reason);
+void throw_failure(OutcomeKind kind, const std::string& reason) {
+  if (kind == OutcomeKind::bad_input) throw BadInput(reason);
   throw JobFailed(reason);
 }
 

@@ -9,11 +9,11 @@
 namespace bw {
 
 // Shows the job's progress, and looks after its etcd and its profile, until `ledger` holds an
-// ending. Throws if a node refuses the job, if every node here dies, or after a signal to stop.
+// outcome. Throws if a node refuses the job, if every node here dies, or after a signal to stop.
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
                        OutputFiles& outputs, EventLog& log);
 
 // Throws BadInput or JobFailed, as the verdict says.
-[[noreturn]] void throw_failure(Verdict verdict, const std::string& reason);
+[[noreturn]] void throw_failure(OutcomeKind kind, const std::string& reason);
 
 }  // namespace bw

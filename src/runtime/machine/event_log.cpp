@@ -36,9 +36,9 @@ BackgroundLog::BackgroundLog(fs::path path, std::string author)
     : log_(std::make_shared<EventLog>(std::move(path), std::move(author))) {}
 
 void BackgroundLog::write(std::string_view event, std::string_view detail) {
-  constexpr std::size_t most_waiting = 10'000;
+  constexpr std::size_t max_waiting = 10'000;
   constexpr Clock::duration longest_wait = 20ms;
-  if (thread_.waiting() >= most_waiting) return;
+  if (thread_.waiting() >= max_waiting) return;
   const bool keeps_up =
       !last_written_.valid() || last_written_.wait_for(0s) == std::future_status::ready;
   const auto written = std::make_shared<std::promise<void>>();

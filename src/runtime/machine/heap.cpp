@@ -10,12 +10,12 @@ namespace bw {
 namespace {
 
 constexpr int stride_bytes = 64 << 20;
-constexpr int most_idle_bytes = 1 << 30;
-constexpr int least_mapped_bytes = 32 << 20;  // the most that glibc allows
+constexpr int max_idle_bytes = 1 << 30;
+constexpr int min_mapped_bytes = 32 << 20;  // the most that glibc allows
 
-constexpr Round least_rounds(16);
-constexpr Clock::duration least_age = std::chrono::milliseconds(100);
-constexpr std::ptrdiff_t most_moved_bytes = 48 << 20;
+constexpr Round min_rounds(16);
+constexpr Clock::duration min_age = std::chrono::milliseconds(100);
+constexpr std::ptrdiff_t max_moved_bytes = 48 << 20;
 constexpr std::ptrdiff_t huge_page_bytes = 2 << 20;
 constexpr int collapse = 25;  // MADV_COLLAPSE, which Linux has from 6.1 on
 
@@ -30,16 +30,16 @@ char* next_huge_page(char* address) {
 
 Heap::Heap() : begin_(next_huge_page(end_of_use())), advised_(begin_) {
   mallopt(M_TOP_PAD, stride_bytes);
-  mallopt(M_TRIM_THRESHOLD, most_idle_bytes);
-  mallopt(M_MMAP_THRESHOLD, least_mapped_bytes);
+  mallopt(M_TRIM_THRESHOLD, max_idle_bytes);
+  mallopt(M_MMAP_THRESHOLD, min_mapped_bytes);
 }
 
 // Any of these calls may fail, which costs only speed.
 void Heap::on_round(Round finished) {
   if (pages_ == Pages::undecided) {
-    if (finished < least_rounds || Clock::now() < began_at_ + least_age) return;
+    if (finished < min_rounds || Clock::now() < began_at_ + min_age) return;
     const char* end = end_of_use();
-    const bool suits = end - begin_ >= 2 * huge_page_bytes && end - begin_ <= most_moved_bytes;
+    const bool suits = end - begin_ >= 2 * huge_page_bytes && end - begin_ <= max_moved_bytes;
     pages_ = suits ? Pages::huge : Pages::small;
     for (char* page = begin_; suits && page < end; page += huge_page_bytes) {
       madvise(page, huge_page_bytes, collapse);

@@ -50,16 +50,16 @@ InputMemory InputMemory::map(std::uint64_t budget_bytes) {
 }
 
 InputHost::InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
-                     InputMemory memory, Life life, std::uint16_t slot,
+                     InputMemory memory, IncarnationId incarnation, std::uint16_t slot,
                      const std::atomic<BlockId>& block, Send send)
     : io_(io),
       job_(job),
       memory_(std::move(memory)),
-      life_(life),
+      incarnation_(incarnation),
       slot_(slot),
       block_(block),
       send_(std::move(send)) {
-  counters = &machine.meters->input_counters();
+  counters = &machine.profiles->input_counters();
   current_context = this;
   // A callback's child may be killed at any time, so it must keep away from the shared lock.
   pthread_atfork(nullptr, nullptr, [] { current_context = nullptr; });
@@ -75,27 +75,30 @@ bool InputHost::run_deferred() {
 
 void InputHost::on_view(std::shared_ptr<const View> view) {
   const std::shared_ptr<const View> before = std::exchange(view_, std::move(view));
-  machine_ = view_->find_alive(life_).value_or(machine_);
+  machine_ = view_->find_alive(incarnation_).value_or(machine_);
   for (std::size_t i = 0; before && i < before->members.size(); ++i) {
     const Member& was = before->members[i];
     const Member& is = view_->members.at(i);
-    if (was.alive && (!is.alive || is.crew.life != was.crew.life)) tell_of_loss(MachineId(i));
+    if (was.alive && (!is.alive || is.worker_group.incarnation != was.worker_group.incarnation))
+      tell_of_loss(MachineId(i));
   }
   for (InputMessage& early : std::exchange(from_later_epochs_, {})) on_message(std::move(early));
 }
 
-// The service knows machines only by number, so it must never hear from a machine's earlier life.
+// The service knows machines only by number, so it must never hear from a machine's earlier
+// incarnation.
 void InputHost::on_message(InputMessage message) {
   if (!view_ || message.epoch > view_->epoch)
     return from_later_epochs_.push_back(std::move(message));
-  const std::optional<MachineId> machine = view_->find_alive(message.life);
+  const std::optional<MachineId> machine = view_->find_alive(message.incarnation);
   if (!machine || get_service == nullptr) return;
   ++service_calls_;
   get_service().on_message({machine->value, message.slot}, message.header, message.payload);
 }
 
-void InputHost::on_broken(Life life) {
-  if (const auto machine = view_ ? view_->find_alive(life) : std::nullopt) tell_of_loss(*machine);
+void InputHost::on_broken(IncarnationId incarnation) {
+  if (const auto machine = view_ ? view_->find_alive(incarnation) : std::nullopt)
+    tell_of_loss(*machine);
 }
 
 void InputHost::tell_of_loss(MachineId machine) {
@@ -130,14 +133,15 @@ std::uint16_t InputHost::machine_of(BlockId block) const {
 }
 
 detail::Peer InputHost::peer_on(std::uint16_t machine) const {
-  const std::size_t workers = view_->member(MachineId(machine)).crew.ports.size();
+  const std::size_t workers = view_->member(MachineId(machine)).worker_group.ports.size();
   return {machine, static_cast<std::uint16_t>(slot_ % workers)};
 }
 
 void InputHost::send(detail::Peer to, Bytes header, Bytes payload) {
   const Member& member = view_->member(MachineId(to.machine));
   if (!member.alive) return;
-  send_(member, to.slot, {view_->epoch, life_, slot_, std::move(header), std::move(payload)});
+  send_(member, to.slot,
+        {view_->epoch, incarnation_, slot_, std::move(header), std::move(payload)});
 }
 
 bool InputHost::poll(Duration timeout) {

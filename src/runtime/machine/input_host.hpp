@@ -13,7 +13,7 @@ namespace bw {
 // Between the input services of two workers. The protocol never sees it.
 struct InputMessage {
   Epoch epoch;  // the sender's
-  Life life;
+  IncarnationId incarnation;
   std::uint16_t slot = 0;
   Bytes header;
   Bytes payload;
@@ -39,8 +39,8 @@ class InputHost final : public detail::WorkerContext {
 
   // `block` is where the worker writes the block whose callback it enters.
   InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
-            InputMemory memory, Life life, std::uint16_t slot, const std::atomic<BlockId>& block,
-            Send send);
+            InputMemory memory, IncarnationId incarnation, std::uint16_t slot,
+            const std::atomic<BlockId>& block, Send send);
   InputHost(const InputHost&) = delete;
   ~InputHost();
 
@@ -59,7 +59,7 @@ class InputHost final : public detail::WorkerContext {
   // These may be called at any time.
   void on_view(std::shared_ptr<const View> view);
   void on_message(InputMessage message);
-  void on_broken(Life life);
+  void on_broken(IncarnationId incarnation);
   std::optional<Duration> step(bool is_idle);  // as InputService::step
 
   std::span<std::byte> shared_memory() const override;
@@ -84,7 +84,7 @@ class InputHost final : public detail::WorkerContext {
   asio::io_context& io_;
   const JobSetup& job_;
   InputMemory memory_;
-  Life life_;
+  IncarnationId incarnation_;
   std::uint16_t slot_;
   const std::atomic<BlockId>& block_;
   Send send_;

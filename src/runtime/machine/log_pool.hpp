@@ -20,7 +20,7 @@ class LogPool {
         claims_(claims),
         worker_(worker),
         has_spare_memory_(std::move(has_spare_memory)) {
-    claims_[worker_] = 0;  // frees what an earlier life had claimed
+    claims_[worker_] = 0;  // frees what an earlier incarnation had claimed
   }
 
   // Whether this worker may keep so much. Called very often, and mostly touches nothing shared.

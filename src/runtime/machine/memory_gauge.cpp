@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw {
 namespace {

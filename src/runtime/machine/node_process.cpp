@@ -18,7 +18,7 @@ namespace {
 
 // A message is dropped if this much is already queued for that node. A large one is allowed a
 // longer queue, since whoever asked for it waits longer before asking again.
-constexpr std::uint64_t most_queued_bytes(Lane lane, std::uint64_t message_bytes) {
+constexpr std::uint64_t max_queued_bytes(Lane lane, std::uint64_t message_bytes) {
   return lane == Lane::control ? 4 << 20 : (512 << 20) + 16 * message_bytes;
 }
 
@@ -37,11 +37,11 @@ Fd listen_as_node(const Network& network) {
 
 class NodeProcess final : public NodeHost {
  public:
-  NodeProcess(const JobSetup& job, const MachineSetup& machine, int notice_socket, Fd listening)
-      : notice_socket_(notice_socket),
+  NodeProcess(const JobSetup& job, const MachineSetup& machine, int event_socket, Fd listening)
+      : event_socket_(event_socket),
         has_own_launcher_(machine.has_own_launcher),
         memory_(*machine.memory),
-        self_{machine.name, Boot(random_number()),
+        self_{machine.name, NodeInstanceId(random_number()),
               Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
@@ -58,7 +58,7 @@ class NodeProcess final : public NodeHost {
                     note("worker-ended", what);
                     node_.on_worker_lost(crash);
                   }}),
-        node_(job.plan, job.settings, self_, machine.founder, *this) {}
+        node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {}
 
   void run() {
     note("node-started", node_name(self_.address));
@@ -71,20 +71,22 @@ class NodeProcess final : public NodeHost {
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   Ledger& ledger() override { return *ledger_; }
-  Crowding take_measured_crowding() override { return gauge_[0].take_measured(); }
-  void allow_for(Crowding crowding) override { gauge_[0].allow_for(crowding); }
-  Crew start_workers(Life life) override { return workers_.start(life); }
+  Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
+  void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
+  WorkerGroup start_workers(IncarnationId incarnation) override {
+    return workers_.start(incarnation);
+  }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
     return workers_.callback_mark(slot);
   }
-  void refuse(Failure why) override { send_notice(notice_socket_, {.refusal = std::move(why)}); }
+  void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 
-  void output_grew(Hash head) override { send_notice(notice_socket_, {.output = head}); }
+  void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }
 
   void ended(const Record&) override {
     pass_on_record();
-    send_notice(notice_socket_, {.ended = true});
+    send_event(event_socket_, {.ended = true});
   }
 
   void note(std::string_view event, const std::string& detail) override {
@@ -102,9 +104,9 @@ class NodeProcess final : public NodeHost {
     std::unique_ptr<Connection>& connection = connections_[{node, lane}];
     if (!connection) connection = connect(node, lane);
     Frame frame = make_frame(message);
-    if (connection->queued_bytes() > most_queued_bytes(lane, frame.bytes())) return;
+    if (connection->queued_bytes() > max_queued_bytes(lane, frame.bytes())) return;
     const bool is_one_of_many = std::holds_alternative<BlobGiven>(message);
-    connection->send(std::move(frame), is_one_of_many ? Haste::batched : Haste::at_once);
+    connection->send(std::move(frame), is_one_of_many ? Flush::batched : Flush::now);
   }
 
  private:
@@ -149,7 +151,7 @@ class NodeProcess final : public NodeHost {
   void pass_on_record() {
     const Record& record = node_.record();
     if (has_own_launcher_ && std::exchange(passed_on_, record.version) != record.version) {
-      send_notice(notice_socket_, {.record = record});
+      send_event(event_socket_, {.record = record});
     }
   }
 
@@ -171,7 +173,7 @@ class NodeProcess final : public NodeHost {
     if (Clock::now() > *leave_at_) _exit(1);
   }
 
-  int notice_socket_;
+  int event_socket_;
   bool has_own_launcher_;
   const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
@@ -179,7 +181,7 @@ class NodeProcess final : public NodeHost {
   std::uint64_t failed_swaps_ = 0;
   NodeInfo self_;
   BackgroundLog log_;
-  SharedArray<CrowdingGauge> gauge_{1};
+  SharedArray<CongestionGauge> gauge_{1};
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;
@@ -207,15 +209,15 @@ void prepare_process() {
 
 }  // namespace
 
-void run_node(const JobSetup& job, const MachineSetup& machine, int notice_socket) {
+void run_node(const JobSetup& job, const MachineSetup& machine, int event_socket) {
   prepare_process();
   machine.pids[0] = getpid();
   try {
-    NodeProcess(job, machine, notice_socket, listen_as_node(machine.network)).run();
+    NodeProcess(job, machine, event_socket, listen_as_node(machine.network)).run();
   } catch (const BadInput& error) {
-    send_notice(notice_socket, {Failure{Verdict::bad_input, machine.name + ": " + error.what()}});
+    send_event(event_socket, {Failure{OutcomeKind::bad_input, machine.name + ": " + error.what()}});
   } catch (const JobFailed& error) {
-    send_notice(notice_socket, {Failure{Verdict::failed, machine.name + ": " + error.what()}});
+    send_event(event_socket, {Failure{OutcomeKind::failed, machine.name + ": " + error.what()}});
   }
 }
 

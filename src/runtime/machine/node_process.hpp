@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/machine/notice.hpp"
+#include "runtime/machine/node_event.hpp"
 #include "runtime/machine/setup.hpp"
 
 namespace bw {
@@ -9,6 +9,6 @@ namespace bw {
 inline constexpr std::chrono::seconds grace_to_save = 20s;
 
 // The whole of a node process.
-void run_node(const JobSetup& job, const MachineSetup& machine, int notice_socket);
+void run_node(const JobSetup& job, const MachineSetup& machine, int event_socket);
 
 }  // namespace bw

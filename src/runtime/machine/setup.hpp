@@ -6,7 +6,7 @@
 
 #include "protocol/settings.hpp"
 #include "runtime/machine/memory_gauge.hpp"
-#include "runtime/machine/meter.hpp"
+#include "runtime/machine/worker_profiler.hpp"
 #include "runtime/system.hpp"
 #include "storage/storage.hpp"
 #include "transport/secret.hpp"
@@ -15,7 +15,7 @@ namespace bw {
 
 // How --kill and --freeze hit one round: each worker calls `trip` before its first callback of
 // that round or a later one.
-struct Tripwire {
+struct FaultTrigger {
   Round round;
   std::function<void()> trip;
 };
@@ -26,12 +26,12 @@ struct JobSetup {
   Settings settings;
   Secret secret;
   LedgerPlace ledger;
-  Hash input;                          // stamp_of_input() when the job began
-  std::uint16_t workers = 1;           // on each machine
-  double workers_per_core = 1;         // on this host
-  std::uint64_t read_cache_bytes = 0;  // on each machine
-  std::uint64_t memory_bytes = 0;      // of each machine
-  std::vector<Tripwire> tripwires{};   // by rising round
+  Hash input;                                  // stamp_of_input() when the job began
+  std::uint16_t workers = 1;                   // on each machine
+  double workers_per_core = 1;                 // on this host
+  std::uint64_t read_cache_bytes = 0;          // on each machine
+  std::uint64_t memory_bytes = 0;              // of each machine
+  std::vector<FaultTrigger> fault_triggers{};  // by rising round
 
   // How many threads each worker may give to OpenMP and the like.
   int threads() const {
@@ -50,8 +50,8 @@ struct Network {
 
 struct MachineSetup {
   std::string name;
-  bool founder = false;           // it tries to write the ledger's first record
-  bool has_own_launcher = false;  // it is a real machine, and no stand-in
+  bool is_bootstrap_node = false;  // it tries to write the ledger's first record
+  bool has_own_launcher = false;   // it is a real machine, and no local
   Network network;
   fs::path store;
   fs::path log;
@@ -60,7 +60,7 @@ struct MachineSetup {
   // Shared with every worker of the host, among which this machine's begin at `first_worker`.
   std::span<std::atomic<std::uint64_t>> log_claims;
   std::size_t first_worker = 0;
-  const Meters* meters = nullptr;
+  const WorkerProfiles* profiles = nullptr;
   std::span<Marks> marks;                 // by slot
   std::optional<MachineMemory> memory{};  // from when the machine is started
 };

@@ -20,15 +20,15 @@
 namespace bw {
 namespace {
 
-// How long blocks run before their letters go out and the sockets are read.
+// How long blocks run before their envelopes go out and the sockets are read.
 constexpr Clock::duration slice = 400us;
 
-// How long a worker with a core of its own looks for letters before it sleeps. Waking up costs
+// How long a worker with a core of its own looks for envelopes before it sleeps. Waking up costs
 // more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
 // so a busy worker spins longer and an idle one wastes little. Beside a callback that takes longer
 // than a slice, waking up costs nothing to speak of, so such work earns no spin.
-constexpr Clock::duration least_spin = 100us;
-constexpr Clock::duration most_spin = 3ms;
+constexpr Clock::duration min_spin = 100us;
+constexpr Clock::duration max_spin = 3ms;
 
 using WorkerMessage = std::variant<PeerMessage, InputMessage>;
 
@@ -37,27 +37,28 @@ constexpr std::size_t min_staged_bytes = 16 << 10;
 
 class WorkerProcess final : public WorkerHost {
  public:
-  WorkerProcess(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory)
+  WorkerProcess(const JobSetup& job, const MachineSetup& machine, IncarnationId incarnation,
+                std::uint16_t slot, WorkerSockets sockets, WorkerLiveness& liveness,
+                CongestionGauge& gauge, InputMemory memory)
       : job_(job),
-        life_(life),
-        vitals_(vitals),
-        tripwires_(job.tripwires),
+        incarnation_(incarnation),
+        liveness_(liveness),
+        fault_triggers_(job.fault_triggers),
         log_(machine.log, fmt::format("{}.{}", machine.name, slot)),
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
                   [] { return half_of_memory_is_free(); }),
         spill_(job, machine, slot, heap_),
-        meter_(*machine.meters, machine.marks[slot]),
+        profiler_(*machine.profiles, machine.marks[slot]),
         staging_(std::move(sockets.staging)),
         node_(std::make_shared<Channel>(io_)),
-        remote_(io_, job.secret, gauge, worker_name(life, slot), std::move(sockets.remote),
+        remote_(io_, job.secret, gauge, worker_name(incarnation, slot), std::move(sockets.remote),
                 from_peer(), job.settings.timeouts),
         local_(io_, job.secret, std::move(sockets.local), from_peer()),
-        input_(io_, job, machine, std::move(memory), life, slot, vitals.block,
+        input_(io_, job, machine, std::move(memory), incarnation, slot, liveness.block,
                [this](const Member& to, std::uint16_t its_slot, InputMessage message) {
                  send_frame(to, its_slot, std::move(message), /*throttled=*/false);
                }),
-        worker_(job.plan, job.settings, life, slot, *this) {
+        worker_(job.plan, job.settings, incarnation, slot, *this) {
     node_->open(adopt(io_, std::move(sockets.node)),
                 {[this](const Bytes& body) { from_node(from_bytes<ToWorker>(body)); },
                  [this](std::string_view) { io_.stop(); }});
@@ -69,14 +70,14 @@ class WorkerProcess final : public WorkerHost {
       const bool more = input_.run_blocks([this] { return worker_.step(slice); });
       const bool had_long_callback = Clock::now() - start > 2 * slice;
       if (had_long_callback) earned_spin_ = {};
-      meter_.read(worker_);
+      profiler_.read(worker_);
       heap_.on_round(worker_.slowest().value_or(Round()));
       std::optional<Time> wake = worker_.flush();
       if (const std::optional<Duration> delay = input_.step(/*is_idle=*/!more)) {
         wake = std::min(wake.value_or(Time::max()), now() + *delay);
       }
       if (finish_saving() || more) {
-        if (!had_long_callback) earned_spin_ = std::min(earned_spin_ + slice / 2, most_spin);
+        if (!had_long_callback) earned_spin_ = std::min(earned_spin_ + slice / 2, max_spin);
       } else {
         await_event(std::min(wake.value_or(Time::max()), now() + spill_.max_sleep()));
       }
@@ -96,9 +97,9 @@ class WorkerProcess final : public WorkerHost {
 
   void throttle(bool on) override { throttled_ = on; }
 
-  void hang_up(Life life) override {
-    connections_.erase(connections_.lower_bound({life, 0}),
-                       connections_.upper_bound({life, UINT16_MAX}));
+  void hang_up(IncarnationId incarnation) override {
+    connections_.erase(connections_.lower_bound({incarnation, 0}),
+                       connections_.upper_bound({incarnation, UINT16_MAX}));
   }
 
   void tell_node(FromWorker message) override {
@@ -109,7 +110,7 @@ class WorkerProcess final : public WorkerHost {
     is_saving_ |= saved != nullptr ? saved->kind == Saved::Kind::state
                                    : std::holds_alternative<AllSaved>(frame.message);
     is_saving_ |= std::holds_alternative<Emitted>(frame.message);
-    node_->send(make_frame(frame), saved != nullptr ? Haste::batched : Haste::at_once);
+    node_->send(make_frame(frame), saved != nullptr ? Flush::batched : Flush::now);
   }
 
   Bytes buffer_to_save(std::size_t bytes) override {
@@ -119,21 +120,21 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void enter_callback(BlockId block, Round round) override {
-    while (!tripwires_.empty() && round >= tripwires_.front().round) {
-      tripwires_.front().trip();
-      tripwires_ = tripwires_.subspan(1);
+    while (!fault_triggers_.empty() && round >= fault_triggers_.front().round) {
+      fault_triggers_.front().trip();
+      fault_triggers_ = fault_triggers_.subspan(1);
     }
-    vitals_.block.store(block, std::memory_order_relaxed);
-    vitals_.round.store(round, std::memory_order_relaxed);
-    vitals_.serial.store(++callbacks_entered_, std::memory_order_relaxed);
-    vitals_.in_callback.store(true, std::memory_order_release);
+    liveness_.block.store(block, std::memory_order_relaxed);
+    liveness_.round.store(round, std::memory_order_relaxed);
+    liveness_.serial.store(++callbacks_entered_, std::memory_order_relaxed);
+    liveness_.in_callback.store(true, std::memory_order_release);
   }
 
   void enter_step(std::uint32_t step) override {
-    vitals_.step.store(step, std::memory_order_relaxed);
+    liveness_.step.store(step, std::memory_order_relaxed);
   }
 
-  void leave_callback() override { vitals_.in_callback.store(false, std::memory_order_release); }
+  void leave_callback() override { liveness_.in_callback.store(false, std::memory_order_release); }
 
   Duration processor_time() override {
     timespec time{};
@@ -163,14 +164,14 @@ class WorkerProcess final : public WorkerHost {
 
   // Others may be waiting for the answer to new orders, so it goes before the next callback.
   void on_node_message(ToWorker message) {
-    const bool wants_answer = std::holds_alternative<Orders>(message);
+    const bool wants_answer = std::holds_alternative<WorkerConfig>(message);
     worker_.on_node_message(std::move(message));
     if (wants_answer) worker_.flush();
   }
 
   void await_event(Time wake) {
     if (wake <= now()) return;
-    const Clock::time_point end = Clock::now() + least_spin + earned_spin_;
+    const Clock::time_point end = Clock::now() + min_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
       if (io_.poll_one() == 0) continue;
       earned_spin_ = std::clamp(end - Clock::now(), Clock::duration(), earned_spin_);
@@ -192,43 +193,44 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void from_node(ToWorker message) {
-    const auto* orders = std::get_if<Orders>(&message);
-    if (orders != nullptr && orders->view) input_.on_view(orders->view);
+    const auto* config = std::get_if<WorkerConfig>(&message);
+    if (config != nullptr && config->view) input_.on_view(config->view);
     input_.between_callbacks(
         [this, message = std::move(message)]() mutable { on_node_message(std::move(message)); });
   }
 
   void send_frame(const Member& machine, std::uint16_t slot, const WorkerMessage& message,
                   bool throttled) {
-    std::unique_ptr<Connection>& connection = connections_[{machine.crew.life, slot}];
+    std::unique_ptr<Connection>& connection =
+        connections_[{machine.worker_group.incarnation, slot}];
     if (!connection) connection = connect(machine, slot);
     connection->throttle(throttled);
-    connection->send(make_frame(message), Haste::at_once);
+    connection->send(make_frame(message), Flush::now);
   }
 
   std::unique_ptr<Connection> connect(const Member& machine, std::uint16_t slot) {
-    const Life life = machine.crew.life;
-    const Destination to{worker_name(life, slot), machine.node.address.host,
-                         machine.crew.ports.at(slot)};
-    Transport& transport = life == life_ ? static_cast<Transport&>(local_) : remote_;
+    const IncarnationId incarnation = machine.worker_group.incarnation;
+    const Destination to{worker_name(incarnation, slot), machine.node.address.host,
+                         machine.worker_group.ports.at(slot)};
+    Transport& transport = incarnation == incarnation_ ? static_cast<Transport&>(local_) : remote_;
     return transport.connect(
-        to, [this, life, slot, peer = machine.node.name](std::string_view why) {
+        to, [this, incarnation, slot, peer = machine.node.name](std::string_view why) {
           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
-          connections_.erase({life, slot});
-          input_.on_broken(life);
-          input_.between_callbacks([this, life] { worker_.on_broken(life); });
+          connections_.erase({incarnation, slot});
+          input_.on_broken(incarnation);
+          input_.between_callbacks([this, incarnation] { worker_.on_broken(incarnation); });
         });
   }
 
   Heap heap_;
   const JobSetup& job_;
-  Life life_;
-  Vitals& vitals_;
-  std::span<const Tripwire> tripwires_;
+  IncarnationId incarnation_;
+  WorkerLiveness& liveness_;
+  std::span<const FaultTrigger> fault_triggers_;
   EventLog log_;
   LogPool log_pool_;
   SpillToDisk spill_;
-  Meter meter_;
+  WorkerProfiler profiler_;
   std::uint32_t callbacks_entered_ = 0;
   Clock::duration earned_spin_{};
   StagingArea staging_;
@@ -236,19 +238,19 @@ class WorkerProcess final : public WorkerHost {
   std::shared_ptr<Channel> node_;
   TcpTransport remote_;
   UnixTransport local_;
-  std::map<std::pair<Life, std::uint16_t>, std::unique_ptr<Connection>> connections_;
+  std::map<std::pair<IncarnationId, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
   bool is_saving_ = false;  // output, or part of a checkpoint, may still be queued for the node
   InputHost input_;
   Worker worker_;
 };
 
-void start_beating(Vitals& vitals) {
-  std::thread([&vitals] {
-    vitals.beating_thread = gettid();
+void start_beating(WorkerLiveness& liveness) {
+  std::thread([&liveness] {
+    liveness.beating_thread = gettid();
     while (true) {
-      vitals.beats.fetch_add(1, std::memory_order_relaxed);
-      std::this_thread::sleep_for(Vitals::beat_interval);
+      liveness.beats.fetch_add(1, std::memory_order_relaxed);
+      std::this_thread::sleep_for(WorkerLiveness::beat_interval);
     }
   }).detach();
 }
@@ -267,26 +269,28 @@ void yield_to_nodes(double workers_per_core) {
 
 }  // namespace
 
-std::string worker_name(Life life, std::uint16_t slot) {
-  return fmt::format("blockwork-{:016x}-{}", life.value, slot);
+std::string worker_name(IncarnationId incarnation, std::uint16_t slot) {
+  return fmt::format("blockwork-{:016x}-{}", incarnation.value, slot);
 }
 
-void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory) {
+void run_worker(const JobSetup& job, const MachineSetup& machine, IncarnationId incarnation,
+                std::uint16_t slot, WorkerSockets sockets, WorkerLiveness& liveness,
+                CongestionGauge& gauge, InputMemory memory) {
   std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
-  vitals.step = CallSite::starting;
-  vitals.in_callback = true;  // so that a start that fails counts as a crash does
+  liveness.step = CallSite::starting;
+  liveness.in_callback = true;  // so that a start that fails counts as a crash does
   // For the libraries that a callback loads. It is not safe once there is a second thread.
   setenv("OMP_NUM_THREADS", std::to_string(job.threads()).c_str(), /*replace=*/0);
-  start_beating(vitals);
+  start_beating(liveness);
   yield_to_nodes(job.workers_per_core);
   unshare_file_offsets();
   reseed_c_generators();
   if (job.plan.on_worker_start) job.plan.on_worker_start(job.threads());
-  vitals.in_callback = false;
+  liveness.in_callback = false;
   const BufferCache buffers;
-  WorkerProcess(job, machine, life, slot, std::move(sockets), vitals, gauge, std::move(memory))
+  WorkerProcess(job, machine, incarnation, slot, std::move(sockets), liveness, gauge,
+                std::move(memory))
       .run();
 }
 

@@ -4,12 +4,12 @@
 #include "runtime/machine/input_host.hpp"
 #include "runtime/machine/setup.hpp"
 #include "runtime/machine/staging_area.hpp"
-#include "transport/crowding_gauge.hpp"
+#include "transport/congestion_gauge.hpp"
 
 namespace bw {
 
 // What a node can see of a worker that has stopped or died. In memory that the two share.
-struct alignas(64) Vitals {
+struct alignas(64) WorkerLiveness {
   static constexpr std::chrono::milliseconds beat_interval = 250ms;
 
   std::atomic<std::uint64_t> beats;  // bumped by a thread that does nothing else
@@ -28,15 +28,16 @@ struct alignas(64) Vitals {
 struct WorkerSockets {
   Fd node;    // one end of a pair
   Fd remote;  // listening for the workers of other machines
-  Fd local;   // listening for those of its own life
+  Fd local;   // listening for those of its own incarnation
   StagingArea staging;
 };
 
 // What other workers know it by.
-std::string worker_name(Life life, std::uint16_t slot);
+std::string worker_name(IncarnationId incarnation, std::uint16_t slot);
 
 // The whole of a worker process. Returns when its node has gone.
-void run_worker(const JobSetup& job, const MachineSetup& machine, Life life, std::uint16_t slot,
-                WorkerSockets sockets, Vitals& vitals, CrowdingGauge& gauge, InputMemory memory);
+void run_worker(const JobSetup& job, const MachineSetup& machine, IncarnationId incarnation,
+                std::uint16_t slot, WorkerSockets sockets, WorkerLiveness& liveness,
+                CongestionGauge& gauge, InputMemory memory);
 
 }  // namespace bw

@@ -35,23 +35,23 @@ FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
 }  // namespace
 
 Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
-                 CrowdingGauge& gauge, Handlers handlers)
+                 CongestionGauge& gauge, Handlers handlers)
     : io_(io), job_(job), machine_(machine), gauge_(gauge), handlers_(std::move(handlers)) {}
 
-Crew Workers::start(Life life) {
+WorkerGroup Workers::start(IncarnationId incarnation) {
   kill_all();
-  life_ = life;
+  incarnation_ = incarnation;
   oom_kills_ = count_oom_kills();
   machine_.memory->forget_workers();
-  vitals_ = SharedArray<Vitals>(job_.workers);
+  liveness_ = SharedArray<WorkerLiveness>(job_.workers);
   // The node lets go of it on return, so its pages are freed when these workers die.
   const InputMemory memory = InputMemory::map(job_.read_cache_bytes);
-  Crew crew{life};
+  WorkerGroup worker_group{incarnation};
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
-    crew.ports.push_back(start_one(slot, memory));
-    crew.pids.push_back(processes_.back().pid);
+    worker_group.ports.push_back(start_one(slot, memory));
+    worker_group.pids.push_back(processes_.back().pid);
   }
-  return crew;
+  return worker_group;
 }
 
 // The sockets are made here, so that they take connections before the worker has even run.
@@ -60,12 +60,13 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory) 
   auto [ours, theirs] = socket_pair(SOCK_STREAM);
   widen_send_buffer(ours.get());
   widen_send_buffer(theirs.get());
-  WorkerSockets sockets{std::move(theirs),
-                        listen_on(network.listen, {network.first_port, network.last_port}),
-                        listen_on(UnixTransport::address_of(job_.secret, worker_name(life_, slot))),
-                        StagingArea(staging_bytes(job_))};
+  WorkerSockets sockets{
+      std::move(theirs), listen_on(network.listen, {network.first_port, network.last_port}),
+      listen_on(UnixTransport::address_of(job_.secret, worker_name(incarnation_, slot))),
+      StagingArea(staging_bytes(job_))};
   const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
-    run_worker(job_, machine_, life_, slot, std::move(sockets), vitals_[slot], gauge_, memory);
+    run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
+               memory);
   });
   machine_.pids[1 + slot] = pid;
   sockets.staging.stop_inheriting();
@@ -97,8 +98,9 @@ void Workers::kill_all() {
     kill(process.pid, SIGKILL);
     dying_.push_back(process.pid);
   }
-  // In a fixed range of ports, the next life may need the very ones that these still hold. The
-  // wait holds up heartbeats, which costs at worst a takeover: this life is lost already.
+  // In a fixed range of ports, the next incarnation may need the very ones that these still hold.
+  // The wait holds up heartbeats, which costs at worst a takeover: this incarnation is lost
+  // already.
   if (machine_.network.first_port == 0) return;
   for (const pid_t pid : std::exchange(dying_, {})) waitpid(pid, nullptr, 0);
 }
@@ -120,7 +122,7 @@ bool Workers::check_exit(std::uint16_t slot) {
     return true;
   }
   std::optional<Crash> crash;
-  if (const auto mark = callback_mark(slot)) crash = Crash{life_, mark->site, signal};
+  if (const auto mark = callback_mark(slot)) crash = Crash{incarnation_, mark->site, signal};
   lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
        crash);
   return true;
@@ -128,11 +130,11 @@ bool Workers::check_exit(std::uint16_t slot) {
 
 bool Workers::check_stop(std::uint16_t slot) {
   Process& process = processes_[slot];
-  const std::uint64_t beats = vitals_[slot].beats;
+  const std::uint64_t beats = liveness_[slot].beats;
   process.still = std::exchange(process.beats, beats) == beats ? process.still + pace::tick : 0s;
   if (process.still < job_.settings.timeouts.failure) return false;
 
-  const pid_t thread = vitals_[slot].beating_thread;
+  const pid_t thread = liveness_[slot].beating_thread;
   const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);
   if (state == 'X' || state == 'Z') return check_exit(slot);
   if (state == 'R') process.still = 0s;  // only starved
@@ -146,7 +148,7 @@ void Workers::lose_for_lack_of_memory(std::uint16_t slot) {
   machine_.memory->lower_limit();
   lose(fmt::format("worker {} was killed for lack of memory; the limit is now {}", slot,
                    format_size(machine_.memory->limit_bytes())),
-       Crash{life_, mark ? std::optional(mark->site) : std::nullopt, SIGKILL,
+       Crash{incarnation_, mark ? std::optional(mark->site) : std::nullopt, SIGKILL,
              /*out_of_memory=*/true});
 }
 

@@ -5,22 +5,23 @@
 
 namespace bw {
 
-// A node's worker processes: starts a life, talks to it, and notices when one of them is lost.
+// A node's worker processes: starts an incarnation, talks to it, and notices when one of them is
+// lost.
 class Workers {
  public:
   struct Handlers {
     std::function<void(std::uint16_t slot, FromWorker)> on_message;
-    // Once for a life, all of whose workers have been killed by then.
+    // Once for an incarnation, all of whose workers have been killed by then.
     std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
   };
 
   Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
-          CrowdingGauge& gauge, Handlers handlers);
+          CongestionGauge& gauge, Handlers handlers);
 
-  Crew start(Life life);  // in place of any earlier life
+  WorkerGroup start(IncarnationId incarnation);  // in place of any earlier incarnation
   void tell(std::uint16_t slot, const ToWorker& message);
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) const {
-    return vitals_[slot].callback_mark();
+    return liveness_[slot].callback_mark();
   }
   void tick();  // every pace::tick
 
@@ -43,11 +44,11 @@ class Workers {
   asio::io_context& io_;
   const JobSetup& job_;
   const MachineSetup& machine_;
-  CrowdingGauge& gauge_;
+  CongestionGauge& gauge_;
   Handlers handlers_;
-  Life life_;
-  std::uint64_t oom_kills_ = 0;  // the system's count when that life began
-  SharedArray<Vitals> vitals_{0};
+  IncarnationId incarnation_;
+  std::uint64_t oom_kills_ = 0;  // the system's count when that incarnation began
+  SharedArray<WorkerLiveness> liveness_{0};
   std::vector<Process> processes_;  // by slot
   std::vector<pid_t> dying_;
 };

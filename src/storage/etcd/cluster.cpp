@@ -9,7 +9,7 @@
 
 #include "storage/etcd/certificates.hpp"
 #include "storage/etcd/gateway.hpp"
-#include "storage/etcd/roster.hpp"
+#include "storage/etcd/members.hpp"
 #include "storage/etcd/wire.hpp"
 #include "storage/lock.hpp"
 #include "storage/permissions.hpp"
@@ -20,10 +20,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto call_time = 400ms;   // how long `tend` may wait for the members
+constexpr auto call_time = 400ms;   // how long `supervise` may wait for the members
 constexpr auto repair_gap = 300ms;  // between tries to repair
 constexpr auto quick_failure_time = 10s;
-constexpr int most_quick_failures = 2;
+constexpr int max_quick_failures = 2;
 
 Lock claim(const Path& dir) {
   claim_directory(dir);
@@ -38,8 +38,8 @@ Lock claim(const Path& dir) {
 class LocalCluster final : public EtcdCluster {
  public:
   explicit LocalCluster(const Path& dir)
-      : dir_(dir), etcd_(find_etcd()), lock_(claim(dir)), certificates_(dir), roster_(dir) {
-    roster_.formed ? resume() : form();
+      : dir_(dir), etcd_(find_etcd()), lock_(claim(dir)), certificates_(dir), members_(dir) {
+    members_.formed ? resume() : form();
   }
 
   LedgerPlace place() const override {
@@ -47,47 +47,47 @@ class LocalCluster final : public EtcdCluster {
                       .ca = certificates_.ca,
                       .certificate = certificates_.client,
                       .private_key = certificates_.client_key};
-    for (const Seat& seat : roster_.seats) place.endpoints.push_back(seat.client_url());
+    for (const Seat& seat : members_.seats) place.endpoints.push_back(seat.client_url());
     return place;
   }
 
-  void tend() override {
-    for (Seat& seat : roster_.seats) watch(seat);
+  void supervise() override {
+    for (Seat& seat : members_.seats) watch(seat);
     if (Clock::now() >= next_repair_) {
-      for (Seat& seat : roster_.seats) {
+      for (Seat& seat : members_.seats) {
         if (seat.process.running()) continue;
         repair(seat);
         next_repair_ = Clock::now() + repair_gap;
       }
     }
-    roster_.save();
+    members_.save();
   }
 
  private:
   void form() {
-    for (Seat& seat : roster_.seats) {
+    for (Seat& seat : members_.seats) {
       wipe(seat);
       seat.client_port = unused_port();
       seat.peer_port = unused_port();
       seat.launched = true;
     }
-    if (!certificates_.create() || !sync_ancestors(dir_) || !roster_.save()) {
+    if (!certificates_.create() || !sync_ancestors(dir_) || !members_.save()) {
       throw JobFailed(fmt::format("cannot write in {}: is the disk full?", dir_.native()));
     }
     const auto deadline = Clock::now() + 60s;
-    for (Seat& seat : roster_.seats) {
+    for (Seat& seat : members_.seats) {
       // One by one: members that start together each wait 2 s for the others to answer a question.
       launch(seat, "new");
-      while (seat.process.running() && seat.disk.birthmark.empty() && Clock::now() < deadline) {
+      while (seat.process.running() && seat.disk.file_identity.empty() && Clock::now() < deadline) {
         std::this_thread::sleep_for(2ms);
         watch(seat);
       }
     }
-    while (!roster_.formed && count_running() >= 2 && Clock::now() < deadline) {
-      roster_.formed = has_quorum(Clock::now() + call_time);
-      for (Seat& seat : roster_.seats) watch(seat);
+    while (!members_.formed && count_running() >= 2 && Clock::now() < deadline) {
+      members_.formed = has_quorum(Clock::now() + call_time);
+      for (Seat& seat : members_.seats) watch(seat);
     }
-    if (roster_.formed && roster_.save()) return;
+    if (members_.formed && members_.save()) return;
     throw JobFailed(fmt::format("etcd did not start: see the logs in {}", dir_.native()));
   }
 
@@ -95,24 +95,24 @@ class LocalCluster final : public EtcdCluster {
     // The members of a killed launcher outlive its lock by a moment.
     const auto deadline = Clock::now() + 1s;
     int sound_disks = 0;
-    for (Seat& seat : roster_.seats) {
+    for (Seat& seat : members_.seats) {
       while (!loopback_port_is_free(seat.peer_port) && Clock::now() < deadline) {
         std::this_thread::sleep_for(5ms);
       }
       if (!loopback_port_is_free(seat.client_port)) seat.client_port = unused_port();
       if (!seat.launched) continue;
-      if (seat.disk.birthmark.empty()) seat.disk.observe(seat.data_dir);
-      sound_disks += seat.disk.vouches_for(seat.data_dir) ? 1 : 0;
+      if (seat.disk.file_identity.empty()) seat.disk.observe(seat.data_dir);
+      sound_disks += seat.disk.is_intact(seat.data_dir) ? 1 : 0;
     }
     if (sound_disks < 2) {
       throw JobFailed(fmt::format(
           "two of the three etcd disks in {} are lost or replaced: bring one back, or run anew",
           dir_.native()));
     }
-    for (Seat& seat : roster_.seats) {
-      if (seat.launched && seat.disk.vouches_for(seat.data_dir)) launch(seat, "existing");
+    for (Seat& seat : members_.seats) {
+      if (seat.launched && seat.disk.is_intact(seat.data_dir)) launch(seat, "existing");
     }
-    roster_.save();
+    members_.save();
     has_quorum(Clock::now() + 5s);  // spares the first reader a wait; without one, the job waits
   }
 
@@ -120,7 +120,8 @@ class LocalCluster final : public EtcdCluster {
     if (!seat.process.running()) return;
     seat.disk.observe(seat.data_dir);
     // It would go on acknowledging writes to files that are gone.
-    if (!seat.disk.birthmark.empty() && !seat.disk.is_same_log(seat.data_dir)) seat.process.kill();
+    if (!seat.disk.file_identity.empty() && !seat.disk.is_same_log(seat.data_dir))
+      seat.process.kill();
     seat.process.poll();
     if (seat.process.running()) return;
     const bool quick = seat.process.gave_up() && Clock::now() < seat.started + quick_failure_time;
@@ -130,9 +131,9 @@ class LocalCluster final : public EtcdCluster {
   // Takes one step for a seat that has no process.
   void repair(Seat& seat) {
     if (!seat.launched) return admit(seat);
-    const bool sound = seat.disk.vouches_for(seat.data_dir);
-    const bool hopeless = !sound || seat.quick_failures >= most_quick_failures;
-    if (hopeless && has_quorum(Clock::now() + call_time)) {
+    const bool sound = seat.disk.is_intact(seat.data_dir);
+    const bool is_beyond_repair = !sound || seat.quick_failures >= max_quick_failures;
+    if (is_beyond_repair && has_quorum(Clock::now() + call_time)) {
       seat.launched = false;
       seat.peer_port = unused_port();
       if (!loopback_port_is_free(seat.client_port)) seat.client_port = unused_port();
@@ -145,13 +146,13 @@ class LocalCluster final : public EtcdCluster {
   // that a call's outcome may be unknown, or that we may die between any two.
   void admit(Seat& seat) {
     auto gateway = running_members();
-    if (!gateway || !roster_.save()) return;
+    if (!gateway || !members_.save()) return;
     const auto deadline = Clock::now() + call_time;
     const auto list = gateway->call("/v3/cluster/member/list", "{}", deadline);
     const auto peers = parse_peers(list.body.value_or(""));
     if (!peers) return;
     for (const EtcdPeer& peer : *peers) {
-      if (std::ranges::count(roster_.seats, peer.url, &Seat::peer_url) > 0) continue;
+      if (std::ranges::count(members_.seats, peer.url, &Seat::peer_url) > 0) continue;
       gateway->call("/v3/cluster/member/remove", fmt::format(R"({{"ID":"{}"}})", peer.id),
                     deadline);
       return;
@@ -162,7 +163,7 @@ class LocalCluster final : public EtcdCluster {
       return;
     }
     seat.launched = wipe(seat);
-    seat.launched = seat.launched && roster_.save();
+    seat.launched = seat.launched && members_.save();
     if (seat.launched) launch(seat, "existing");
   }
 
@@ -176,7 +177,7 @@ class LocalCluster final : public EtcdCluster {
 
   void launch(Seat& seat, std::string_view cluster_state) const {
     std::vector<std::string> peers;
-    for (const Seat& each : roster_.seats) peers.push_back(each.name + "=" + each.peer_url());
+    for (const Seat& each : members_.seats) peers.push_back(each.name + "=" + each.peer_url());
     std::vector<std::string> command = {
         etcd_, "--name=" + seat.name, "--data-dir=" + seat.data_dir.native(),
         "--listen-client-urls=" + seat.client_url(), "--advertise-client-urls=" + seat.client_url(),
@@ -186,7 +187,8 @@ class LocalCluster final : public EtcdCluster {
         "--election-timeout=500",
         "--pre-vote",  // a member that was paused does not depose the leader on waking
         "--max-request-bytes=10485760",
-        // Every pulse and record is kept, on disk and in memory, until these two drop it.
+        // Every coordinator status and record is kept, on disk and in memory, until these two drop
+        // it.
         "--auto-compaction-retention=10s", "--snapshot-count=5000", "--logger=zap",
         "--log-level=error"};  // it warns about every request through the gateway
     for (const std::string side : {"--", "--peer-"}) {
@@ -203,7 +205,7 @@ class LocalCluster final : public EtcdCluster {
   std::unique_ptr<Gateway> running_members() const {
     LedgerPlace running = place();
     running.endpoints.clear();
-    for (const Seat& seat : roster_.seats) {
+    for (const Seat& seat : members_.seats) {
       if (seat.process.running()) running.endpoints.push_back(seat.client_url());
     }
     return running.endpoints.size() >= 2 ? std::make_unique<Gateway>(running) : nullptr;
@@ -216,7 +218,7 @@ class LocalCluster final : public EtcdCluster {
   }
 
   std::ptrdiff_t count_running() const {
-    return std::ranges::count_if(roster_.seats, [](auto& seat) { return seat.process.running(); });
+    return std::ranges::count_if(members_.seats, [](auto& seat) { return seat.process.running(); });
   }
 
   std::uint16_t unused_port() const {
@@ -225,7 +227,7 @@ class LocalCluster final : public EtcdCluster {
       const auto has_it = [&](auto& seat) {
         return seat.client_port == port || seat.peer_port == port;
       };
-      if (std::ranges::none_of(roster_.seats, has_it)) return port;
+      if (std::ranges::none_of(members_.seats, has_it)) return port;
     }
   }
 
@@ -233,7 +235,7 @@ class LocalCluster final : public EtcdCluster {
   const Path etcd_;
   const Lock lock_;
   const Certificates certificates_;
-  Roster roster_;
+  Members members_;
   Clock::time_point next_repair_;
 };
 

@@ -1,5 +1,6 @@
 // The record is one key, and the ledger's version is etcd's count of the writes to it. Safety rests
-// on transactions that compare that count, never on leases or locks. The pulse is a second key.
+// on transactions that compare that count, never on leases or locks. The coordinator status is a
+// second key.
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -7,9 +8,9 @@
 #include <blockwork/errors.hpp>
 
 #include "storage/blocking_ledger.hpp"
+#include "storage/checked_value.hpp"
 #include "storage/etcd/gateway.hpp"
 #include "storage/etcd/wire.hpp"
-#include "storage/seal.hpp"
 
 namespace bw::storage {
 namespace {
@@ -18,7 +19,7 @@ namespace {
 constexpr Clock::duration call_time = ledger_deadline * 9 / 10;
 
 // All machines make their first read at once. One that gave up early would only add a handshake.
-constexpr Clock::duration patience_in_a_crowd = std::chrono::seconds(1);
+constexpr Clock::duration timeout_under_congestion = std::chrono::seconds(1);
 
 // Whether both replies can belong to one history. Members that lost their disks can form a quorum
 // that has forgotten what it acknowledged.
@@ -34,19 +35,20 @@ bool follows(const EtcdReply& reply, const EtcdReply& earlier) {
 std::optional<Ledger::Entry> entry_in(const EtcdReply& reply, std::uint64_t known_version) {
   const std::uint64_t version = reply.record.version;
   const bool wanted = version != known_version && version != 0;
-  const auto record = wanted ? unseal(version, reply.record.bytes) : Bytes();
+  const auto record = wanted ? unwrap_checked(version, reply.record.bytes) : Bytes();
   if (!record) return std::nullopt;
-  return Ledger::Entry{version, *record,
-                       unseal(pulse_version, reply.pulse.bytes).value_or(Bytes())};
+  return Ledger::Entry{
+      version, *record,
+      unwrap_checked(status_version, reply.coordinator_status.bytes).value_or(Bytes())};
 }
 
 class EtcdLedger final : public BlockingLedger {
  public:
   explicit EtcdLedger(const LedgerPlace& place)
       : keys_(place.key),
-        reads_(place, patience_in_a_crowd),
+        reads_(place, timeout_under_congestion),
         swaps_(place),
-        pulses_(place),
+        statuses_(place),
         members_(place.endpoints.size()) {}
 
   std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
@@ -68,31 +70,32 @@ class EtcdLedger final : public BlockingLedger {
     return std::nullopt;
   }
 
-  Ledger::Swap swap(std::uint64_t expected_version, const Bytes& record) override {
+  Ledger::CasResult compare_and_swap(std::uint64_t expected_version, const Bytes& record) override {
     const EtcdReply earlier = latest();
-    if (expected_version < earlier.record.version) return Ledger::Swap::lost;
+    if (expected_version < earlier.record.version) return Ledger::CasResult::lost;
     const EtcdValue expected =
         expected_version == earlier.record.version ? earlier.record : EtcdValue{expected_version};
-    const auto request = swap_request(keys_, expected, seal(expected_version + 1, record));
+    const auto request = swap_request(keys_, expected, wrap_checked(expected_version + 1, record));
     const auto answer = swaps_.call(transaction_path, request, Clock::now() + call_time);
-    if (!answer.body) return Ledger::Swap::unknown;
+    if (!answer.body) return Ledger::CasResult::unknown;
     const auto reply = parse_reply(*answer.body);
     if (!reply || !accept(*reply, earlier)) {
       swaps_.turn_to_next_member();
-      return Ledger::Swap::unknown;
+      return Ledger::CasResult::unknown;
     }
-    if (reply->succeeded) return Ledger::Swap::won;
+    if (reply->succeeded) return Ledger::CasResult::won;
     // A swap that was repeated may have lost to its own first try.
-    return answer.repeated ? Ledger::Swap::unknown : Ledger::Swap::lost;
+    return answer.repeated ? Ledger::CasResult::unknown : Ledger::CasResult::lost;
   }
 
-  void write_pulse(const Bytes& pulse) override {
-    pulses_.call(transaction_path, pulse_request(keys_, seal(pulse_version, pulse)),
-                 Clock::now() + call_time);
+  void write_status(const Bytes& coordinator_status) override {
+    statuses_.call(transaction_path,
+                   status_request(keys_, wrap_checked(status_version, coordinator_status)),
+                   Clock::now() + call_time);
   }
 
   void abandon() override {
-    for (Gateway* gateway : {&reads_, &swaps_, &pulses_}) gateway->abandon();
+    for (Gateway* gateway : {&reads_, &swaps_, &statuses_}) gateway->abandon();
   }
 
  private:
@@ -107,13 +110,13 @@ class EtcdLedger final : public BlockingLedger {
     const std::lock_guard lock(mutex_);
     if (follows(reply, latest_)) {
       latest_ = reply;
-      latest_.record.bytes = latest_.pulse.bytes = {};
+      latest_.record.bytes = latest_.coordinator_status.bytes = {};
     }
     return true;
   }
 
   const EtcdKeys keys_;
-  Gateway reads_, swaps_, pulses_;
+  Gateway reads_, swaps_, statuses_;
   const std::size_t members_;
   std::mutex mutex_;
   EtcdReply latest_;

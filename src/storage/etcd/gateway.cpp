@@ -16,13 +16,13 @@ using namespace std::chrono_literals;
 
 // A request that meets the death of the leader hangs for seconds, though a new one would succeed
 // much sooner. So tries start short, and grow only as far as a slow network or disk demands.
-constexpr Clock::duration least_patience = 300ms;
-constexpr Clock::duration most_patience = 2s;
-constexpr std::size_t most_reply_bytes = 64 << 20;
+constexpr Clock::duration min_timeout = 300ms;
+constexpr Clock::duration max_timeout = 2s;
+constexpr std::size_t max_reply_bytes = 64 << 20;
 
 std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* text) {
   auto& reply = *static_cast<std::string*>(text);
-  if (reply.size() + size > most_reply_bytes) return 0;
+  if (reply.size() + size > max_reply_bytes) return 0;
   reply.append(data, size);
   return size;
 }
@@ -110,8 +110,8 @@ struct Gateway::Curl {
   std::array<char, CURL_ERROR_SIZE> error{};
 };
 
-Gateway::Gateway(LedgerPlace place, Clock::duration first_patience)
-    : place_(std::move(place)), patience_(std::max(first_patience, least_patience)) {
+Gateway::Gateway(LedgerPlace place, Clock::duration first_timeout)
+    : place_(std::move(place)), timeout_(std::max(first_timeout, min_timeout)) {
   BW_REQUIRE(!place_.endpoints.empty());
 }
 
@@ -122,13 +122,13 @@ Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
   Answer answer;
   for (std::size_t tries = 1; !abandoned_ && Clock::now() < deadline; ++tries) {
     const auto start = Clock::now();
-    const Outcome outcome = attempt(path, request, std::min(deadline, start + patience_));
+    const Outcome outcome = attempt(path, request, std::min(deadline, start + timeout_));
     if (outcome == Outcome::answered) {
-      patience_ = std::clamp(3 * (Clock::now() - start), least_patience, most_patience);
+      timeout_ = std::clamp(3 * (Clock::now() - start), min_timeout, max_timeout);
       answer.body = std::move(curl_->reply);
       break;
     }
-    if (outcome == Outcome::timed_out) patience_ = std::min(patience_ * 4 / 3, most_patience);
+    if (outcome == Outcome::timed_out) timeout_ = std::min(timeout_ * 4 / 3, max_timeout);
     answer.repeated |= outcome != Outcome::not_sent;
     turn_to_next_member();
     if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(25ms);

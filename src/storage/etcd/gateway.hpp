@@ -20,7 +20,7 @@ class Gateway {
     bool repeated = false;  // an earlier try may have taken effect, or may still
   };
 
-  explicit Gateway(LedgerPlace place, Clock::duration first_patience = {});
+  explicit Gateway(LedgerPlace place, Clock::duration first_timeout = {});
   ~Gateway();
 
   // Tries the members in turn until one answers or time is up. Every request must therefore be one
@@ -41,7 +41,7 @@ class Gateway {
   const LedgerPlace place_;
   std::unique_ptr<Curl> curl_;  // made on first use
   std::size_t member_ = 0;
-  Clock::duration patience_;  // with one try
+  Clock::duration timeout_;  // with one try
   std::atomic<bool> abandoned_ = false;
 };
 

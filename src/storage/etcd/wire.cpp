@@ -81,11 +81,13 @@ std::optional<Result> parse(std::string_view body, Result (*read)(const json&)) 
 
 }  // namespace
 
-// The last response to a read or a swap is always the record. A read's first is the pulse.
+// The last response to a read or a swap is always the record. A read's first is the coordinator
+// status.
 std::string read_request(const EtcdKeys& keys, std::uint64_t known_version) {
   return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{1},{3}]}})",
-                     is_at(keys.record, {.version = known_version}), get(keys.pulse, true),
-                     get(keys.record, false), get(keys.record, true));
+                     is_at(keys.record, {.version = known_version}),
+                     get(keys.coordinator_status, true), get(keys.record, false),
+                     get(keys.record, true));
 }
 
 std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record) {
@@ -94,19 +96,19 @@ std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const 
                      get(keys.record, false));
 }
 
-std::string pulse_request(const EtcdKeys& keys, const Bytes& pulse) {
-  return fmt::format(R"({{"success":[{}]}})", put(keys.pulse, pulse));
+std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status) {
+  return fmt::format(R"({{"success":[{}]}})", put(keys.coordinator_status, coordinator_status));
 }
 
 std::optional<EtcdReply> parse_reply(std::string_view body) {
   return parse<EtcdReply>(body, [](const json& root) {
     const json& responses = root.at("responses");
-    const bool with_pulse = responses.size() == 2 && responses.at(0).contains("response_range");
+    const bool with_status = responses.size() == 2 && responses.at(0).contains("response_range");
     return EtcdReply{.cluster = number_at(root.at("header"), "cluster_id"),
                      .revision = number_at(root.at("header"), "revision"),
                      .succeeded = root.value("succeeded", false),
                      .record = value_in(responses.at(responses.size() == 2 ? 1 : 0)),
-                     .pulse = with_pulse ? value_in(responses.at(0)) : EtcdValue{}};
+                     .coordinator_status = with_status ? value_in(responses.at(0)) : EtcdValue{}};
   });
 }
 

@@ -16,9 +16,9 @@ inline constexpr std::string_view transaction_path = "/v3/kv/txn";
 // A job's two keys.
 struct EtcdKeys {
   explicit EtcdKeys(const std::string& prefix)
-      : record(prefix + "/record"), pulse(prefix + "/pulse") {}
+      : record(prefix + "/record"), coordinator_status(prefix + "/pulse") {}
   std::string record;
-  std::string pulse;
+  std::string coordinator_status;
 };
 
 struct EtcdValue {
@@ -32,14 +32,14 @@ struct EtcdReply {
   std::uint64_t revision = 0;
   bool succeeded = false;
   EtcdValue record;  // as it is after the transaction
-  EtcdValue pulse;
+  EtcdValue coordinator_status;
 };
 
 // Transactions. The reply to a read leaves out the record's bytes if they are known.
 std::string read_request(const EtcdKeys& keys, std::uint64_t known_version);
 // `expected.revision` is compared too, unless it is 0.
 std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record);
-std::string pulse_request(const EtcdKeys& keys, const Bytes& pulse);
+std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status);
 
 // For the reply to a read or a swap. Nothing if it is anything else.
 std::optional<EtcdReply> parse_reply(std::string_view body);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "transport/channel.hpp"
 
 namespace bw {
@@ -26,7 +26,7 @@ class UnixConnection final : public Connection {
   }
   ~UnixConnection() override { channel_->close(); }
 
-  void send(Frame frame, Haste haste) override { channel_->send(std::move(frame), haste); }
+  void send(Frame frame, Flush when) override { channel_->send(std::move(frame), when); }
   std::uint64_t queued_bytes() const override { return channel_->queued_bytes(); }
 
  private:

@@ -5,7 +5,7 @@
 
 #include "core/fork_guard.hpp"
 #include "core/system_error.hpp"
-#include "protocol/pace.hpp"
+#include "protocol/timeouts.hpp"
 #include "transport/tcp/handshake.hpp"
 
 namespace bw {

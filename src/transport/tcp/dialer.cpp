@@ -12,7 +12,7 @@ constexpr Duration longest_redial_delay = 500ms;
 }  // namespace
 
 std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
-                                     CrowdingGauge& gauge, Target target, NextCaller next_caller,
+                                     CongestionGauge& gauge, Target target, NextCaller next_caller,
                                      Transport::OnBroken on_broken) {
   auto dialer = std::make_shared<Dialer>(io, secret, gauge, std::move(target),
                                          std::move(next_caller), std::move(on_broken));
@@ -20,7 +20,7 @@ std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
   return dialer;
 }
 
-Dialer::Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, Target target,
+Dialer::Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, Target target,
                NextCaller next_caller, Transport::OnBroken on_broken)
     : secret_(secret),
       gauge_(gauge),
@@ -33,8 +33,8 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge,
       watch_timer_(io),
       path_(target_.endpoint, gauge) {}
 
-void Dialer::send(Frame frame, Haste haste) {
-  channel_->send(std::move(frame), haste);
+void Dialer::send(Frame frame, Flush when) {
+  channel_->send(std::move(frame), when);
   watch();
 }
 
@@ -129,12 +129,12 @@ void Dialer::look() {
   const bool open = stage_ == Stage::open;
   const PathWatch::Path path =
       path_.look(open ? channel_->socket() : socket_,
-                 stage_ == Stage::connecting ? target_.connect_patience : target_.patience);
-  if (path == PathWatch::Path::cut) return give_up("no answer");
+                 stage_ == Stage::connecting ? target_.connect_timeout : target_.timeout);
+  if (path == PathWatch::Path::unreachable) return give_up("no answer");
   // A stranger who has taken a dead listener's port must not hold us once the listener is back.
   if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {
     handshake_waited_ += PathWatch::look_interval;
-    if (handshake_waited_ >= gauge_.worst().stretched(handshake_timeout_)) {
+    if (handshake_waited_ >= gauge_.worst().scaled_for_congestion(handshake_timeout_)) {
       handshake_timeout_ = std::min(2 * handshake_timeout_, pace::max_handshake_timeout);
       redial();
     }

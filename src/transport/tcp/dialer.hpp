@@ -15,9 +15,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   struct Target {
     Endpoint endpoint;
-    std::string name;           // that the listener must prove to have
-    Duration connect_patience;  // with packets that go unanswered
-    Duration patience;
+    std::string name;          // that the listener must prove to have
+    Duration connect_timeout;  // with packets that go unanswered
+    Duration timeout;
     // A peer that loses power closes nothing, and the next frame to its address would be lost.
     bool probed_while_idle = false;
   };
@@ -26,12 +26,12 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
   // `on_broken` runs at most once, from the io_context, and never after close().
   static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret,
-                                      CrowdingGauge& gauge, Target target, NextCaller next_caller,
+                                      CongestionGauge& gauge, Target target, NextCaller next_caller,
                                       Transport::OnBroken on_broken);
-  Dialer(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, Target target,
+  Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, Target target,
          NextCaller next_caller, Transport::OnBroken on_broken);
 
-  void send(Frame frame, Haste haste = Haste::at_once);
+  void send(Frame frame, Flush when = Flush::now);
   void throttle(bool on);  // see set_throttle
   std::uint64_t queued_bytes() const { return channel_->queued_bytes(); }
   void close();
@@ -49,7 +49,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void give_up(std::string_view why);
 
   const Secret& secret_;
-  CrowdingGauge& gauge_;
+  CongestionGauge& gauge_;
   Target target_;
   NextCaller next_caller_;
   Transport::OnBroken on_broken_;

@@ -7,10 +7,10 @@
 namespace bw {
 namespace {
 
-constexpr int knocks_for_each_patience = 12;
-constexpr int least_backlog_bytes = 32 << 10;
+constexpr int probes_per_timeout = 12;
+constexpr int min_backlog_bytes = 32 << 10;
 
-// Knocks that are answered only after a longer gap show a cut that has healed, and no crowding.
+// Probes that are answered only after a longer gap show a cut that has healed, and no congestion.
 constexpr Duration longest_gap_between_answers = 750ms;
 
 std::optional<tcp_info> tcp_info_of(int socket) {
@@ -30,14 +30,14 @@ bool is_unanswered(const tcp_info& info) {
 
 }  // namespace
 
-PathWatch::Path PathWatch::look(Socket& socket, Duration patience) {
+PathWatch::Path PathWatch::look(Socket& socket, Duration timeout) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
   if (!info) return Path::idle;  // a Unix socket cannot be cut
   return judge(socket.native_handle(), *info, std::chrono::steady_clock::now().time_since_epoch(),
-               patience);
+               timeout);
 }
 
-PathWatch::Path PathWatch::judge(int socket, const tcp_info& info, Time now, Duration patience) {
+PathWatch::Path PathWatch::judge(int socket, const tcp_info& info, Time now, Duration timeout) {
   // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
   in_flight_ = info.tcpi_unacked > 0 ? in_flight_ + look_interval : Duration();
   gauge_.measure(std::min<Duration>(std::chrono::microseconds(info.tcpi_rtt), in_flight_));
@@ -49,46 +49,46 @@ PathWatch::Path PathWatch::judge(int socket, const tcp_info& info, Time now, Dur
   if (is_unanswered(info)) {
     if (unanswered_ == 0s) unanswered_since_ = now;
     unanswered_ += look_interval;
-    hear_knocks();
-    patience = gauge_.worst().stretched(patience);
-    if (unanswered_ >= patience) return Path::cut;
-    knock(patience);
+    check_probes();
+    timeout = gauge_.worst().scaled_for_congestion(timeout);
+    if (unanswered_ >= timeout) return Path::unreachable;
+    probe(timeout);
     return Path::busy;
   }
   forgive();
   int waiting_bytes = 0;
   ioctl(socket, SIOCOUTQ, &waiting_bytes);
-  if (in_flight_ > look_interval && waiting_bytes >= least_backlog_bytes) gauge_.measure_backlog();
+  if (in_flight_ > look_interval && waiting_bytes >= min_backlog_bytes) gauge_.measure_backlog();
   return waiting_bytes > 0 ? Path::busy : Path::idle;
 }
 
 void PathWatch::forgive() {
   unanswered_ = starved_ = {};
-  knocks_.clear();
+  probes_.clear();
 }
 
-// At every look while knocks are answered. Those that are not are spaced out, and only a few kept.
-void PathWatch::knock(Duration patience) {
-  const bool is_due = knocks_.empty() || unanswered_ - knocks_.back().made_after >=
-                                             patience / knocks_for_each_patience;
+// At every look while probes are answered. Those that are not are spaced out, and only a few kept.
+void PathWatch::probe(Duration timeout) {
+  const bool is_due =
+      probes_.empty() || unanswered_ - probes_.back().made_after >= timeout / probes_per_timeout;
   if (!is_due) return;
-  if (knocks_.size() == knocks_for_each_patience) knocks_.pop_front();
-  Fd knock(socket(peer_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (!knock) return;
+  if (probes_.size() == probes_per_timeout) probes_.pop_front();
+  Fd probe(socket(peer_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!probe) return;
   const linger at_once{.l_onoff = 1, .l_linger = 0};
-  setsockopt(knock.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
-  std::ignore = connect(knock.get(), peer_.data(), peer_.size());
-  knocks_.push_back({std::move(knock), unanswered_});
+  setsockopt(probe.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  std::ignore = connect(probe.get(), peer_.data(), peer_.size());
+  probes_.push_back({std::move(probe), unanswered_});
 }
 
-void PathWatch::hear_knocks() {
-  const Duration longest_gap = gauge_.worst().stretched(longest_gap_between_answers);
-  std::erase_if(knocks_, [&](const Knock& knock) {
-    const std::optional<tcp_info> info = tcp_info_of(knock.socket.get());
+void PathWatch::check_probes() {
+  const Duration longest_gap = gauge_.worst().scaled_for_congestion(longest_gap_between_answers);
+  std::erase_if(probes_, [&](const ProbeConnection& probe) {
+    const std::optional<tcp_info> info = tcp_info_of(probe.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;
     const bool at_first_try = info->tcpi_total_retrans == 0;
-    if (at_first_try && knock.made_after - starved_ <= longest_gap) {
-      starved_ = std::max(starved_, knock.made_after);
+    if (at_first_try && probe.made_after - starved_ <= longest_gap) {
+      starved_ = std::max(starved_, probe.made_after);
     }
     return true;
   });

@@ -11,9 +11,9 @@ Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
   const bool joins_workers = to.traffic == Traffic::rounds;
   return {.endpoint = tcp_endpoint(to.host, to.port),
           .name = to.name,
-          .connect_patience = joins_workers ? timeouts.worker_connect() : timeouts.node_connect(),
-          .patience = to.traffic == Traffic::control ? timeouts.control_unacknowledged()
-                                                     : timeouts.bulk_unacknowledged(),
+          .connect_timeout = joins_workers ? timeouts.worker_connect() : timeouts.node_connect(),
+          .timeout = to.traffic == Traffic::control ? timeouts.control_unacknowledged()
+                                                    : timeouts.bulk_unacknowledged(),
           .probed_while_idle = to.traffic == Traffic::bulk};
 }
 
@@ -23,7 +23,7 @@ class TcpConnection final : public Connection {
   explicit TcpConnection(std::shared_ptr<Dialer> dialer) : dialer_(std::move(dialer)) {}
   ~TcpConnection() override { dialer_->close(); }
 
-  void send(Frame frame, Haste haste) override { dialer_->send(std::move(frame), haste); }
+  void send(Frame frame, Flush when) override { dialer_->send(std::move(frame), when); }
   std::uint64_t queued_bytes() const override { return dialer_->queued_bytes(); }
   void throttle(bool on) override { dialer_->throttle(on); }
 
@@ -33,7 +33,7 @@ class TcpConnection final : public Connection {
 
 }  // namespace
 
-TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge,
+TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, CongestionGauge& gauge,
                            std::string name, Fd listening, FrameParser::OnBody on_body,
                            Timeouts timeouts)
     : io_(io),

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "transport/channel.hpp"
-#include "transport/crowding_gauge.hpp"
+#include "transport/congestion_gauge.hpp"
 #include "transport/tcp/acceptor.hpp"
 #include "transport/transport.hpp"
 
@@ -14,7 +14,7 @@ namespace bw {
 class TcpTransport final : public Transport {
  public:
   // `name` is what the other processes know this one by.
-  TcpTransport(asio::io_context& io, const Secret& secret, CrowdingGauge& gauge, std::string name,
+  TcpTransport(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, std::string name,
                Fd listening, FrameParser::OnBody on_body, Timeouts timeouts = {});
 
   std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
@@ -29,7 +29,7 @@ class TcpTransport final : public Transport {
 
   asio::io_context& io_;
   const Secret& secret_;
-  CrowdingGauge& gauge_;
+  CongestionGauge& gauge_;
   Timeouts timeouts_;
   std::string name_;
   FrameParser::OnBody on_body_;

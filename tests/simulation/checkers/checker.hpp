@@ -31,17 +31,17 @@ inline bool is_new_commit(const Record* before, const Record& after) {
 }
 
 inline bool is_new_answer(const Record* before, const Record& after) {
-  return after.ending && after.ending->verdict == Verdict::done && !(before && before->ending);
+  return after.outcome && after.outcome->kind == OutcomeKind::done && !(before && before->outcome);
 }
 
 // Each is in the file of its name.
 std::unique_ptr<Checker> check_merges(const Truth& truth);    // promise 1
-std::unique_ptr<Checker> check_copies(const Truth& truth);    // promise 2: where a commit is
+std::unique_ptr<Checker> check_replicas(const Truth& truth);  // promise 2: where a commit is
 std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what it holds
 std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
 std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
-std::unique_ptr<Checker> check_endings(const Truth& truth);   // promise 4: when it ends
-std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory: letters
+std::unique_ptr<Checker> check_outcomes(const Truth& truth);  // promise 4: when it ends
+std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory: envelopes
 std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory: saved states
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
@@ -50,7 +50,7 @@ std::unique_ptr<Checker> check_liveness(const Truth& truth);
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
   for (const auto make :
-       {check_merges, check_copies, check_commits, check_rounds, check_pauses, check_endings,
+       {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
         check_lead, check_restores, check_garbage, check_recovery, check_liveness}) {
     checkers.push_back(make(truth));
   }

@@ -25,8 +25,8 @@ class Commits : public Checker {
     const detail::Plan& plan = truth_.job.plan;
     const std::uint32_t count = plan.decomposition.block_count();
     std::map<BlockId, Bytes> states;
-    for (const Part& part : commit.parts) {
-      for (const ManifestEntry& entry : truth_.manifest(part)) {
+    for (const Shard& shard : commit.shards) {
+      for (const ManifestEntry& entry : truth_.manifest(shard)) {
         const Bytes* blob = truth_.blob(entry.state);
         if (!expect(blob != nullptr, "block {} was never written", entry.block.value)) return;
         expect(states.emplace(entry.block, *blob).second, "block {} is saved twice",
@@ -34,7 +34,7 @@ class Commits : public Checker {
       }
     }
     if (!expect(states.size() == count + 1, "the commit lacks blocks")) return;
-    states.erase(BlockId(count));  // the bookmark
+    states.erase(BlockId(count));  // the plan state
 
     Rolls rolls;
     for (auto& [block, saved] : states) {

@@ -14,11 +14,11 @@ class Garbage : public Checker {
 
   void on_record(const Record* before, const Record& after) override {
     if (!is_new_commit(before, after) || !before->commit) return;
-    for (const Part& part : before->commit->parts) {
-      for (const Hash blob : truth_.blobs_of(part)) replaced_at_[blob] = world_.now();
+    for (const Shard& shard : before->commit->shards) {
+      for (const Hash blob : truth_.blobs_of(shard)) replaced_at_[blob] = world_.now();
     }
-    for (const Part& part : after.commit->parts) {
-      for (const Hash blob : truth_.blobs_of(part)) replaced_at_.erase(blob);
+    for (const Shard& shard : after.commit->shards) {
+      for (const Hash blob : truth_.blobs_of(shard)) replaced_at_.erase(blob);
     }
   }
 

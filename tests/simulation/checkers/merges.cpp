@@ -2,7 +2,7 @@
 // gathered list and the output.
 
 #include "checkers/checker.hpp"
-#include "protocol/outcome.hpp"
+#include "protocol/result_reader.hpp"
 
 namespace bw::sim {
 namespace {
@@ -28,8 +28,8 @@ class Merges : public Checker {
     const History history =
         truth_.job.rolls ? truth_.history_with(result->get(*truth_.job.rolls)) : truth_.history;
     const Phase& end = history.back();
-    expect(truth_.is_log_of(after.ending->output, history), "the output is wrong");
-    compare(Moment(result->values, 0), end.merged, "the answer");
+    expect(truth_.is_log_of(after.outcome->output, history), "the output is wrong");
+    compare(PlanContext(result->values, 0), end.merged, "the answer");
     expect(result->pieces == end.pieces, "the gathered list is wrong");
   }
 
@@ -42,7 +42,8 @@ class Merges : public Checker {
     return blobs;
   }
 
-  void compare(const Moment& seen, const MergedDigests& expected, std::string_view where) const {
+  void compare(const PlanContext& seen, const MergedDigests& expected,
+               std::string_view where) const {
     for (const auto& [index, digest] : expected) {
       try {
         expect(truth_.job.merges.at(index)(seen) == digest, "merge {} is wrong in {}", index,

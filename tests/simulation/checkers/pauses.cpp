@@ -12,22 +12,23 @@ class Pauses : public Checker {
   explicit Pauses(const Truth& truth) : Checker(truth, "pauses") {}
 
  private:
-  void on_pulse(const Pulse& pulse) override {
-    if (pulse.state != JobState::paused) return;
-    expect(!pulse.missing.empty() || !pulse.no_room.empty() || !pulse.full_stores.empty(),
+  void on_status(const CoordinatorStatus& coordinator_status) override {
+    if (coordinator_status.state != JobState::paused) return;
+    expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
+               !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
-    expect(pulse.no_room.empty() || truth_.faults.has_struck("full-disk"),
+    expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk"),
            "the job waits for room, though no disk has been full");
-    for (const MachineId machine : pulse.full_stores) {
+    for (const MachineId machine : coordinator_status.full_stores) {
       expect(disk_of(machine).last_refusal().has_value(),
              "the job is paused for a store that has refused nothing");
     }
     expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
   }
 
-  void on_stuck(const Pulse& pulse) override {
+  void on_stuck(const CoordinatorStatus& coordinator_status) override {
     const Record& record = *world_.ledger.record();
-    if (pulse.missing.empty() && !pulse.no_room.empty()) {
+    if (coordinator_status.missing.empty() && !coordinator_status.no_room.empty()) {
       const auto is_full = [&](const Member& member) {
         return member.alive && world_.machine_named(member.node.name).disk.full > 0;
       };
@@ -35,7 +36,7 @@ class Pauses : public Checker {
              "the job waits for room that it has");
       return;
     }
-    if (pulse.missing.empty()) {
+    if (coordinator_status.missing.empty()) {
       for (MachineId machine; machine.value < record.view->members.size(); machine = machine + 1) {
         expect(!record.view->member(machine).alive || disk_of(machine).full > 0,
                "the job stays paused for want of room, though a member has some");
@@ -53,25 +54,25 @@ class Pauses : public Checker {
     // The protocol keeps track of parts, so one block with no copy holds up all of its part.
     std::vector<BlockRange> gone;
     std::vector<BlockRange> not_whole;
-    for (const Part& part : truth_.parts_of(*record.commit)) {
-      for (const ManifestEntry& entry : truth_.manifest(part)) {
+    for (const Shard& shard : truth_.shards_of(*record.commit)) {
+      for (const ManifestEntry& entry : truth_.manifest(shard)) {
         if (!seems_to_have_copy(entry.state)) gone.push_back({entry.block, entry.block + 1});
       }
-      if (!std::ranges::all_of(truth_.blobs_of(part),
-                               [&](Hash blob) { return holder_has(record, part, blob); })) {
-        not_whole.insert(not_whole.end(), part.blocks.begin(), part.blocks.end());
+      if (!std::ranges::all_of(truth_.blobs_of(shard),
+                               [&](Hash blob) { return holder_has(record, shard, blob); })) {
+        not_whole.insert(not_whole.end(), shard.blocks.begin(), shard.blocks.end());
       }
     }
     const BlockRanges least = intersection(normalized(gone), every_block());
-    const BlockRanges named = intersection(pulse.missing, every_block());
+    const BlockRanges named = intersection(coordinator_status.missing, every_block());
     expect(intersection(least, named) == least,
            "the pause names blocks {}, but {} have no live copy", describe(named), describe(least));
-    // Without the bookmark, whose id follows the last block's, no block can go on.
+    // Without the plan state, whose id follows the last block's, no block can go on.
     BlockRanges most = normalized(not_whole);
     if (!most.empty() && most.back().end > every_block().back().end) most = every_block();
-    expect(intersection(most, pulse.missing) == pulse.missing,
-           "the pause names blocks {}, but only {} lack a live copy", describe(pulse.missing),
-           describe(most));
+    expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
+           "the pause names blocks {}, but only {} lack a live copy",
+           describe(coordinator_status.missing), describe(most));
   }
 
   const Disk& disk_of(MachineId machine) const {
@@ -86,8 +87,8 @@ class Pauses : public Checker {
     });
   }
 
-  bool holder_has(const Record& record, const Part& part, Hash blob) const {
-    return std::ranges::any_of(part.holders, [&](MachineId holder) {
+  bool holder_has(const Record& record, const Shard& shard, Hash blob) const {
+    return std::ranges::any_of(shard.holders, [&](MachineId holder) {
       const Machine& machine = world_.machine_named(record.view->member(holder).node.name);
       return machine.up() && machine.disk.readable(blob);
     });

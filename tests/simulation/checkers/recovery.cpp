@@ -17,17 +17,17 @@ class Recoveries : public Checker {
     const View& old = *before->view;
     const View& view = *after.view;
     for (const Member& member : old.members) {
-      if (member.alive && !view.find_alive(member.crew.life)) evicted(member);
+      if (member.alive && !view.find_alive(member.worker_group.incarnation)) evicted(member);
     }
     if (view.rolled_back != old.rolled_back) {
       expect(may_roll_back(*before), "a rollback where a replay would do");
       return;
     }
     if (view.epoch == old.epoch) return;
-    for (const Placement::Run& run : old.placement.runs) {
-      if (!view.find_alive(old.member(run.worker.machine).crew.life)) continue;
+    for (const Placement::Range& run : old.placement.ranges) {
+      if (!view.find_alive(old.member(run.worker.machine).worker_group.incarnation)) continue;
       for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
-        const Placement::Run& now = view.placement.find(block);
+        const Placement::Range& now = view.placement.find(block);
         // It may move, but only at a commit that it has not run past: that costs no replay.
         const bool moves_freely = now.worker != run.worker && is_new_commit(before, after) &&
                                   furthest_[{run.since, block}] <= after.commit->round;
@@ -51,7 +51,7 @@ class Recoveries : public Checker {
     if (truth_.faults.struck().size() != 1 || !only_deaths() || !started_at_ ||
         *since < *started_at_ + 1s)
       return;
-    if (record->ending || world_.now() < *since + 4s) return;
+    if (record->outcome || world_.now() < *since + 4s) return;
     const Machine& victim = world_.machines[*truth_.faults.victims().begin()];
     const std::optional<MachineId> id = record->view->find(victim.name);
     expect(
@@ -73,22 +73,23 @@ class Recoveries : public Checker {
         truth_.faults.struck().size() + throwers_.size() > 1)
       return true;
     if (truth_.faults.struck().empty() && throwers_.empty()) return false;
-    const auto survives = [&](const Placement::Run& run) {
+    const auto survives = [&](const Placement::Range& run) {
       return !is_victim(old.member(run.worker.machine));
     };
     const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
     return settings.recovery == Recovery::rollback || replay_is_suspect ||
            settings.log_budget_bytes < Settings().log_budget_bytes ||
-           std::ranges::none_of(old.placement.runs, survives);
+           std::ranges::none_of(old.placement.ranges, survives);
   }
 
   // A block runs each callback once for each time that the placement has it restored.
   void on_call(const WorkerProcess& worker, const Call& call) override {
     const BlockId block = call.block.id();
-    const Placement::Run& run = worker.view()->placement.find(block);
-    expect(worker.view()->member(run.worker.machine).crew.life == worker.life &&
-               run.worker.slot == worker.slot,
-           "{} runs block {}, which is not its own", worker.name, block.value);
+    const Placement::Range& run = worker.view()->placement.find(block);
+    expect(
+        worker.view()->member(run.worker.machine).worker_group.incarnation == worker.incarnation &&
+            run.worker.slot == worker.slot,
+        "{} runs block {}, which is not its own", worker.name, block.value);
 
     furthest_[{run.since, block}] = call.block.round();
     if (call.kind == Call::Kind::work) return;  // a round may have many

@@ -24,8 +24,8 @@ class Restores : public Checker {
   }
 
   std::uint64_t bytes_of(const Restored& restored) const {
-    const bool is_bookmark = restored.block.value == truth_.job.plan.decomposition.block_count();
-    return is_bookmark ? 0 : restored.state.size();
+    const bool is_plan_state = restored.block.value == truth_.job.plan.decomposition.block_count();
+    return is_plan_state ? 0 : restored.state.size();
   }
 
   std::map<const WorkerProcess*, std::uint64_t> waiting_bytes_;

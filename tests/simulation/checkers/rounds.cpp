@@ -15,17 +15,17 @@ class Rounds : public Checker {
     if (call.kind == Call::Kind::load) return;
     const auto block = call.block.id().value;
     const auto round = call.block.round().value;
-    for (const Letter& letter : call.letters) {
-      expect(letter.round.value == round && letter.to.value == block,
+    for (const Envelope& envelope : call.envelopes) {
+      expect(envelope.round.value == round && envelope.to.value == block,
              "block {} in round {} got a letter for block {} in round {}", block, round,
-             letter.to.value, letter.round.value);
+             envelope.to.value, envelope.round.value);
     }
     if (!truth_.deterministic()) return;
 
     const std::vector<const Phase*> phases = truth_.phases_of(call);
     if (!expect(!phases.empty(), "step {} is not in round {}", call.step, round)) return;
     if (call.kind == Call::Kind::receive) {
-      expect(digest_letters(call.letters) == phases.front()->letters[block],
+      expect(digest_envelopes(call.envelopes) == phases.front()->envelopes[block],
              "block {} got the wrong messages in round {}", block, round);
     }
     const std::uint64_t state = digest_state(truth_.job.plan, call.state);

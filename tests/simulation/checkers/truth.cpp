@@ -25,7 +25,7 @@ std::vector<Round> Truth::rounds_of(const History& history) const {
 
 void Truth::on_record(const Record* before, const Record& after) {
   if (after.commit) log_heads_.insert(after.commit->output.manifest);
-  if (after.ending) log_heads_.insert(after.ending->output);
+  if (after.outcome) log_heads_.insert(after.outcome->output);
   if (!before || before->schedules != after.schedules) rounds_ = rounds_of(history);
   if (before && before->view->epoch != after.view->epoch) world.event("record:epoch", nullptr);
 }
@@ -70,32 +70,32 @@ bool Truth::is_log_of(Hash head, std::span<const Phase> phases) const {
   return logged == emitted;
 }
 
-std::vector<Part> Truth::parts_of(const Commit& commit) const {
-  std::vector<Part> parts = commit.parts;
-  const BlockId bookmark(job.plan.decomposition.block_count());
-  const Part& log = commit.output;
+std::vector<Shard> Truth::shards_of(const Commit& commit) const {
+  std::vector<Shard> shards = commit.shards;
+  const BlockId plan_state(job.plan.decomposition.block_count());
+  const Shard& log = commit.output;
   if (log.manifest != Hash())
-    parts.push_back({log.manifest, {{bookmark, bookmark + 1}}, log.holders});
-  return parts;
+    shards.push_back({log.manifest, {{plan_state, plan_state + 1}}, log.holders});
+  return shards;
 }
 
-Manifest Truth::manifest(const Part& part) const {
-  if (log_heads_.contains(part.manifest)) {
-    const OutputLog log = read_log(part.manifest).value_or(OutputLog());
-    const BlockId bookmark(job.plan.decomposition.block_count());
+Manifest Truth::manifest(const Shard& shard) const {
+  if (log_heads_.contains(shard.manifest)) {
+    const OutputLog log = read_log(shard.manifest).value_or(OutputLog());
+    const BlockId plan_state(job.plan.decomposition.block_count());
     Manifest entries;
     for (const OutputLog::Segment& segment : log.segments())
-      entries.push_back({bookmark, segment.hash});
-    for (const OutputPiece& piece : log.pieces()) entries.push_back({bookmark, piece.hash});
+      entries.push_back({plan_state, segment.hash});
+    for (const OutputPiece& piece : log.pieces()) entries.push_back({plan_state, piece.hash});
     return entries;
   }
-  const Bytes* bytes = blob(part.manifest);
+  const Bytes* bytes = blob(shard.manifest);
   return bytes != nullptr ? from_bytes<Manifest>(*bytes) : Manifest{};
 }
 
-std::vector<Hash> Truth::blobs_of(const Part& part) const {
-  std::vector<Hash> hashes{part.manifest};
-  for (const ManifestEntry& entry : manifest(part)) hashes.push_back(entry.state);
+std::vector<Hash> Truth::blobs_of(const Shard& shard) const {
+  std::vector<Hash> hashes{shard.manifest};
+  for (const ManifestEntry& entry : manifest(shard)) hashes.push_back(entry.state);
   return hashes;
 }
 

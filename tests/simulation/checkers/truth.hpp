@@ -28,13 +28,13 @@ class Truth : public Observer {
 
   // Null if no disk has ever had it.
   const Bytes* blob(Hash hash) const;
-  Manifest manifest(const Part& part) const;  // empty if no disk has ever had it
+  Manifest manifest(const Shard& shard) const;  // empty if no disk has ever had it
   // The manifest itself, and all that it names.
-  std::vector<Hash> blobs_of(const Part& part) const;
+  std::vector<Hash> blobs_of(const Shard& shard) const;
 
-  // With the output's log as one more, if it is not empty. Like the bookmark, no block can do
+  // With the output's log as one more, if it is not empty. Like the plan state, no block can do
   // without it, so it has that one's id.
-  std::vector<Part> parts_of(const Commit& commit) const;
+  std::vector<Shard> shards_of(const Commit& commit) const;
   // Whether the log with this head holds exactly what these phases emit, in order.
   bool is_log_of(Hash head, std::span<const Phase> phases) const;
 

@@ -95,7 +95,7 @@ class Author {
   }
 
  private:
-  using Reader = std::function<std::uint64_t(const Moment&)>;
+  using Reader = std::function<std::uint64_t(const PlanContext&)>;
 
   void any_step() {
     struct Kind {
@@ -229,7 +229,7 @@ class Author {
       tile.loud = mix(tile.loud + first, digest(share));
     };
     const std::size_t length = array_length();
-    job_.spread_arrays<Affine>(length, fill, compose, keep, hints(split()));
+    job_.scatter_arrays<Affine>(length, fill, compose, keep, hints(split()));
   }
 
   void scan() {
@@ -239,10 +239,10 @@ class Author {
   }
 
   void redistribute() {
-    const auto send = [](Tile& tile, Postbox<Words>& postbox, const Block& block) {
+    const auto send = [](Tile& tile, RoutedOutbox<Words>& outbox, const Block& block) {
       for (auto left = ++tile.loud % 5; left > 0; --left) {
         const std::uint64_t word = mix(tile.loud, left);
-        postbox.send(BlockId(word % block.decomposition().block_count()), Words(left % 3, word));
+        outbox.send(BlockId(word % block.decomposition().block_count()), Words(left % 3, word));
       }
     };
     job_.redistribute<Words>(send, absorb, random_.pick({2, 3, 4, 8}));
@@ -300,7 +300,7 @@ class Author {
 
   void when() {
     const Reader read = readable_.empty() ? nullptr : readable_.back();
-    const auto holds = [read](const Moment& now) {
+    const auto holds = [read](const PlanContext& now) {
       return (now.iteration() + (read ? read(now) : 0)) % 2 == 0;
     };
     job_.when(holds, [&] { body(); });
@@ -373,12 +373,12 @@ class Author {
     PlacementHints hints{.stripe = random_.pick({0U, 0U, 1U, 3U})};
     if (random_.one_in(5)) hints.weights.resize(job_.decomposition().block_count());
     for (float& weight : hints.weights) weight = static_cast<float>(random_.between(1, 9));
-    job_.hint(hints);
+    job_.placement_hints(hints);
   }
 
   template <class T>
   void remember(Merged<T> merged) {
-    readable_.push_back([merged](const Moment& now) { return digest(now.get(merged)); });
+    readable_.push_back([merged](const PlanContext& now) { return digest(now.get(merged)); });
     merges_[merged.index] = readable_.back();
   }
 

@@ -51,7 +51,7 @@ struct JobShape {
 struct DeclaredJob {
   detail::Plan plan;
   // For each of the job's own merges, by index: a digest of its latest value.
-  std::map<std::uint32_t, std::function<std::uint64_t(const Moment&)>> merges;
+  std::map<std::uint32_t, std::function<std::uint64_t(const PlanContext&)>> merges;
   std::optional<Merged<Rolls>> rolls;  // the last merge of a job that rolls dice
 };
 

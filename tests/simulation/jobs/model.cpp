@@ -48,11 +48,11 @@ class Model final : private detail::PieceSink {
   }
 
   std::uint32_t take(const detail::Exchange& exchange) {
-    std::vector<std::vector<detail::Letter>> inboxes(states_.size());
+    std::vector<std::vector<detail::Envelope>> inboxes(states_.size());
     for_each_block(Kind::send, [&](void* state, const Block& block) {
       const auto targets = exchange.links.targets(block.id());
       std::vector<Bytes> bodies(targets.size());
-      detail::Drafts drafts(targets, bodies);
+      detail::OutboxBuffers drafts(targets, bodies);
       exchange.send(state, drafts, block);
       for (std::size_t link = 0; link < targets.size(); ++link) {
         inboxes[targets[link].value].push_back({{}, block.id(), targets[link], bodies[link]});
@@ -62,19 +62,20 @@ class Model final : private detail::PieceSink {
   }
 
   std::uint32_t take(const detail::Route& route) {
-    std::vector<std::vector<detail::Letter>> inboxes(states_.size());
+    std::vector<std::vector<detail::Envelope>> inboxes(states_.size());
     for_each_block(Kind::send, [&](void* state, const Block& block) {
-      for (const detail::Parcel& parcel : route.send(state, block)) {
-        inboxes[parcel.to.value].push_back({{}, block.id(), parcel.to, parcel.body});
+      for (const detail::RoutedMessage& routed_message : route.send(state, block)) {
+        inboxes[routed_message.to.value].push_back(
+            {{}, block.id(), routed_message.to, routed_message.body});
       }
     });
     return deliver(inboxes, route.receive);
   }
 
-  std::uint32_t deliver(const std::vector<std::vector<detail::Letter>>& inboxes,
+  std::uint32_t deliver(const std::vector<std::vector<detail::Envelope>>& inboxes,
                         const auto& receive) {
     for_each_block(Kind::receive, [&](void* state, const Block& block) {
-      history_.back().letters.push_back(digest_letters(inboxes[block.id().value]));
+      history_.back().envelopes.push_back(digest_envelopes(inboxes[block.id().value]));
       receive(state, inboxes[block.id().value], block);
     });
     return step_ + 1;
@@ -213,7 +214,7 @@ class Model final : private detail::PieceSink {
   BlockId at(std::size_t place) const {
     return plan_.order.empty() ? BlockId(place) : plan_.order[place];
   }
-  Moment now() const { return {values_, iterations_.back()}; }
+  PlanContext now() const { return {values_, iterations_.back()}; }
   Block block(BlockId id) const { return {window_, id, Round(), now()}; }
 
   const DeclaredJob& job_;
@@ -299,10 +300,11 @@ std::uint64_t digest_state(const detail::Plan& plan, const void* state) {
   return digest_of(bytes);
 }
 
-std::uint64_t digest_letters(std::span<const detail::Letter> letters) {
+std::uint64_t digest_envelopes(std::span<const detail::Envelope> envelopes) {
   std::uint64_t digest = 0;
-  for (const detail::Letter& letter : letters) {
-    if (!letter.body.empty()) digest = mix(digest + letter.from.value, digest_of(letter.body));
+  for (const detail::Envelope& envelope : envelopes) {
+    if (!envelope.body.empty())
+      digest = mix(digest + envelope.from.value, digest_of(envelope.body));
   }
   return digest;
 }

@@ -20,7 +20,7 @@ struct Phase {
   std::int64_t iteration;
   std::uint32_t idle_rounds;          // just before it: one for each iteration that needed no round
   std::vector<std::uint64_t> states;  // as it begins
-  std::vector<std::uint64_t> letters;  // for a receive
+  std::vector<std::uint64_t> envelopes;  // for a receive
   MergedDigests merged;
   std::vector<Bytes> pieces{};          // at the end: of the gathered list, in the declared order
   std::vector<EmittedPiece> emitted{};  // for the outputs, in the declared order
@@ -36,6 +36,6 @@ std::vector<Round> number_rounds(const History& history, const detail::Plan& pla
                                  const Schedules& schedules);
 
 std::uint64_t digest_state(const detail::Plan& plan, const void* state);
-std::uint64_t digest_letters(std::span<const detail::Letter> letters);
+std::uint64_t digest_envelopes(std::span<const detail::Envelope> envelopes);
 
 }  // namespace bw::sim

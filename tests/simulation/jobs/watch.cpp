@@ -24,7 +24,7 @@ struct Watcher {
   void suffer_defect(WorkerProcess& worker) const {
     Machine& machine = worker.machine;
     if (machine.defect <= Defect::flaps || !world.random.one_in(machine.defect_one_in)) return;
-    if (machine.defect == Defect::hangs) return machine.on_mended.push_back(worker.hang());
+    if (machine.defect == Defect::hangs) return machine.on_repaired.push_back(worker.hang());
     world.event("call:defect", &machine);
     if (machine.defect == Defect::crashes) return worker.crash();
     if (machine.index % 2 == 0) throw BadInput("Input/output error");
@@ -40,14 +40,14 @@ void wrap(detail::Work& work, std::uint32_t step, Watcher show) {
 }
 
 void watch_receive(auto& kind, std::uint32_t step, Watcher show) {
-  kind.receive = [=, receive = kind.receive](void* state, auto letters, const Block& block) {
-    show({Kind::receive, step, block, state, letters});
-    receive(state, letters, block);
+  kind.receive = [=, receive = kind.receive](void* state, auto envelopes, const Block& block) {
+    show({Kind::receive, step, block, state, envelopes});
+    receive(state, envelopes, block);
   };
 }
 
 void wrap(detail::Exchange& exchange, std::uint32_t step, Watcher show) {
-  exchange.send = [=, send = exchange.send](void* state, detail::Drafts& drafts,
+  exchange.send = [=, send = exchange.send](void* state, detail::OutboxBuffers& drafts,
                                             const Block& block) {
     show({Kind::send, step, block, state});
     send(state, drafts, block);
@@ -122,7 +122,7 @@ void watch(detail::Plan& plan, World& world, Duration cost) {
 void RealMischief::misbehave() {
   if (flaw_ == Flaw::throws) {
     world_.event("call:throw", &world_.running->machine);
-    throw std::runtime_error(std::string(complaint));
+    throw std::runtime_error(std::string(link_report));
   }
   if (flaw_ == Flaw::crashes_always || (flaw_ == Flaw::crashes_twice && crashes_++ < 2)) {
     world_.event("call:crash", &world_.running->machine);

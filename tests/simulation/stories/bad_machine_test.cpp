@@ -11,20 +11,20 @@ namespace {
 Scenario plain_job(std::size_t machines, Duration job_time) {
   Scenario scenario{
       .job = {.grid = {.blocks = 12}}, .declare = exchange_and_merge, .job_time = job_time};
-  scenario.hardware.crews.assign(machines, 2);
+  scenario.hardware.worker_groups.assign(machines, 2);
   scenario.settings.machines = machines;
   return scenario;
 }
 
 // Runs it under several seeds, and shows each end to `check`.
-void run_seeds(Scenario scenario, const std::function<void(const Record&, Outcome&)>& check,
+void run_seeds(Scenario scenario, const std::function<void(const Record&, RunResult&)>& check,
                std::uint64_t seeds = 12) {
   for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
     SCOPED_TRACE(scenario.seed);
     sim::Run run(scenario, false);
-    Outcome outcome = run.finish();
+    RunResult outcome = run.finish();
     ASSERT_FALSE(outcome.violation) << outcome.violation->text;
-    ASSERT_EQ(run.world().ledger.record()->ending->verdict, Verdict::done);
+    ASSERT_EQ(run.world().ledger.record()->outcome->kind, OutcomeKind::done);
     check(*run.world().ledger.record(), outcome);
   }
 }
@@ -37,7 +37,7 @@ TEST(BadMachine, OneThatFlapsCostsTwoRollbacksAtMost) {
     scenario.settings.save_bytes_per_second = 1e-3;
     scenario.faults = {{.kind = "flapping-machine", .wait = 1s, .machine = machine}};
     run_seeds(scenario,
-              [](const Record& record, Outcome&) { EXPECT_LE(record.tally.recoveries, 2); });
+              [](const Record& record, RunResult&) { EXPECT_LE(record.counters.recoveries, 2); });
   }
 }
 
@@ -45,7 +45,7 @@ TEST(BadMachine, SeveralThatCrashOrCannotReadAtOnceBlameNoBlock) {
   for (const char* kind : {"crashing-machine", "unreadable-input"}) {
     Scenario scenario = plain_job(6, 1s);
     scenario.faults = {{.kind = kind, .machine = 0}, {.kind = kind, .machine = 3}};
-    run_seeds(scenario, [](const Record&, Outcome&) {});
+    run_seeds(scenario, [](const Record&, RunResult&) {});
   }
 }
 
@@ -62,14 +62,14 @@ TEST(SlowMachine, OneOfEightAtAQuarterOfItsSpeedCostsAThirdAtMost) {
     for (const std::size_t machine : {0, 5}) {
       Scenario scenario = eight_machines();
       scenario.settings.save_bytes_per_second = save_bytes_per_second;
-      const Outcome usual = sim::Run(scenario, false).finish();
+      const RunResult usual = sim::Run(scenario, false).finish();
       EXPECT_FALSE(usual.events.contains("move") || usual.events.contains("move-by-replay"));
       scenario.faults = {{.kind = "slow-processor", .machine = machine}};
       run_seeds(
           scenario,
-          [&](const Record& record, Outcome& outcome) {
+          [&](const Record& record, RunResult& outcome) {
             EXPECT_LT(Seconds(outcome.took) / usual.took, 1.33);
-            EXPECT_EQ(record.tally.recoveries, 0);
+            EXPECT_EQ(record.counters.recoveries, 0);
           },
           2);
     }
@@ -83,7 +83,7 @@ TEST(SlowMachine, ADeathWhileItsBlocksAreReplayedDoesNoHarm) {
   scenario.settings.save_bytes_per_second = 1;
   scenario.faults = {{.kind = "slow-processor", .machine = 5},
                      {.kind = "silent-death", .wait = 1h, .trigger = "move-by-replay", .lag = 3ms}};
-  run_seeds(scenario, [](const Record&, Outcome& outcome) {
+  run_seeds(scenario, [](const Record&, RunResult& outcome) {
     EXPECT_GT(outcome.events["move-by-replay"], 0);
   });
 }
@@ -92,7 +92,7 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
   struct Eviction : Observer {
     explicit Eviction(World& world) : world(world) { world.add_observer(*this); }
     void on_record(const Record* /*before*/, const Record& after) override {
-      if (!at && after.tally.recoveries > 0) at = world.now();
+      if (!at && after.counters.recoveries > 0) at = world.now();
     }
     World& world;
     std::optional<Time> at;
@@ -108,7 +108,8 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
         ASSERT_FALSE(run.finish().violation);
         const Duration unheard = eviction.at.value() - 1s;
         EXPECT_GT(unheard, timeout - scenario.settings.timeouts.heartbeat() - 2 * pace::tick);
-        // A takeover also waits for the pulse to stall, and for the other machines to be heard.
+        // A takeover also waits for the coordinator status to stall, and for the other machines to
+        // be heard.
         EXPECT_LT(unheard, timeout + (machine == 0 ? 700ms : 100ms));
       }
     }
@@ -118,7 +119,7 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
 // Each callback takes up to several minutes, and some take four times as long as others.
 TEST(BadMachine, NoneIsSuspectedWhenEveryCallbackIsSlow) {
   run_seeds(plain_job(3, 30min),
-            [](const Record& record, Outcome&) { EXPECT_EQ(record.tally.recoveries, 0); });
+            [](const Record& record, RunResult&) { EXPECT_EQ(record.counters.recoveries, 0); });
 }
 
 // The blocks of one machine take 100 s in each of several rounds, on whichever machine.
@@ -139,8 +140,8 @@ TEST(BadMachine, BlocksThatAreSlowEverywhereCostOneRecovery) {
   // A fault that is not over keeps the checkers from setting a time limit, and excuses the
   // eviction.
   scenario.faults = {{.kind = "clock-jump", .lasts = 2h}};
-  run_seeds(scenario, [](const Record& record, Outcome& outcome) {
-    EXPECT_EQ(record.tally.recoveries, 1);
+  run_seeds(scenario, [](const Record& record, RunResult& outcome) {
+    EXPECT_EQ(record.counters.recoveries, 1);
     EXPECT_EQ(outcome.events["release"], 1);
     EXPECT_LT(outcome.took, 2 * 5 * 100s + 40s);  // no longer than where they were, two on a worker
   });

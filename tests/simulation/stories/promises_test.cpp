@@ -20,7 +20,7 @@ Scenario one_block_each(std::size_t machines, Declare declare, Duration job_time
                     .job = {.grid = {.blocks = static_cast<std::int64_t>(machines)}},
                     .declare = std::move(declare),
                     .job_time = job_time};
-  scenario.hardware.crews.assign(machines, 1);
+  scenario.hardware.worker_groups.assign(machines, 1);
   scenario.settings.machines = machines;
   return scenario;
 }
@@ -30,7 +30,7 @@ constexpr Duration long_after = 2h;
 const Fault excuse{.kind = "clock-jump", .lasts = long_after};
 
 const Record& finish(sim::Run& run) {
-  const Outcome outcome = run.finish();
+  const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   EXPECT_LT(outcome.took, Time() + long_after);
   return *run.world().ledger.record();
@@ -95,10 +95,10 @@ void expect_progress_under(const std::function<Machine&(World&, int nth)>& choos
       world.timeline.at(Time() + nth * 8s, nullptr, [&, nth] {
         Machine& victim = choose_victim(world, nth);
         victim.lose_power();
-        world.timeline.after(100ms, [&victim] { victim.boot(); });
+        world.timeline.after(100ms, [&victim] { victim.instance(); });
       });
     }
-    EXPECT_LE(finish(run).tally.recoveries, 15) << "seed " << scenario.seed;
+    EXPECT_LE(finish(run).counters.recoveries, 15) << "seed " << scenario.seed;
   }
 }
 
@@ -132,7 +132,7 @@ std::uint64_t bytes_between_nodes(Declare declare, std::size_t state_bytes) {
   scenario.job.ballast_bytes = state_bytes;
   scenario.settings.commit_every = 10;
   sim::Run run(scenario, false);
-  const std::uint64_t commits = finish(run).tally.commits;
+  const std::uint64_t commits = finish(run).counters.commits;
   std::uint64_t bytes = 0;
   for (Machine& machine : run.world().machines) bytes += machine.node()->traffic.bytes;
   return bytes / commits;
@@ -156,7 +156,7 @@ TEST(Promise, ThereIsNoBarrier) {
 
   sim::Run run(one_block_each(16, long_job, 2s), false);
   run.world().add_observer(spread);
-  EXPECT_EQ(finish(run).tally.recoveries, 0);
+  EXPECT_EQ(finish(run).counters.recoveries, 0);
   EXPECT_GT(spread.widest, 1);
 }
 
@@ -172,8 +172,8 @@ TEST(Promise, AJobFinishesWithRoundTripsOfNearly20Seconds) {
       for (Machine& machine : world.machines) machine.queue = 9900ms;
     });
     const Record& record = finish(run);
-    ASSERT_TRUE(record.ending) << "seed " << scenario.seed;
-    EXPECT_EQ(record.ending->verdict, Verdict::done);
+    ASSERT_TRUE(record.outcome) << "seed " << scenario.seed;
+    EXPECT_EQ(record.outcome->kind, OutcomeKind::done);
     EXPECT_GT(record.view->count_alive(), 1) << "seed " << scenario.seed;
   }
 }
@@ -204,9 +204,9 @@ TEST(Promise, AMachinesCopiesGoToAFewMachinesFarFromIt) {
   struct Partners : Observer {
     void on_record(const Record* before, const Record& after) override {
       if (!is_new_commit(before, after)) return;
-      for (const Part& part : after.commit->parts) {
-        for (const MachineId one : part.holders) {
-          for (const MachineId other : part.holders) {
+      for (const Shard& shard : after.commit->shards) {
+        for (const MachineId one : shard.holders) {
+          for (const MachineId other : shard.holders) {
             if (one != other) of[one.value].insert(other.value);
           }
         }
@@ -239,7 +239,7 @@ TEST(Promise, AJobRefusesALedgerThatHasGoneBackInTime) {
   world.timeline.at(Time() + 3s, nullptr, [&] {
     world.timeline.after(3s, [&, old = world.ledger.entry()] { world.ledger.go_back_to(old); });
   });
-  const Outcome outcome = run.finish();
+  const RunResult outcome = run.finish();
   ASSERT_TRUE(outcome.violation);
   EXPECT_NE(outcome.violation->text.find("the ledger has gone back"), std::string::npos)
       << outcome.violation->text;
@@ -253,12 +253,12 @@ TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   world.timeline.at(Time() + 3s, nullptr, [&] {
     for (Machine& machine : world.machines) {
       machine.lose_power();
-      world.timeline.after(machine.index == 2 ? 8s : 1s, [&machine] { machine.boot(); });
+      world.timeline.after(machine.index == 2 ? 8s : 1s, [&machine] { machine.instance(); });
     }
   });
   world.timeline.at(Time() + 10s, nullptr,
-                    [&] { EXPECT_EQ(world.ledger.record()->tally.recoveries, 0); });
-  EXPECT_EQ(finish(run).tally.recoveries, 1);
+                    [&] { EXPECT_EQ(world.ledger.record()->counters.recoveries, 0); });
+  EXPECT_EQ(finish(run).counters.recoveries, 1);
 }
 
 }  // namespace

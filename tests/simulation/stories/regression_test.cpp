@@ -10,7 +10,7 @@ namespace {
 
 Scenario plain_job(std::size_t machines, std::int64_t blocks) {
   Scenario scenario{.job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
-  scenario.hardware.crews.assign(machines, 1);
+  scenario.hardware.worker_groups.assign(machines, 1);
   scenario.settings.machines = machines;
   return scenario;
 }
@@ -29,7 +29,7 @@ EventCounts run_seeds(Scenario scenario, std::uint64_t seeds) {
   EventCounts reached;
   for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
     scenario.job.seed = scenario.seed;
-    const Outcome outcome = Run(scenario, false).finish();
+    const RunResult outcome = Run(scenario, false).finish();
     for (const auto& [event, count] : outcome.events) ++reached[event];
     if (!outcome.violation) continue;
     ADD_FAILURE() << "seed " << scenario.seed << ": " << outcome.violation->text;
@@ -84,7 +84,7 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
 }
 
 // The first eviction may come before any packet has shown how slow the link is.
-TEST(Story, ALinkThatStaysCrowdedCostsOneRecoveryAtMost) {
+TEST(Story, ALinkThatStaysCongestedCostsOneRecoveryAtMost) {
   for (const Aim aim : {Aim::coordinator, Aim::anyone}) {
     Scenario scenario = plain_job(4, 8);
     scenario.faults = {{.kind = "crowded-link", .wait = 100ms, .aim = aim, .lasts = 1h}};
@@ -92,7 +92,7 @@ TEST(Story, ALinkThatStaysCrowdedCostsOneRecoveryAtMost) {
     for (scenario.seed = 1; scenario.seed <= 40; ++scenario.seed) {
       sim::Run run(scenario, false);
       EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
-      const std::uint64_t recoveries = run.world().ledger.record()->tally.recoveries;
+      const std::uint64_t recoveries = run.world().ledger.record()->counters.recoveries;
       EXPECT_LE(recoveries, 1) << "seed " << scenario.seed;
       undisturbed += recoveries == 0 ? 1 : 0;
     }
@@ -119,12 +119,12 @@ TEST(Story, ACutHealsBeforeTheLastTryForASecondCopy) {
     sim::Run lasting(scenario, false);
     ASSERT_FALSE(lasting.finish().violation) << "seed " << scenario.seed;
     const LedgerService& ledger = lasting.world().ledger;
-    if (ledger.record()->ending->result.holders.size() == 2) continue;
+    if (ledger.record()->outcome->result.holders.size() == 2) continue;
     ++given_up;
     scenario.faults.back().lasts = ledger.record_sent_at() - Time() - 100ms - 2s;
     sim::Run healed(scenario, false);
     EXPECT_FALSE(healed.finish().violation) << "seed " << scenario.seed;
-    EXPECT_EQ(healed.world().ledger.record()->ending->result.holders.size(), 2);
+    EXPECT_EQ(healed.world().ledger.record()->outcome->result.holders.size(), 2);
   }
   EXPECT_GT(given_up, 0);
 }
@@ -138,13 +138,15 @@ TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
   for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
     sim::Run run(scenario, false);
     EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
-    EXPECT_LE(run.world().ledger.record()->tally.recoveries, 1) << "seed " << scenario.seed;
+    EXPECT_LE(run.world().ledger.record()->counters.recoveries, 1) << "seed " << scenario.seed;
   }
 }
 
 TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
   struct : Observer {
-    void on_stuck(const Pulse& /*pulse*/) override { ADD_FAILURE() << "it stays paused"; }
+    void on_stuck(const CoordinatorStatus& /*coordinator status*/) override {
+      ADD_FAILURE() << "it stays paused";
+    }
   } impatient;
   Scenario scenario = job_with_one_commit(4, 8);
   scenario.faults = {{.kind = "pair-cut", .wait = 1s, .aim = Aim::coordinator},
@@ -153,7 +155,7 @@ TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
   for (scenario.seed = 1; scenario.seed <= 100 && !HasFailure(); ++scenario.seed) {
     sim::Run run(scenario, false);
     run.world().add_observer(impatient);
-    const Outcome outcome = run.finish();
+    const RunResult outcome = run.finish();
     EXPECT_FALSE(outcome.violation) << "seed " << scenario.seed;
     pauses += outcome.events.contains("pause") ? 1 : 0;
   }
@@ -175,21 +177,22 @@ Scenario as_first_found(std::uint64_t seed) {
 TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
   sim::Run run(as_first_found(524514), false);
   EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
+  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 2);
 }
 
 // A full disk is freed while its machine is paused, and the job ends just after that one wakes.
 TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
   sim::Run run(as_first_found(247875), false);
   EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 2);
+  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 2);
 }
 
 // A result with one copy is proposed beside a full disk, and lands after that has been freed.
-TEST(Story, AnEndingLandsLate) {
+TEST(Story, AnOutcomeLandsLate) {
   struct : Observer {
     void on_record(const Record* before, const Record& after) override {
-      if (after.ending && !before->ending) late_by = world->now() - world->ledger.record_sent_at();
+      if (after.outcome && !before->outcome)
+        late_by = world->now() - world->ledger.record_sent_at();
     }
     World* world = nullptr;
     Duration late_by{};
@@ -198,22 +201,22 @@ TEST(Story, AnEndingLandsLate) {
   watcher.world = &run.world();
   run.world().add_observer(watcher);
   EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->ending->result.holders.size(), 1);
+  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 1);
   EXPECT_GT(watcher.late_by, 1s);
 }
 
 // One holder dies, and the other's copy rots. A later cut writes the same states again, which makes
 // that copy whole. It takes four faults, so this is the seed that found it.
 TEST(Story, ALaterCutMendsADamagedCopy) {
-  const Outcome outcome = sim::Run(draw_scenario(167108), false).finish();
+  const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
   EXPECT_FALSE(outcome.violation);
   EXPECT_TRUE(outcome.events.contains("copy-damaged"));
 }
 
-// Answers to a machine that has restarted behind a crowded link are lost, and it asks twice more
+// Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
 // before it learns of the lag. Its next wait was three times one that the lag had stretched.
 TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
-  const Outcome outcome = sim::Run(draw_scenario(618537), false).finish();
+  const RunResult outcome = sim::Run(draw_scenario(618537), false).finish();
   EXPECT_FALSE(outcome.violation);
   EXPECT_TRUE(outcome.events.contains("lag"));
   EXPECT_TRUE(outcome.events.contains("transfer-timeout"));
@@ -232,12 +235,12 @@ DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
         return Rolls{{block.id(), tile.rolls}};
       },
       [](Rolls& earlier, Rolls later) { earlier.merge(later); });
-  const auto read = [rolls](const Moment& now) { return now.get(rolls).at(BlockId(0)).at(0); };
+  const auto read = [rolls](const PlanContext& now) { return now.get(rolls).at(BlockId(0)).at(0); };
   for (const std::uint32_t way : {0, 1}) {
     const Links ring(count, [=](BlockId block) {
       return std::vector{BlockId((block.value + 1 + way) % count)};
     });
-    job.when([=](const Moment& now) { return read(now) == way; },
+    job.when([=](const PlanContext& now) { return read(now) == way; },
              [&] {
                job.repeat(6, [&] {
                  job.exchange<int>(

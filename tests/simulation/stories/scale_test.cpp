@@ -37,7 +37,8 @@ Scenario death_in_a_merge(std::uint32_t machines, const Coords& blocks, const Sc
   Scenario scenario{.seed = 1, .job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
   const std::uint32_t workers = blocks.product() / 16;
   for (std::uint32_t machine = 0; machine < machines; ++machine) {
-    scenario.hardware.crews.push_back(workers / machines + (machine < workers % machines ? 1 : 0));
+    scenario.hardware.worker_groups.push_back(workers / machines +
+                                              (machine < workers % machines ? 1 : 0));
   }
   scenario.hardware.latency = 2ms;
   scenario.hardware.weigh = true;
@@ -54,14 +55,14 @@ void print(std::string_view role, const Load& load) {
 
 Loads measure(const Scenario& scenario) {
   Run run(scenario, false);
-  const Outcome outcome = run.finish();
+  const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   EXPECT_TRUE(outcome.events.contains("fault:silent-death"));
 
   World& world = run.world();
   const Record& record = *world.ledger.record();
-  EXPECT_EQ(record.tally.recoveries, 1);
-  EXPECT_GE(record.tally.commits, 1);
+  EXPECT_EQ(record.counters.recoveries, 1);
+  EXPECT_GE(record.counters.commits, 1);
 
   Loads loads{.record_bytes = world.ledger.largest_record_bytes(),
               .seconds = std::chrono::duration<double>(outcome.took).count()};
@@ -112,10 +113,10 @@ TEST(Scale, OutputOn1000Machines) {
   Scenario scenario = death_in_a_merge(1000, {64, 32, 32}, {16, 16, 16, 16});
   scenario.job.writes_output = true;
   sim::Run run(scenario, false);
-  const Outcome outcome = run.finish();
+  const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   const Record& record = *run.world().ledger.record();
-  EXPECT_EQ(record.tally.recoveries, 1);
+  EXPECT_EQ(record.counters.recoveries, 1);
   EXPECT_NE(record.commit->output.manifest, Hash());
 
   const auto has_many_peers = [](Machine& machine) {

@@ -44,13 +44,13 @@ std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration windo
                     .job = {.grid = {.blocks = {windows, 3}, .windows = Windows()}},
                     .declare = windowed_job,
                     .job_time = windows * window_time};
-  scenario.hardware.crews.assign(3, 1);
+  scenario.hardware.worker_groups.assign(3, 1);
   scenario.settings.machines = 3;
   scenario.settings.save_bytes_per_second = window_bytes / seconds_to_save_window;
   sim::Run run(scenario, false);
   Commits commits;
   run.world().add_observer(commits);
-  const Outcome outcome = run.finish();
+  const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   return commits.rounds;
 }

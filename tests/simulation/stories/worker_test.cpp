@@ -16,7 +16,7 @@ struct Listener : WorkerHost {
   void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage message) override {
     sent.push_back(std::move(message));
   }
-  void hang_up(Life /*life*/) override {}
+  void hang_up(IncarnationId /*incarnation*/) override {}
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
   void enter_step(std::uint32_t /*step*/) override {}
   void leave_callback() override {}
@@ -40,37 +40,38 @@ TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
   Job<int> job(RunOptions{}, Grid{.blocks = 2});
   job.load([](const Block&) { return 0; }, Rereadable{});
   job.repeat(10, [] {});
-  const Life life(1);
+  const IncarnationId incarnation(1);
   const WorkerId self{MachineId(0), 0};
   const WorkerId other{MachineId(0), 1};
   const Epoch epoch(2);
   const auto view = std::make_shared<View>();
   view->epoch = epoch;
-  view->members.emplace_back().crew = {life, {1, 2}, {1, 2}};
-  view->placement.runs = {{{BlockId(0), BlockId(1)}, other, epoch},
-                          {{BlockId(1), BlockId(2)}, self, epoch}};
+  view->members.emplace_back().worker_group = {incarnation, {1, 2}, {1, 2}};
+  view->placement.ranges = {{{BlockId(0), BlockId(1)}, other, epoch},
+                            {{BlockId(1), BlockId(2)}, self, epoch}};
 
   Listener host;
-  Worker worker(job.plan(), Settings{.commit_every = 5}, life, self.slot, host);
-  Orders orders{view, Generation(2), std::nullopt, {}, Cut{.stage = Cut::Stage::asking}};
-  worker.on_node_message(orders);
+  Worker worker(job.plan(), Settings{.commit_every = 5}, incarnation, self.slot, host);
+  WorkerConfig config{
+      view, Generation(2), std::nullopt, {}, Checkpoint{.stage = Checkpoint::Stage::asking}};
+  worker.on_node_message(config);
   worker.flush();
   ASSERT_EQ(host.progress.limit, Round(5));
 
   // Others have heard of the cut, and have passed it.
   worker.on_peer_message({epoch, other, ValueWanted{Round(6)}});
   worker.on_peer_message({epoch, other, ValueGiven{Round(6), to_bytes(1)}});
-  orders.view = nullptr;
-  worker.on_node_message(orders);
+  config.view = nullptr;
+  worker.on_node_message(config);
   worker.flush();
   EXPECT_EQ(host.progress.limit, Round(5));
 }
 
-std::shared_ptr<View> view_of_one_worker(Life life, std::uint32_t blocks) {
+std::shared_ptr<View> view_of_one_worker(IncarnationId incarnation, std::uint32_t blocks) {
   auto view = std::make_shared<View>();
   view->epoch = Epoch(1);
-  view->members.emplace_back().crew = {life, {1}, {1}};
-  view->placement.runs = {{{BlockId(0), BlockId(blocks)}, {MachineId(0), 0}, view->epoch}};
+  view->members.emplace_back().worker_group = {incarnation, {1}, {1}};
+  view->placement.ranges = {{{BlockId(0), BlockId(blocks)}, {MachineId(0), 0}, view->epoch}};
   return view;
 }
 
@@ -79,13 +80,17 @@ TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   Job<std::string> job(RunOptions{}, Grid{.blocks = 32});
   job.load([](const Block&) { return std::string(megabyte, 'x'); }, Rereadable{});
   job.repeat(10, [] {});
-  const Life life(1);
-  const auto view = view_of_one_worker(life, 32);
+  const IncarnationId incarnation(1);
+  const auto view = view_of_one_worker(incarnation, 32);
 
   Listener host;
-  Worker worker(job.plan(), Settings{}, life, 0, host);
-  worker.on_node_message(Orders{
-      view, Generation(1), std::nullopt, {}, Cut{.stage = Cut::Stage::saving, .round = Round(5)}});
+  Worker worker(job.plan(), Settings{}, incarnation, 0, host);
+  worker.on_node_message(
+      WorkerConfig{view,
+                   Generation(1),
+                   std::nullopt,
+                   {},
+                   Checkpoint{.stage = Checkpoint::Stage::saving, .round = Round(5)}});
   while (worker.step()) continue;
   EXPECT_GE(host.saved_bytes, megabyte);
   EXPECT_LE(host.saved_bytes, 10 * megabyte);
@@ -104,10 +109,10 @@ struct SlowCallbacks : testing::Test {
     });
   }
 
-  void run(std::uint32_t blocks, Cut cut, int steps) {
-    Worker worker(job.plan(), Settings{}, Life(1), 0, host);
-    worker.on_node_message(
-        Orders{view_of_one_worker(Life(1), blocks), Generation(1), std::nullopt, {}, cut});
+  void run(std::uint32_t blocks, Checkpoint cut, int steps) {
+    Worker worker(job.plan(), Settings{}, IncarnationId(1), 0, host);
+    worker.on_node_message(WorkerConfig{
+        view_of_one_worker(IncarnationId(1), blocks), Generation(1), std::nullopt, {}, cut});
     for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) worker.flush();
     worker.flush();
   }
@@ -119,19 +124,19 @@ struct SlowCallbacks : testing::Test {
 };
 
 TEST_F(SlowCallbacks, BlocksKeepInStepSoThatACheckpointIsNeverFarOff) {
-  run(4, Cut(), 40);
+  run(4, Checkpoint(), 40);
   EXPECT_GE(furthest, Round(5));
   EXPECT_LE(furthest, host.progress.slowest.value() + 2);
 }
 
 TEST_F(SlowCallbacks, TheNodeHearsThatAllIsSavedBeforeTheNextBegins) {
-  run(1, {.stage = Cut::Stage::saving, .round = Round(1)}, 10);
+  run(1, {.stage = Checkpoint::Stage::saving, .round = Round(1)}, 10);
   EXPECT_GT(furthest, Round(1));
   EXPECT_EQ(calls_before_all_saved, 0);
 }
 
 TEST_F(SlowCallbacks, NoneBeginsBeyondTheCheckpointOfAJobThatIsBeingStopped) {
-  run(4, {.stage = Cut::Stage::saving, .round = Round(1), .urgent = true}, 100);
+  run(4, {.stage = Checkpoint::Stage::saving, .round = Round(1), .urgent = true}, 100);
   EXPECT_TRUE(host.all_saved);
   EXPECT_EQ(furthest, Round(1));
 }
@@ -147,15 +152,15 @@ class RootRunsAgain : public testing::Test {
 
   void expect_survivor_to_wait_for_the_replay() {
     Listener host;
-    Worker survivor(job.plan(), Settings{}, Life(1), 0, host);
+    Worker survivor(job.plan(), Settings{}, IncarnationId(1), 0, host);
     const auto begin_epoch = [&](Epoch epoch, MachineId home_of_root) {
-      survivor.on_node_message(orders(epoch, home_of_root));
+      survivor.on_node_message(config(epoch, home_of_root));
       run(survivor);
     };
     const auto run_root = [&](Epoch epoch, MachineId home) {
       Listener its_host;
-      Worker root(job.plan(), Settings{}, Life(home.value + 1), 0, its_host);
-      root.on_node_message(orders(epoch, home));
+      Worker root(job.plan(), Settings{}, IncarnationId(home.value + 1), 0, its_host);
+      root.on_node_message(config(epoch, home));
       do {
         for (PeerMessage& message : std::exchange(host.sent, {})) root.on_peer_message(message);
         run(root);
@@ -174,14 +179,14 @@ class RootRunsAgain : public testing::Test {
     EXPECT_TRUE(host.progress.finished);
   }
 
-  static Orders orders(Epoch epoch, MachineId home_of_root) {
+  static WorkerConfig config(Epoch epoch, MachineId home_of_root) {
     const auto view = std::make_shared<View>();
     view->epoch = epoch;
-    for (int life = 1; life <= 3; ++life)
-      view->members.emplace_back().crew = {Life(life), {1}, {1}};
-    view->placement.runs = {{{BlockId(0), BlockId(1)}, {home_of_root, 0}, epoch},
-                            {{BlockId(1), BlockId(2)}, {MachineId(0), 0}, Epoch(2)}};
-    return Orders{view, Generation(epoch.value), std::nullopt, {}, {}};
+    for (int incarnation = 1; incarnation <= 3; ++incarnation)
+      view->members.emplace_back().worker_group = {IncarnationId(incarnation), {1}, {1}};
+    view->placement.ranges = {{{BlockId(0), BlockId(1)}, {home_of_root, 0}, epoch},
+                              {{BlockId(1), BlockId(2)}, {MachineId(0), 0}, Epoch(2)}};
+    return WorkerConfig{view, Generation(epoch.value), std::nullopt, {}, {}};
   }
 
   static void run(Worker& worker) {
@@ -200,7 +205,7 @@ TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsMessagesHaveMatched) {
 }
 
 TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsBroadcastsHaveMatched) {
-  job.when([](const Moment&) { return true; }, [&] { job.each([](int& state) { ++state; }); });
+  job.when([](const PlanContext&) { return true; }, [&] { job.each([](int& state) { ++state; }); });
   expect_survivor_to_wait_for_the_replay();
 }
 
@@ -213,11 +218,11 @@ TEST(Story, AFailureThatSaysTooMuchKeepsItsBeginningAndItsEnd) {
     while (text.size() < 2 << 20) text += "€";
     throw std::runtime_error(text + "last");
   });
-  const Life life(1);
+  const IncarnationId incarnation(1);
 
   Listener host;
-  Worker worker(job.plan(), Settings(), life, 0, host);
-  worker.on_node_message(Orders{view_of_one_worker(life, 1), Generation(1)});
+  Worker worker(job.plan(), Settings(), incarnation, 0, host);
+  worker.on_node_message(WorkerConfig{view_of_one_worker(incarnation, 1), Generation(1)});
   worker.step();
   worker.flush();
   const std::string reason = host.progress.failure.value().reason;

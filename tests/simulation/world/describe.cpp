@@ -25,11 +25,12 @@ std::string machines(const std::vector<MachineId>& ids) {
   return list("", ids, [](MachineId id) { return format("#{}", id.value); });
 }
 
-std::string show(const Part& part) {
-  return format("{}={}{}", describe(part.manifest), describe(part.blocks), machines(part.holders));
+std::string show(const Shard& shard) {
+  return format("{}={}{}", describe(shard.manifest), describe(shard.blocks),
+                machines(shard.holders));
 }
 
-std::string show(const Cut& cut) {
+std::string show(const Checkpoint& cut) {
   constexpr std::array stages{"none", "never", "asking", "saving"};
   return format("cut={}@{}{}", stages.at(static_cast<std::size_t>(cut.stage)), cut.round.value,
                 flag(cut.hold, "hold"));
@@ -40,13 +41,13 @@ std::string show(const Progress& progress) {
                 progress.slowest.value_or(Round()).value) +
          (progress.limit ? format(" limit={}", progress.limit->value) : "") +
          flag(progress.recovering, "recovering") + flag(progress.finished, "finished") +
-         flag(progress.doubt, "doubt") + flag(!progress.samples.empty(), "samples") +
+         flag(progress.replay_invalid, "doubt") + flag(!progress.samples.empty(), "samples") +
          flag(progress.failure.has_value(), "failure") + list("unreachable", progress.unreachable);
 }
 
-std::string show(const Letters& batch) {
-  return list("letters", batch.open(), [](const Letter& letter) {
-    return format("r{}:{}>{}", letter.round.value, letter.from.value, letter.to.value);
+std::string show(const EnvelopeBatch& batch) {
+  return list("letters", batch.open(), [](const Envelope& envelope) {
+    return format("r{}:{}>{}", envelope.round.value, envelope.from.value, envelope.to.value);
   });
 }
 
@@ -79,33 +80,37 @@ std::string show(const OutputReport& output) {
                         : "");
 }
 
-std::string show(const Orders& orders) {
-  return format("orders g{} {}", orders.generation.value, show(orders.cut)) +
-         (orders.view ? format(" e{}", orders.view->epoch.value) : "");
+std::string show(const WorkerConfig& config) {
+  return format("orders g{} {}", config.generation.value, show(config.checkpoint)) +
+         (config.view ? format(" e{}", config.view->epoch.value) : "");
 }
 
-std::string show(const Report& report) {
-  const auto parts = [](const Part& part) { return show(part); };
-  return format("report v{} {} {}", report.version, describe(report.life), show(report.progress)) +
-         (report.parts ? " saved" + list("", *report.parts, parts) : "") +
-         flag(report.result.has_value(), "result") + flag(report.pieces.has_value(), "pieces") +
-         show(report.output) + list("holds", report.holds) + list("needs", report.needs) +
-         list("unreachable", report.unreachable) + flag(report.deaf, "deaf") +
-         flag(report.checking, "checking") + flag(report.store_failing, "store-failing");
+std::string show(const Heartbeat& heartbeat) {
+  const auto shards = [](const Shard& shard) { return show(shard); };
+  return format("report v{} {} {}", heartbeat.version, describe(heartbeat.incarnation),
+                show(heartbeat.progress)) +
+         (heartbeat.shards ? " saved" + list("", *heartbeat.shards, shards) : "") +
+         flag(heartbeat.result.has_value(), "result") +
+         flag(heartbeat.pieces.has_value(), "pieces") + show(heartbeat.output) +
+         list("holds", heartbeat.holds) + list("needs", heartbeat.needs) +
+         list("unreachable", heartbeat.unreachable) +
+         flag(heartbeat.coordinator_unreachable, "deaf") + flag(heartbeat.checking, "checking") +
+         flag(heartbeat.store_failing, "store-failing");
 }
 
 std::string show(const Update& update) {
   return format("update v{} on v{}", update.record.version, update.base);
 }
 
-std::string show(const Directive& directive) {
-  return format("directive v{} {}", directive.version, show(directive.cut)) +
-         flag(directive.powerless, "powerless") +
-         (directive.output ? format(" replica {} through r{}", directive.output->rank,
-                                    directive.output->through.value)
-                           : "") +
-         list("errands", directive.errands, [](const Errand& errand) {
-           return describe(errand.manifest) + list("", errand.sources, std::mem_fn(&Address::host));
+std::string show(const HeartbeatReply& reply) {
+  return format("directive v{} {}", reply.version, show(reply.checkpoint)) +
+         flag(reply.ledger_unreachable, "powerless") +
+         (reply.output
+              ? format(" replica {} through r{}", reply.output->rank, reply.output->through.value)
+              : "") +
+         list("errands", reply.replicate_requests, [](const ReplicateRequest& request) {
+           return describe(request.manifest) +
+                  list("", request.sources, std::mem_fn(&Address::host));
          });
 }
 
@@ -121,7 +126,9 @@ std::string show_any(const auto& message) {
 
 }  // namespace
 
-std::string describe(Life life) { return format("L{:04x}", life.value & 0xffff); }
+std::string describe(IncarnationId incarnation) {
+  return format("L{:04x}", incarnation.value & 0xffff);
+}
 std::string describe(Hash hash) { return format("{:06x}", hash.low & 0xffffff); }
 
 std::string describe(const BlockRanges& blocks) {
@@ -138,19 +145,20 @@ std::string describe(const Record& record) {
       format("v{} g{} e{} (rolled back e{}) led by {}", record.version, record.generation.value,
              view.epoch.value, view.rolled_back.value, view.coordinator.name);
   text += list("members", view.members, [](const Member& member) {
-    return format("{}:{}", member.node.name, member.alive ? describe(member.crew.life) : "dead");
+    return format("{}:{}", member.node.name,
+                  member.alive ? describe(member.worker_group.incarnation) : "dead");
   });
-  text += list("runs", view.placement.runs, [](const Placement::Run& run) {
+  text += list("runs", view.placement.ranges, [](const Placement::Range& run) {
     return format("{}:#{}.{}@e{}", describe({run.blocks}), run.worker.machine.value,
                   run.worker.slot, run.since.value);
   });
   if (record.commit) {
-    text += list(format("commit r{}", record.commit->round.value), record.commit->parts,
-                 [](const Part& part) { return show(part); });
+    text += list(format("commit r{}", record.commit->round.value), record.commit->shards,
+                 [](const Shard& shard) { return show(shard); });
     if (record.commit->output.manifest != Hash()) text += " output " + show(record.commit->output);
   }
-  if (record.ending)
-    text += format(" ENDING {} {}", record.ending->reason, show(record.ending->result));
+  if (record.outcome)
+    text += format(" ENDING {} {}", record.outcome->reason, show(record.outcome->result));
   return text + flag(record.replayed, "replayed") + flag(record.start_over, "start-over");
 }
 

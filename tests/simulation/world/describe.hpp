@@ -8,7 +8,7 @@
 
 namespace bw::sim {
 
-std::string describe(Life life);
+std::string describe(IncarnationId incarnation);
 std::string describe(Hash hash);
 std::string describe(const BlockRanges& blocks);
 std::string describe(const Record& record);

@@ -6,7 +6,8 @@
 
 namespace bw::sim {
 
-bool LedgerService::swap(std::uint64_t expected_version, const Bytes& record, Time sent_at) {
+bool LedgerService::compare_and_swap(std::uint64_t expected_version, const Bytes& record,
+                                     Time sent_at) {
   if (expected_version != entry_.version) return false;
   record_sent_at_ = sent_at;
   entry_.record = record;
@@ -21,14 +22,14 @@ bool LedgerService::swap(std::uint64_t expected_version, const Bytes& record, Ti
   return true;
 }
 
-void LedgerService::write_pulse(const Bytes& pulse) {
-  entry_.pulse = pulse;
-  pulse_ = from_bytes<Pulse>(pulse);
-  world_.tell(&Observer::on_pulse, *pulse_);
+void LedgerService::write_status(const Bytes& coordinator_status) {
+  entry_.coordinator_status = coordinator_status;
+  status_ = from_bytes<CoordinatorStatus>(coordinator_status);
+  world_.tell(&Observer::on_status, *status_);
 }
 
 bool LedgerClient::gets_through() {
-  if (world_.ledger.down > 0 || node_.machine.cut_from_ledger > 0) return false;
+  if (world_.ledger.down > 0 || node_.machine.partition_from_ledger > 0) return false;
   return world_.ledger.flaky == 0 || !world_.random.one_in(3);
 }
 
@@ -49,15 +50,15 @@ void LedgerClient::read(std::uint64_t known_version,
   });
 }
 
-void LedgerClient::swap(std::uint64_t expected_version, Bytes record,
-                        std::function<void(Swap)> done) {
+void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record,
+                                    std::function<void(CasResult)> done) {
   world_.tell(&Observer::on_proposal, from_bytes<Record>(record));
   ++node_.traffic.ledger_calls;
   world_.event("ledger:swap-sent", &node_.machine);
   const auto land = [=, this, sent_at = world_.now()](std::string_view event) {
-    const bool won = world_.ledger.swap(expected_version, record, sent_at);
+    const bool won = world_.ledger.compare_and_swap(expected_version, record, sent_at);
     world_.event(won ? event : "ledger:swap-lost", &node_.machine);
-    return won ? Swap::won : Swap::lost;
+    return won ? CasResult::won : CasResult::lost;
   };
   world_.timeline.after(one_way(), [=, this] {
     if (!gets_through()) {
@@ -65,19 +66,19 @@ void LedgerClient::swap(std::uint64_t expected_version, Bytes record,
         world_.timeline.after(world_.random.between(0s, 6s), [=] { land("ledger:landed-late"); });
       }
     } else if (gets_through()) {
-      const Swap outcome = land("ledger:swap-won");
+      const CasResult outcome = land("ledger:swap-won");
       return world_.timeline.after(one_way(), node_, [=] { done(outcome); });
     } else {
       land("ledger:landed-unanswered");
     }
-    world_.timeline.after(timeout(), node_, [=] { done(Swap::unknown); });
+    world_.timeline.after(timeout(), node_, [=] { done(CasResult::unknown); });
   });
 }
 
-void LedgerClient::write_pulse(Bytes pulse) {
+void LedgerClient::write_status(Bytes coordinator_status) {
   ++node_.traffic.ledger_calls;
   world_.timeline.after(one_way(), [=, this] {
-    if (gets_through()) world_.ledger.write_pulse(pulse);
+    if (gets_through()) world_.ledger.write_status(coordinator_status);
   });
 }
 

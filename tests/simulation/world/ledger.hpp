@@ -20,12 +20,12 @@ class LedgerService {
   void go_back_to(Ledger::Entry old) { entry_ = std::move(old); }
 
   const Record* record() const { return record_ ? &*record_ : nullptr; }
-  const std::optional<Pulse>& pulse() const { return pulse_; }
+  const std::optional<CoordinatorStatus>& coordinator_status() const { return status_; }
   std::size_t largest_record_bytes() const { return largest_record_bytes_; }
 
-  bool swap(std::uint64_t expected_version, const Bytes& record, Time sent_at);
+  bool compare_and_swap(std::uint64_t expected_version, const Bytes& record, Time sent_at);
   Time record_sent_at() const { return record_sent_at_; }
-  void write_pulse(const Bytes& pulse);
+  void write_status(const Bytes& coordinator_status);
   const Ledger::Entry& entry() const { return entry_; }
 
  private:
@@ -33,7 +33,7 @@ class LedgerService {
   Ledger::Entry entry_;
   std::optional<Record> record_;
   Time record_sent_at_{};
-  std::optional<Pulse> pulse_;
+  std::optional<CoordinatorStatus> status_;
   std::size_t largest_record_bytes_ = 0;
 };
 
@@ -43,8 +43,9 @@ class LedgerClient : public Ledger {
   LedgerClient(World& world, Process& node) : world_(world), node_(node) {}
 
   void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) override;
-  void swap(std::uint64_t expected_version, Bytes record, std::function<void(Swap)> done) override;
-  void write_pulse(Bytes pulse) override;
+  void compare_and_swap(std::uint64_t expected_version, Bytes record,
+                        std::function<void(CasResult)> done) override;
+  void write_status(Bytes coordinator_status) override;
 
  private:
   bool gets_through();

@@ -10,13 +10,14 @@ Machine::Machine(World& world, std::size_t index)
 
 Time Machine::clock() const { return world_.now() + clock_offset_; }
 
-void Machine::boot() {
+void Machine::instance() {
   BW_REQUIRE(!up());
   powered_ = true;
   // A steady clock may start anywhere, also near zero.
   clock_offset_ = world_.random.between(0s, world_.random.one_in(2) ? 1s : 10000h) - world_.now();
   const auto port = static_cast<std::uint16_t>(world_.hardware.fixed_ports ? 1 : nodes_.size() + 1);
-  const NodeInfo info{.name = name, .boot = Boot(world_.random.next()), .address = {name, port}};
+  const NodeInfo info{
+      .name = name, .instance = NodeInstanceId(world_.random.next()), .address = {name, port}};
   world_.trace("{} boots", name);
   nodes_.emplace_back(world_, *this, info).start();
 }
@@ -35,7 +36,7 @@ Action Machine::pause() {
   std::vector<Process*> stopped;
   if (up()) {
     stopped.push_back(node());
-    for (WorkerProcess* worker : node()->crew()) stopped.push_back(worker);
+    for (WorkerProcess* worker : node()->worker_group()) stopped.push_back(worker);
   }
   for (Process* process : stopped) process->hold();
   world_.random.shuffle(stopped);

@@ -22,11 +22,11 @@ class Machine {
   const std::size_t index;
   const std::string name;
   Disk disk;
-  int cut_from_ledger = 0;
+  int partition_from_ledger = 0;
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
   Defect defect = Defect::none;
   std::uint32_t defect_one_in = 1;  // of its callbacks
-  std::vector<Action> on_mended;    // wakes the workers that hang
+  std::vector<Action> on_repaired;  // wakes the workers that hang
   Duration queue{};                 // how long what other machines send to it waits at its link
   Duration measured_lag{};          // the longest such wait of what it has sent
 
@@ -38,7 +38,7 @@ class Machine {
   NodeProcess* node() { return nodes_.empty() ? nullptr : &nodes_.back(); }  // the latest
   std::deque<NodeProcess>& nodes() { return nodes_; }                        // the dead too
 
-  void boot();
+  void instance();
   // Its peers' connections break at once, and unsynced writes survive.
   void kill();
   // Nobody is told, and unsynced writes are at risk.

@@ -94,14 +94,14 @@ Connection& Network::connect(Process& from, Machine& to, Connection::Dial dial, 
   return connections_.emplace_back(world_, from, to, std::move(dial), std::move(on_broken));
 }
 
-Action Network::cut(Cut cut) {
-  cuts_[++cuts_made_] = std::move(cut);
-  return [this, number = cuts_made_] { cuts_.erase(number); };
+Action Network::cut(Checkpoint cut) {
+  partitions_[++partitions_made_] = std::move(cut);
+  return [this, number = partitions_made_] { partitions_.erase(number); };
 }
 
 bool Network::passes(const Process& from, const Machine& to, const Process* receiver) const {
   const auto drops = [&](const auto& cut) { return cut.second(from, to, receiver); };
-  return to.powered() && std::ranges::none_of(cuts_, drops);
+  return to.powered() && std::ranges::none_of(partitions_, drops);
 }
 
 Duration Network::delay() {

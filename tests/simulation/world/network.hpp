@@ -56,7 +56,8 @@ class Connection {
 class Network {
  public:
   // Whether what the process sends to the machine is dropped.
-  using Cut = std::function<bool(const Process& from, const Machine& to, const Process* receiver)>;
+  using Checkpoint =
+      std::function<bool(const Process& from, const Machine& to, const Process* receiver)>;
 
   explicit Network(World& world) : world_(world) {}
 
@@ -64,8 +65,8 @@ class Network {
   std::deque<Connection>& connections() { return connections_; }
 
   // Returns what heals it.
-  Action cut(Cut cut);
-  std::size_t count_cuts() const { return cuts_.size(); }
+  Action cut(Checkpoint cut);
+  std::size_t count_checkpoints() const { return partitions_.size(); }
   bool passes(const Process& from, const Machine& to, const Process* receiver) const;
 
   int congested = 0;
@@ -77,8 +78,8 @@ class Network {
  private:
   World& world_;
   std::deque<Connection> connections_;
-  std::map<std::uint64_t, Cut> cuts_;
-  std::uint64_t cuts_made_ = 0;
+  std::map<std::uint64_t, Checkpoint> partitions_;
+  std::uint64_t partitions_made_ = 0;
 };
 
 }  // namespace bw::sim

@@ -28,7 +28,7 @@ void NodeProcess::tick() {
 void NodeProcess::kill() {
   die();
   if (machine.powered()) world_.network.close_sockets_of(*this);
-  for (WorkerProcess* worker : crew_) worker->kill();
+  for (WorkerProcess* worker : worker_group_) worker->kill();
 }
 
 void NodeProcess::save_soon() {
@@ -37,7 +37,7 @@ void NodeProcess::save_soon() {
 
 Time NodeProcess::now() { return machine.clock(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
-Crowding NodeProcess::take_measured_crowding() {
+Congestion NodeProcess::take_measured_congestion() {
   const Duration lag = std::exchange(machine.measured_lag, {});
   return {static_cast<std::uint32_t>(lag / 1ms), lag > 0s};
 }
@@ -71,26 +71,26 @@ void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
   });
 }
 
-Crew NodeProcess::start_workers(Life life) {
-  for (WorkerProcess* worker : std::exchange(crew_, {})) worker->kill();
-  world_.trace("{} starts life {}", name, describe(life));
-  Crew crew{life};
-  for (std::uint16_t slot = 0; slot < world_.hardware.crews[machine.index]; ++slot) {
-    crew_.push_back(&workers_.emplace_back(world_, *this, life, slot));
-    crew.ports.push_back(static_cast<std::uint16_t>(workers_.size()));
-    crew.pids.push_back(static_cast<std::int32_t>(workers_.size()));
+WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
+  for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
+  world_.trace("{} starts life {}", name, describe(incarnation));
+  WorkerGroup worker_group{incarnation};
+  for (std::uint16_t slot = 0; slot < world_.hardware.worker_groups[machine.index]; ++slot) {
+    worker_group_.push_back(&workers_.emplace_back(world_, *this, incarnation, slot));
+    worker_group.ports.push_back(static_cast<std::uint16_t>(workers_.size()));
+    worker_group.pids.push_back(static_cast<std::int32_t>(workers_.size()));
   }
-  return crew;
+  return worker_group;
 }
 
 void NodeProcess::tell_worker(std::uint16_t slot, ToWorker message) {
   put_on_wire(world_.hardware, message);
-  crew_.at(slot)->hear(std::move(message));
+  worker_group_.at(slot)->hear(std::move(message));
 }
 
 void NodeProcess::hear(WorkerProcess& worker, Time when, FromWorker message) {
   world_.timeline.at(when, this, [this, &worker, message = std::move(message)]() mutable {
-    if (crew_[worker.slot] != &worker) return;
+    if (worker_group_[worker.slot] != &worker) return;
     if (world_.tracing()) world_.trace("{} <- {} {}", name, worker.name, describe(message));
     node_->on_worker_message(worker.slot, std::move(message));
   });
@@ -98,7 +98,7 @@ void NodeProcess::hear(WorkerProcess& worker, Time when, FromWorker message) {
 
 void NodeProcess::lose(WorkerProcess& worker, Time when, std::optional<Crash> crash) {
   world_.timeline.at(when, this, [this, &worker, crash] {
-    if (crew_[worker.slot] == &worker) node_->on_worker_lost(crash);
+    if (worker_group_[worker.slot] == &worker) node_->on_worker_lost(crash);
   });
 }
 

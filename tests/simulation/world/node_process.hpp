@@ -19,10 +19,12 @@ class NodeProcess final : public Process, private NodeHost {
   void save_soon();
 
   bool has_ended() const { return ended_; }
-  const std::vector<WorkerProcess*>& crew() const { return crew_; }  // of the latest life
-  std::deque<WorkerProcess>& workers() { return workers_; }          // of every life
+  const std::vector<WorkerProcess*>& worker_group() const {
+    return worker_group_;
+  }                                                          // of the latest incarnation
+  std::deque<WorkerProcess>& workers() { return workers_; }  // of every incarnation
 
-  // Each is dropped if the worker's life is over by the time that it arrives.
+  // Each is dropped if the worker's incarnation is over by the time that it arrives.
   void hear(WorkerProcess& worker, Time when, FromWorker message);
   void lose(WorkerProcess& worker, Time when, std::optional<Crash> crash);
 
@@ -33,12 +35,12 @@ class NodeProcess final : public Process, private NodeHost {
   Store& store() override;
   Ledger& ledger() override { return ledger_; }
   void send(const Address& node, Lane lane, NodeMessage message) override;
-  Crowding take_measured_crowding() override;
-  void allow_for(Crowding /*crowding*/) override {}  // here a slow connection never breaks
-  Crew start_workers(Life life) override;
+  Congestion take_measured_congestion() override;
+  void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
+  WorkerGroup start_workers(IncarnationId incarnation) override;
   void tell_worker(std::uint16_t slot, ToWorker message) override;
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
-    return crew_.at(slot)->callback_mark();
+    return worker_group_.at(slot)->callback_mark();
   }
   void output_grew(Hash head) override;
   void ended(const Record& record) override;
@@ -51,7 +53,7 @@ class NodeProcess final : public Process, private NodeHost {
   LedgerClient ledger_;
   std::map<std::pair<Address, Lane>, Connection*> connections_;
   std::deque<WorkerProcess> workers_;
-  std::vector<WorkerProcess*> crew_;
+  std::vector<WorkerProcess*> worker_group_;
   bool ended_ = false;
   std::optional<Node> node_;
 };

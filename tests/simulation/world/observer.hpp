@@ -17,7 +17,7 @@ struct Call {
   std::uint32_t step;  // in the plan
   const Block& block;
   const void* state;  // null for a load
-  std::span<const detail::Letter> letters{};
+  std::span<const detail::Envelope> envelopes{};
 };
 
 // Sees what really happens, which no part of the protocol does. Checkers and faults are observers.
@@ -28,9 +28,10 @@ class Observer {
   // A swap took effect. `before` is null for the first.
   virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
   virtual void on_proposal(const Record& /*next*/) {}
-  virtual void on_pulse(const Pulse& /*pulse*/) {}
+  virtual void on_status(const CoordinatorStatus& /*coordinator status*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
-  virtual void on_letter(const Letter& /*letter*/, Machine& /*to*/) {}  // as it leaves its worker
+  virtual void on_envelope(const Envelope& /*envelope*/, Machine& /*to*/) {
+  }  // as it leaves its worker
   // A saved state leaves its node for a worker, and later that worker hears of it.
   virtual void on_restore_sent(const WorkerProcess& /*worker*/, const Restored& /*restored*/) {}
   virtual void on_restore_heard(const WorkerProcess& /*worker*/, const Restored& /*restored*/) {}
@@ -40,7 +41,7 @@ class Observer {
   // A note of the protocol's, or one of the simulator's own.
   virtual void on_event(std::string_view /*event*/, Machine* /*machine*/) {}
   // The job has been paused for so long, with no fault under way, that the operator steps in.
-  virtual void on_stuck(const Pulse& /*pulse*/) {}
+  virtual void on_stuck(const CoordinatorStatus& /*coordinator status*/) {}
   virtual void on_second() {}
 };
 

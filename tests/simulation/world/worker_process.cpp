@@ -7,13 +7,14 @@
 
 namespace bw::sim {
 
-WorkerProcess::WorkerProcess(World& world, NodeProcess& node, Life life, std::uint16_t slot)
+WorkerProcess::WorkerProcess(World& world, NodeProcess& node, IncarnationId incarnation,
+                             std::uint16_t slot)
     : Process(node.machine, fmt::format("{}.{}", node.name, slot), true),
-      life(life),
+      incarnation(incarnation),
       slot(slot),
       world_(world),
       node_(node),
-      worker_(*world.plan, world.settings, life, slot, *this) {}
+      worker_(*world.plan, world.settings, incarnation, slot, *this) {}
 
 // Whatever a worker is told may give it something to do.
 void WorkerProcess::handle(const Action& event) {
@@ -67,8 +68,8 @@ void WorkerProcess::hear(ToWorker message) {
   }
   world_.timeline.at(next_on(from_node_), this, [this, message = std::move(message)]() mutable {
     if (world_.tracing()) world_.trace("{} <- {} {}", name, node_.name, describe(message));
-    if (const auto* orders = std::get_if<Orders>(&message); orders && orders->view) {
-      view_ = orders->view;
+    if (const auto* config = std::get_if<WorkerConfig>(&message); config && config->view) {
+      view_ = config->view;
     } else if (const auto* restored = std::get_if<Restored>(&message)) {
       world_.tell(&Observer::on_restore_heard, *this, *restored);
     }
@@ -83,13 +84,13 @@ void WorkerProcess::tell_node(FromWorker message) {
 }
 
 Connection& WorkerProcess::connection_to(const Member& member, std::uint16_t peer_slot) {
-  const Life peer = member.crew.life;
+  const IncarnationId peer = member.worker_group.incarnation;
   Connection*& connection = connections_[{peer, peer_slot}];
   if (connection == nullptr) {
     Machine& to = world_.machine_named(member.node.name);
     const auto dial = [&to, peer, peer_slot]() -> Process* {
-      WorkerProcess* worker = to.up() ? to.node()->crew().at(peer_slot) : nullptr;
-      return worker != nullptr && worker->life == peer ? worker : nullptr;
+      WorkerProcess* worker = to.up() ? to.node()->worker_group().at(peer_slot) : nullptr;
+      return worker != nullptr && worker->incarnation == peer ? worker : nullptr;
     };
     connection = &world_.network.connect(*this, to, dial, [this, peer, &to] {
       world_.trace("{} lost its connection to {}", name, to.name);
@@ -102,9 +103,10 @@ Connection& WorkerProcess::connection_to(const Member& member, std::uint16_t pee
 void WorkerProcess::send(const Member& member, std::uint16_t peer_slot, PeerMessage message) {
   if (!alive()) return;
   const std::size_t bytes = put_on_wire(world_.hardware, message);
-  if (const auto* batch = std::get_if<Letters>(&message.body)) {
+  if (const auto* batch = std::get_if<EnvelopeBatch>(&message.body)) {
     Machine& to = world_.machine_named(member.node.name);
-    for (const Letter& letter : batch->open()) world_.tell(&Observer::on_letter, letter, to);
+    for (const Envelope& envelope : batch->open())
+      world_.tell(&Observer::on_envelope, envelope, to);
   }
   auto deliver = [this, message = std::move(message)](Process& to) mutable {
     if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
@@ -114,7 +116,7 @@ void WorkerProcess::send(const Member& member, std::uint16_t peer_slot, PeerMess
   connection_to(member, peer_slot).send(bytes, std::move(deliver));
 }
 
-void WorkerProcess::hang_up(Life peer) {
+void WorkerProcess::hang_up(IncarnationId peer) {
   for (const auto& [key, connection] : connections_) {
     if (key.first == peer) connection->hang_up();
   }
@@ -160,7 +162,7 @@ void WorkerProcess::crash() {
   if (!alive()) return;
   kill();
   node_.lose(*this, next_on(to_node_),
-             in_callback_ ? std::optional(Crash{life, mark_.site, SIGSEGV}) : std::nullopt);
+             in_callback_ ? std::optional(Crash{incarnation, mark_.site, SIGSEGV}) : std::nullopt);
 }
 
 Action WorkerProcess::hang() {

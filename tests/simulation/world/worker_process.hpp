@@ -11,9 +11,9 @@ class NodeProcess;
 // The real Worker, on a simulated host. Callbacks take simulated time, in which it hears nothing.
 class WorkerProcess final : public Process, private WorkerHost {
  public:
-  WorkerProcess(World& world, NodeProcess& node, Life life, std::uint16_t slot);
+  WorkerProcess(World& world, NodeProcess& node, IncarnationId incarnation, std::uint16_t slot);
 
-  const Life life;
+  const IncarnationId incarnation;
   const std::uint16_t slot;
 
   // The latest that it has been given. Null before the first.
@@ -35,7 +35,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   Time now() override;
   void note(std::string_view event, const std::string& detail) override;
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override;
-  void hang_up(Life life) override;
+  void hang_up(IncarnationId incarnation) override;
   void tell_node(FromWorker message) override;
   void enter_callback(BlockId block, Round round) override;
   void enter_step(std::uint32_t step) override { mark_.site.step = step; }
@@ -53,7 +53,7 @@ class WorkerProcess final : public Process, private WorkerHost {
 
   World& world_;
   NodeProcess& node_;
-  std::map<std::pair<Life, std::uint16_t>, Connection*> connections_;
+  std::map<std::pair<IncarnationId, std::uint16_t>, Connection*> connections_;
   InOrder from_node_;
   InOrder to_node_;
   std::shared_ptr<const View> view_;

@@ -1,0 +1,29 @@
+#pragma once
+
+// A value taken apart, so that --check can compare two of them without knowing their type.
+
+#include <blockwork/serialize.hpp>
+
+namespace bw::detail {
+
+struct SplitFloats {
+  FloatValues reals;
+  Bytes rest;
+};
+
+// Of what `void write(Writer&)` writes.
+SplitFloats split_while_writing(const auto& write) {
+  SplitFloats parts;
+  Writer measure(nullptr, parts.reals);
+  write(measure);
+  parts = {{}, Bytes(measure.size())};
+  Writer out(parts.rest.data(), parts.reals);
+  write(out);
+  return parts;
+}
+
+SplitFloats split_floats(const auto& value) {
+  return split_while_writing([&](Writer& out) { out(value); });
+}
+
+}  // namespace bw::detail

@@ -1,0 +1,122 @@
+#include "protocol/coordinator/failure_detector.hpp"
+
+namespace bw {
+FailureDetector::FailureDetector(NodeContext& context, const View& view,
+                                 PreviousCoordinator previous)
+    : context_(context),
+      began_at_(context.now),
+      last_arrival_(context.now),
+      links_(2 * context.timeouts().heartbeat()) {
+  on_view(view);
+  for (auto& [name, peer] : peers_) {
+    peer.heard_at = context.now;
+    if (peer.node.instance != previous.instance) continue;
+    peer.heard_at -= std::clamp(previous.silent_for, context_.timeouts().failure,
+                                context.scaled_failure_timeout()) -
+                     pace::status_interval;
+  }
+}
+
+void FailureDetector::on_view(const View& view) {
+  for (std::size_t i = 0; i < view.members.size(); ++i) {
+    const NodeInfo& node = view.members[i].node;
+    peers_.try_emplace(node.name, PeerState{.node = node}).first->second.machine = MachineId(i);
+  }
+}
+
+void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
+  PeerState& peer = peers_[heartbeat.node.name];
+  if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
+    if (heartbeat.serial <= peer.heartbeat->serial) return;
+  } else if (present(peer) && peer.node.address != heartbeat.node.address) {
+    return;  // two nodes go by one name, and the first keeps it
+  } else {
+    peer.told = {};
+    // Not after a restart, or a node that keeps restarting could put off the start for ever.
+    if (!peer.heartbeat) last_arrival_ = context_.now;
+  }
+  if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
+    peer.incarnation_began_at = context_.now;
+  peer.node = heartbeat.node;
+  peer.spoke_at = context_.now;
+  if (!heartbeat.coordinator_unreachable) {
+    peer.heard_at = context_.now;
+    peer.broken = false;
+  }
+  peer.heartbeat = std::move(heartbeat);
+}
+
+void FailureDetector::on_broken(const Address& node) {
+  for (auto& [name, peer] : peers_) {
+    if (peer.node.address != node || peer.broken) continue;
+    peer.broken = true;
+    // A node that is alive is heard again within a heartbeat.
+    peer.heard_at = std::min(peer.heard_at, context_.now - context_.timeouts().failure +
+                                                context_.timeouts().after_break());
+  }
+}
+
+Duration FailureDetector::time_left(const PeerState& peer) const {
+  if (peer.node.instance == context_.self.instance) return context_.timeouts().failure;
+  return peer.heard_at + context_.scaled_failure_timeout() - context_.now;
+}
+
+bool FailureDetector::present(const PeerState& peer) const {
+  return peer.heartbeat && time_left(peer) > Duration::zero();
+}
+
+Congestion FailureDetector::worst_congestion() const {
+  Congestion worst;
+  for (const auto& [name, peer] : peers_) {
+    if (present(peer)) worst = worse(worst, peer.heartbeat->congestion);
+  }
+  return worst;
+}
+
+FailureDetector::Absences FailureDetector::absences(const View& view) const {
+  Absences absences;
+  bool unheard = false;
+  bool any_survivor = false;
+  std::size_t quietly_silent = 0;
+  for (std::size_t i = 0; i < view.members.size(); ++i) {
+    const Member& member = view.members[i];
+    if (!member.alive) continue;
+    const PeerState& peer = of(member);
+    const Duration left = time_left(peer);
+    unheard = unheard || !peer.heartbeat;
+    any_survivor = any_survivor || (peer.heartbeat && peer.node.instance == member.node.instance);
+    if (left <= Duration::zero()) {
+      absences.silent.emplace_back(i);
+      quietly_silent += !peer.broken && left > -context_.timeouts().grace_for_majority() ? 1 : 0;
+    } else if (!peer.heartbeat || left < context_.timeouts().heartbeat()) {
+      absences.settled = false;  // a rack goes in one epoch, not in sixteen
+    }
+  }
+  if (2 * quietly_silent > view.count_alive()) absences.settled = false;
+  // Everything had stopped, and machines come back one by one.
+  if (unheard && !any_survivor &&
+      context_.now - began_at_ < context_.timeouts().wait_for_members()) {
+    absences.settled = false;
+  }
+  return absences;
+}
+
+std::vector<MachineId> FailureDetector::machines_to_evict(const View& view) {
+  std::vector<LinkMonitor::Sample> samples;
+  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
+    const Member& member = view.member(machine);
+    if (!member.alive) continue;
+    const PeerState& peer = of(member);
+    const bool is_heard =
+        present(peer) && peer.heartbeat->incarnation == member.worker_group.incarnation;
+    samples.push_back({.machine = machine,
+                       .incarnation = member.worker_group.incarnation,
+                       .unreachable = is_heard ? &peer.heartbeat->unreachable : nullptr,
+                       .heard_at = peer.heard_at,
+                       .has_blocks = is_heard && peer.heartbeat->progress.slowest,
+                       .is_coordinator = peer.node.instance == context_.self.instance});
+  }
+  return links_.machines_to_evict(samples, context_.now);
+}
+
+}  // namespace bw

@@ -1,0 +1,84 @@
+#pragma once
+
+// The coordinator's roll call: what each node last said, and which are to be taken for dead.
+
+#include "protocol/context.hpp"
+#include "protocol/coordinator/link_monitor.hpp"
+
+namespace bw {
+
+struct PeerState {
+  NodeInfo node;
+  std::optional<MachineId> machine;    // once it has been admitted
+  std::optional<Heartbeat> heartbeat;  // none from a member that only the ledger tells of
+  Time heard_at{};                     // or when the wait for it began
+  Time spoke_at{};              // its last report; one that says it is deaf does not count as heard
+  Time incarnation_began_at{};  // when its present workers were first heard of
+  bool broken = false;          // the connection to it, since it was last heard
+
+  // The last heartbeat reply sent to it.
+  HeartbeatReply told;
+  Time told_at{};
+  Time record_sent_at{};  // directly, or down the tree
+};
+
+// The last coordinator, if there was one. It is not given the whole wait again.
+struct PreviousCoordinator {
+  NodeInstanceId instance;
+  Duration silent_for{};
+};
+
+class FailureDetector {
+ public:
+  // Shorter names first, so that m2 comes before m10.
+  struct ByName {
+    bool operator()(const std::string& a, const std::string& b) const {
+      return a.size() != b.size() ? a.size() < b.size() : a < b;
+    }
+  };
+  using Peers = std::map<std::string, PeerState, ByName>;
+
+  FailureDetector(NodeContext& context, const View& view, PreviousCoordinator previous);
+
+  void on_view(const View& view);
+  void on_heartbeat(Heartbeat heartbeat);
+  void on_broken(const Address& node);
+
+  Peers& peers() { return peers_; }
+  const Peers& peers() const { return peers_; }
+  const PeerState& of(const Member& member) const { return peers_.at(member.node.name); }
+  Time last_arrival() const { return last_arrival_; }
+  Congestion worst_congestion() const;
+
+  // It has reported, and lately.
+  bool present(const PeerState& peer) const;
+  bool is_avoided(const PeerState& peer) const {
+    return peer.machine && links_.is_avoided(*peer.machine, context_.now);
+  }
+  // It keeps being cut off. Waiting for it to take a copy would hold up the job for ever.
+  bool is_flapping(const PeerState& peer) const {
+    return peer.machine && links_.keeps_failing(*peer.machine, context_.now);
+  }
+  void avoid(MachineId machine) { links_.avoid(machine, context_.now); }
+  const LinkMonitor& links() const { return links_; }
+
+  struct Absences {
+    std::vector<MachineId> silent;
+    bool settled = true;  // false while it pays to wait: more may fall silent, or come back
+  };
+  Absences absences(const View& view) const;
+
+  // Machines that must go so that all the rest can reach each other.
+  std::vector<MachineId> machines_to_evict(const View& view);
+
+ private:
+  Duration time_left(const PeerState& peer) const;
+
+  NodeContext& context_;
+  Peers peers_;
+  Time began_at_;
+  Time last_arrival_;
+  LinkMonitor links_;
+};
+
+}  // namespace bw

@@ -1,0 +1,48 @@
+#pragma once
+
+// Watches the coordinator, and takes its place when it is gone. Taking over is always safe, being a
+// swap in the ledger; the care here is to do it soon, once, and not back and forth across a cut.
+
+#include <set>
+
+#include "protocol/ledger_view.hpp"
+
+namespace bw {
+
+class LeaderElection {
+ public:
+  LeaderElection(NodeContext& context, LedgerView& ledger, bool is_bootstrap_node)
+      : context_(context), ledger_(ledger), is_bootstrap_node_(is_bootstrap_node) {}
+
+  void on_coordinator_heard(bool ledger_unreachable);
+  void on_coordinator_broken() { broken_ = true; }
+  void on_vote(const TakeoverVote& vote);
+  void tick();
+
+  Duration time_since_heard() const { return context_.now - heard_at_; }
+  bool coordinator_unreachable() const {
+    return time_since_heard() > context_.scaled_failure_timeout();
+  }
+
+ private:
+  std::size_t rank() const;
+  void found();
+  void take_over(std::string_view why);
+  void send_vote();
+  bool holds_missing_blocks() const;
+  void take_over_to_unpause();
+
+  NodeContext& context_;
+  LedgerView& ledger_;
+  bool is_bootstrap_node_;
+  Time heard_at_{};
+  Time effective_at_{};  // when it was last heard, and could reach the ledger
+  bool broken_ = false;
+  Time voted_at_{};
+  std::map<NodeInstanceId, Time> voters_;
+  // The coordinators that it has stepped in for, and the commit at which it did.
+  std::set<NodeInstanceId> stepped_in_for_;
+  Generation stepped_in_at_;
+};
+
+}  // namespace bw

@@ -1,0 +1,327 @@
+#include "protocol/node/replica_manager.hpp"
+
+namespace bw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration probe_interval = 2s;
+constexpr std::size_t probe_bytes = 4096;
+
+}  // namespace
+
+void ReplicaManager::on_record(const Record& record) {
+  const bool is_new_generation = record.generation != record_.generation;
+  const bool is_rollback = record_.view && record_.view->rolled_back != record.view->rolled_back;
+  record_ = record;
+  list_shards();
+  if (!is_new_generation) return;
+  unreferenced_blobs_.clear();
+  own_shards_failed_ = false;
+
+  // The ledger has moved on, so a cut of an earlier generation is the commit or never will be.
+  std::set<Hash> named;
+  if (record.commit) {
+    for (const Shard& shard : record.commit->shards) named.insert(shard.manifest);
+  }
+  std::erase_if(replicas_, [&](const auto& entry) {
+    return !named.contains(entry.first) && (!entry.second.of_pieces || is_rollback);
+  });
+  for (auto& [manifest, replica] : replicas_) {
+    if (replica.origin == LocalReplica::Origin::own) replica.origin = LocalReplica::Origin::found;
+  }
+  has_garbage_ = true;
+
+  look_for_replicas();
+  const std::optional<MachineId> self = record.view->find(context_.self.name);
+  admitted_ =
+      admitted_ || (self && record.view->member(*self).node.instance == context_.self.instance);
+}
+
+void ReplicaManager::list_shards() {
+  listed_.clear();
+  const std::optional<MachineId> self = record_.view->find(context_.self.name);
+  if (self && record_.commit) {
+    for (const Shard& shard : record_.commit->shards) {
+      if (std::ranges::count(shard.holders, *self) > 0) listed_.insert(shard.manifest);
+    }
+  }
+  std::erase_if(gaps_, [&](const auto& entry) { return !listed_.contains(entry.first); });
+}
+
+// Whatever an earlier process left on this disk is worth something only if the commit names it.
+void ReplicaManager::look_for_replicas() {
+  if (!record_.commit) return;
+  for (const Shard& shard : record_.commit->shards) {
+    if ((listed_.contains(shard.manifest) || !admitted_) && !replicas_.contains(shard.manifest)) {
+      begin(shard.manifest, LocalReplica::Origin::found);
+    }
+  }
+}
+
+void ReplicaManager::put(Hash hash, Bytes blob, std::function<void()> done) {
+  unreferenced_blobs_.push_back(hash);
+  write(hash, std::move(blob), std::move(done));
+}
+
+void ReplicaManager::write(Hash hash, Bytes blob, std::function<void()> done) {
+  store_.put(hash, std::move(blob), [this, hash, done = std::move(done)](bool ok) {
+    ok ? fill_gaps(hash) : on_write_failed();
+    done();
+  });
+}
+
+void ReplicaManager::put_until_stored(Hash hash, Bytes blob, std::function<void()> done) {
+  being_written_.insert(hash);
+  // A put leaves a blob that is there as it is, and an earlier process may have left it damaged.
+  store_.lacking({hash}, [](const std::vector<Hash>& /*absent*/) {});
+  Unwritten put{hash, blob, std::move(done)};
+  store_.put(hash, std::move(blob), [this, put = std::move(put)](bool ok) {
+    if (!ok) {
+      unwritten_.push_back(put);
+      return on_write_failed();
+    }
+    being_written_.erase(being_written_.find(put.hash));
+    put.done();
+  });
+}
+
+// A state that has not changed is the same blob, so a later cut can make a damaged copy whole. An
+// replicate request for that copy may still be asking for the blob, of machines that lack it too.
+void ReplicaManager::fill_gaps(Hash blob) {
+  for (auto& [manifest, gap] : gaps_) {
+    if (gap.erase(blob) == 0 || !gap.empty()) continue;
+    const auto replica = replicas_.find(manifest);
+    if (replica == replicas_.end() || replica->second.fetching > 0) {
+      begin(manifest, LocalReplica::Origin::found);
+    }
+  }
+}
+
+Hash ReplicaManager::hold_own(const Manifest& manifest) {
+  const Bytes blob = to_bytes(manifest);
+  const Hash hash = hash_of(blob);
+  const auto known = replicas_.find(hash);
+  if (known != replicas_.end() && known->second.held) {
+    known->second.origin = LocalReplica::Origin::own;  // nothing in it has changed
+  } else {
+    put(hash, blob, [] {});
+    begin(hash, LocalReplica::Origin::own).manifest = manifest;
+  }
+  return hash;
+}
+
+void ReplicaManager::on_replicate_requests(
+    const std::vector<ReplicateRequest>& replicate_requests) {
+  std::erase_if(replicas_, [&](const auto& entry) {
+    return entry.second.transfer && !entry.second.held &&
+           std::ranges::count(replicate_requests, entry.first, &ReplicateRequest::manifest) == 0;
+  });
+  for (const ReplicateRequest& request : replicate_requests) {
+    const Hash manifest = request.manifest;
+    if (!replicas_.contains(manifest) && writable_) {
+      begin(manifest, LocalReplica::Origin::request)
+          .transfer.emplace(context_, [this, manifest](Hash hash, Bytes blob, const auto& done) {
+            on_fetched(manifest, hash, std::move(blob), done);
+          });
+    }
+    const auto replica = replicas_.find(manifest);
+    if (replica != replicas_.end() && replica->second.transfer) {
+      replica->second.of_pieces = request.for_pieces;
+      replica->second.transfer->set_sources(request.sources);
+    }
+  }
+}
+
+ReplicaManager::LocalReplica& ReplicaManager::begin(Hash manifest, LocalReplica::Origin origin) {
+  replicas_.erase(manifest);
+  LocalReplica& replica = replicas_[manifest];
+  replica.origin = origin;
+  read_manifest(manifest);
+  return replica;
+}
+
+void ReplicaManager::read_manifest(Hash manifest) {
+  LocalReplica& replica = replicas_.at(manifest);
+  store_.get(manifest, replica.guard.guard([this, manifest, &replica](std::optional<Bytes> blob) {
+    if (!blob) return on_lacking(manifest, {manifest});
+    replica.manifest = from_bytes<Manifest>(*blob);
+    check(manifest);
+  }));
+}
+
+void ReplicaManager::check(Hash manifest) {
+  LocalReplica& replica = replicas_.at(manifest);
+  std::vector<Hash> hashes{manifest};
+  for (const ManifestEntry& entry : *replica.manifest) hashes.push_back(entry.state);
+  store_.lacking(std::move(hashes),
+                 replica.guard.guard([this, manifest](const std::vector<Hash>& lacking) {
+                   if (!lacking.empty()) return on_lacking(manifest, lacking);
+                   sync(manifest);
+                 }));
+}
+
+void ReplicaManager::sync(Hash manifest) {
+  LocalReplica& replica = replicas_.at(manifest);
+  const auto on_synced =
+      replica.guard.guard([this, manifest, &replica, failures = failed_syncs_](bool ok) {
+        if (!ok) return give_up(manifest);
+        // One that failed since the check may have taken these blobs with it.
+        if (failed_syncs_ != failures) return check(manifest);
+        replica.held = true;
+        changed_();
+      });
+  sync_store(on_synced);
+}
+
+void ReplicaManager::sync_store(std::function<void(bool)> done) {
+  store_.sync([this, done = std::move(done)](bool ok) {
+    failed_syncs_ += ok ? 0 : 1;
+    done(ok);
+    if (!ok) on_write_failed();
+  });
+}
+
+void ReplicaManager::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
+  LocalReplica& replica = replicas_.at(manifest);
+  const std::set<Hash> wanted(lacking.begin(), lacking.end());
+  if (listed_.contains(manifest)) gaps_[manifest] = wanted;
+  if (!replica.transfer) return give_up(manifest);
+  replica.fetching = wanted.size();
+  if (wanted.contains(manifest)) replica.transfer->want(manifest, 0);
+  for (const ManifestEntry& entry : replica.manifest.value_or(Manifest())) {
+    if (wanted.contains(entry.state)) replica.transfer->want(entry.state, entry.bytes);
+  }
+  replica.transfer->ask();
+}
+
+void ReplicaManager::on_fetched(Hash manifest, Hash hash, Bytes blob,
+                                const std::function<void()>& done) {
+  write(hash, std::move(blob), done);
+  if (--replicas_.at(manifest).fetching == 0) read_manifest(manifest);
+}
+
+void ReplicaManager::give_up(Hash manifest) {
+  const LocalReplica& replica = replicas_.at(manifest);
+  if (replica.manifest) context_.host.note("copy-damaged", "a copy on this disk is incomplete");
+  own_shards_failed_ = own_shards_failed_ || replica.origin == LocalReplica::Origin::own;
+  replicas_.erase(manifest);
+  changed_();
+}
+
+// What had not been synced may be gone, and the disk is not used again until it passes a probe.
+void ReplicaManager::on_write_failed() {
+  if (std::exchange(writable_, false)) {
+    context_.host.note("store-failing", "cannot write to " + context_.self.store);
+    probe_at_ = context_.host_time + probe_interval;
+  }
+  std::erase_if(replicas_, [&](const auto& entry) {
+    const LocalReplica& replica = entry.second;
+    own_shards_failed_ =
+        own_shards_failed_ || (!replica.held && replica.origin == LocalReplica::Origin::own);
+    return !replica.held && replica.origin != LocalReplica::Origin::found;
+  });
+  changed_();
+}
+
+void ReplicaManager::serve(const BlobsWanted& request) {
+  for (const Hash hash : request.hashes) {
+    store_.get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
+      if (!blob) mark_corrupt(hash);
+      if (!blob && !being_written_.contains(hash)) guests_.on_missing(hash);
+      context_.host.send(to, Lane::bulk, BlobGiven{hash, std::move(blob)});
+    });
+  }
+}
+
+// A blob has turned out to be missing, so no part that names it is held any more.
+void ReplicaManager::mark_corrupt(Hash blob) {
+  std::vector<Hash> damaged;
+  for (const auto& [manifest, replica] : replicas_) {
+    if (!replica.held) continue;
+    if (manifest == blob ||
+        std::ranges::count(*replica.manifest, blob, &ManifestEntry::state) > 0) {
+      damaged.push_back(manifest);
+    }
+  }
+  for (const Hash manifest : damaged) {
+    if (listed_.contains(manifest)) gaps_[manifest] = {blob};
+    give_up(manifest);
+  }
+}
+
+void ReplicaManager::for_each_transfer(const std::function<void(Transfer&)>& visit) {
+  for (auto& [manifest, replica] : replicas_) {
+    if (replica.transfer) visit(*replica.transfer);
+  }
+}
+
+void ReplicaManager::tick() {
+  store_.tick();
+  share_link();
+  if (has_garbage_ && admitted_) collect_garbage();
+  for (Unwritten& put : writable_ ? std::exchange(unwritten_, {}) : std::vector<Unwritten>()) {
+    being_written_.erase(being_written_.find(put.hash));
+    put_until_stored(put.hash, std::move(put.blob), std::move(put.done));
+  }
+  if (probe_at_ && context_.host_time >= *probe_at_) probe();
+}
+
+// Pieces come from many machines at once, and on a slow link each waits for the others.
+void ReplicaManager::share_link() {
+  std::vector<Transfer*> transfers;
+  std::uint64_t bytes = 0;
+  for (auto& [manifest, replica] : replicas_) {
+    if (replica.of_pieces) bytes += transfers.emplace_back(&*replica.transfer)->bytes_asked();
+  }
+  for (Transfer* transfer : transfers) transfer->allow_for_others(bytes - transfer->bytes_asked());
+}
+
+// Tries a disk that has failed.
+void ReplicaManager::probe() {
+  probe_at_.reset();
+  const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
+  store_.put(hash_of(blob), blob, [this](bool written) {
+    store_.sync([this, written](bool synced) {
+      failed_syncs_ += synced ? 0 : 1;
+      writable_ = written && synced;
+      if (!writable_) probe_at_ = context_.host_time + probe_interval;
+      // Copies that a failure made it drop may be whole after all.
+      if (writable_) look_for_replicas();
+      changed_();
+    });
+  });
+}
+
+void ReplicaManager::collect_garbage() {
+  // What is left of a damaged copy may be all there is of some blocks. It stays until the copy has
+  // been made whole or the commit replaced.
+  if (std::ranges::any_of(listed_, [&](Hash manifest) { return !replicas_.contains(manifest); })) {
+    return;
+  }
+  std::vector<Hash> kept = unreferenced_blobs_;
+  if (!guests_.list_blobs(kept)) return;
+  for (const auto& [manifest, replica] : replicas_) {
+    if (!replica.manifest) return;  // it is still being read or fetched: try at the next tick
+    kept.push_back(manifest);
+    for (const ManifestEntry& entry : *replica.manifest) kept.push_back(entry.state);
+  }
+  has_garbage_ = false;
+  store_.keep_only(std::move(kept));
+}
+
+std::set<Hash> ReplicaManager::holds() const {
+  std::set<Hash> held;
+  for (const auto& [manifest, replica] : replicas_) {
+    if (replica.held && !store_.stalled()) held.insert(manifest);
+  }
+  return held;
+}
+
+bool ReplicaManager::checking() const {
+  return !store_.stalled() && std::ranges::any_of(replicas_, [](const auto& entry) {
+    return entry.second.origin == LocalReplica::Origin::found && !entry.second.held;
+  });
+}
+
+}  // namespace bw

@@ -1,0 +1,22 @@
+#include "runtime/machine/node_event.hpp"
+
+#include <sys/socket.h>
+
+namespace bw {
+
+void send_event(int socket, NodeEvent notice) {
+  // A datagram that is too large is lost, and a refusal must not be.
+  if (notice.refusal) notice.refusal->reason = notice.refusal->reason.substr(0, 2000);
+  const Bytes bytes = to_bytes(notice);
+  ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+std::optional<NodeEvent> receive_event(int socket) {
+  const ssize_t size = recv(socket, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
+  if (size <= 0) return std::nullopt;
+  const Bytes datagram(size);
+  if (recv(socket, datagram.data(), datagram.size(), MSG_DONTWAIT) != size) return std::nullopt;
+  return from_bytes<NodeEvent>(datagram);
+}
+
+}  // namespace bw

@@ -1,0 +1,74 @@
+#pragma once
+
+// What workers measure for `blockwork report`. It lies in memory that they share with their
+// launcher, so it costs them no message and no system call, and it outlives a worker that is
+// killed.
+
+#include <atomic>
+#include <blockwork/detail/worker_context.hpp>
+#include <blockwork/ids.hpp>
+#include <vector>
+
+#include "runtime/system.hpp"
+
+namespace bw {
+
+class Worker;
+
+// By this time every block of a worker, or of a machine, had finished this round.
+struct Mark {
+  static constexpr std::uint64_t no_blocks = UINT64_MAX;
+
+  double seconds;  // since the launch
+  std::uint64_t round;
+};
+
+// One worker's marks. They are at least a 200th of the time so far apart, so these last for weeks.
+struct Marks {
+  std::atomic<std::size_t> count;
+  std::array<Mark, 4095> all;
+};
+
+// Those of all the workers on this host. Pages that nobody writes to cost nothing.
+class WorkerProfiles {
+ public:
+  WorkerProfiles(std::uint32_t blocks, std::size_t workers);
+
+  std::span<std::atomic<float>> block_seconds() const { return block_seconds_.all(); }
+  std::span<Marks> marks() const { return {static_cast<Marks*>(marks_.get()), workers_}; }
+  detail::InputCounters& input_counters() const { return input_counters_[0]; }
+
+  double launched_at() const { return launched_at_; }  // in seconds since 1970
+  double seconds() const { return std::chrono::duration<double>(Clock::now() - start_).count(); }
+
+ private:
+  SharedArray<std::atomic<float>> block_seconds_;
+  std::shared_ptr<void> marks_;
+  SharedArray<detail::InputCounters> input_counters_{1};
+  std::size_t workers_;
+  Clock::time_point start_ = Clock::now();
+  double launched_at_;
+};
+
+// One worker's part of them.
+class WorkerProfiler {
+ public:
+  WorkerProfiler(const WorkerProfiles& profiles, Marks& marks)
+      : profiles_(profiles), marks_(marks) {}
+
+  // Call before the worker reports, since it may be killed as soon as it says that it has finished.
+  void read(Worker& worker);
+
+ private:
+  const WorkerProfiles& profiles_;
+  Marks& marks_;
+  std::uint64_t round_ = Mark::no_blocks;
+  bool was_stopped_ = false;
+  double next_mark_seconds_ = 0;
+  double next_costs_seconds_ = 0;
+};
+
+// The slowest of a machine's workers, over time.
+std::vector<Mark> slowest_of(std::span<const Marks> workers);
+
+}  // namespace bw

@@ -1,0 +1,36 @@
+#include "storage/checked_value.hpp"
+
+#include <blockwork/serialize.hpp>
+
+#include "core/hash.hpp"
+
+namespace bw::storage {
+namespace {
+
+struct Checked {
+  std::uint64_t format = 0;
+  std::uint64_t version = 0;
+  Hash hash;
+  Bytes content;
+};
+
+constexpr std::uint64_t format = 0x0a31'7267'644c'77b7;
+
+}  // namespace
+
+Bytes wrap_checked(std::uint64_t version, const Bytes& content) {
+  return to_bytes(Checked{format, version, hash_of(content), content});
+}
+
+std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked) {
+  try {
+    const auto found = from_bytes<Checked>(checked);
+    const bool sound = found.format == format && found.hash == hash_of(found.content);
+    if (sound && found.version == version) return found.content;
+    return std::nullopt;
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace bw::storage

@@ -1,0 +1,19 @@
+#pragma once
+
+// How a ledger keeps a record or a coordinator status: behind a checksum that also covers its
+// version.
+
+#include <blockwork/bytes.hpp>
+#include <cstdint>
+#include <optional>
+
+namespace bw::storage {
+
+inline constexpr std::uint64_t status_version = 0;  // which no record has
+
+Bytes wrap_checked(std::uint64_t version, const Bytes& content);
+
+// Nothing unless `checked` is whole, and is of that version.
+std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked);
+
+}  // namespace bw::storage

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+
+#include "protocol/timeouts.hpp"
+
+namespace bw {
+
+// What the connections of one machine have measured, and what its node has heard of the others.
+// It lies in memory that the machine's processes share.
+class CongestionGauge {
+ public:
+  void measure(Duration lag);
+  void measure_backlog() { backed_up_here_ = true; }
+  Congestion take_measured() { return {lag_here_ms_.exchange(0), backed_up_here_.exchange(false)}; }
+
+  void allow_for(Congestion congestion);
+  Congestion worst() const;
+
+ private:
+  std::atomic<std::uint32_t> lag_here_ms_{};  // since the node last took it
+  std::atomic<bool> backed_up_here_{};
+  std::atomic<std::uint32_t> lag_anywhere_ms_{};
+  std::atomic<bool> backed_up_anywhere_{};
+};
+
+}  // namespace bw

@@ -1,0 +1,82 @@
+// Promise 4: a job ends once, in the ledger, and fails only if a callback of its own does,
+// on two machines or on the only one.
+
+#include "checkers/checker.hpp"
+#include "jobs/watch.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Outcomes : public Checker {
+ public:
+  explicit Outcomes(const Truth& truth) : Checker(truth, "endings") {}
+
+ private:
+  void on_record(const Record* before, const Record& after) override {
+    if (before != nullptr && before->outcome) {
+      expect(to_bytes(before->outcome) == to_bytes(after.outcome), "the ending was changed");
+    } else if (after.outcome) {
+      judge(*after.outcome, *after.view);
+      expect(after.outcome->kind != OutcomeKind::done || !after.commit ||
+                 after.outcome->round >= after.commit->round,
+             "the job ends before its last commit");
+    }
+  }
+
+  void on_event(std::string_view event, Machine* machine) override {
+    if (event == "call:defect") has_met_defect_ = true;
+    if (event == "call:defect" || event == "call:throw" || event == "call:crash")
+      failed_on_.insert(machine);
+  }
+
+  // The job cannot be expected to try a machine that it has no touch with, or whose disk fails.
+  bool has_another_machine(const View& view) const {
+    const std::vector<std::string>& struck = truth_.faults.struck();
+    const auto is_local = [](const std::string& kind) {
+      return is_death(kind) || is_defect(kind) || kind == "worker-crash" || kind == "clock-jump" ||
+             kind == "save-soon";
+    };
+    if (!std::ranges::all_of(struck, is_local)) return false;
+    return std::ranges::any_of(view.members, [&](const Member& member) {
+      Machine& machine = world_.machine_named(member.node.name);
+      return !failed_on_.contains(&machine) && !truth_.faults.victims().contains(machine.index);
+    });
+  }
+
+  void judge(const Outcome& outcome, const View& view) {
+    if (outcome.kind != OutcomeKind::done && !failed_on_.empty()) {
+      expect(failed_on_.size() > 1 || !has_another_machine(view),
+             "the job is blamed for what failed on one machine: {}", outcome.reason);
+      if (has_met_defect_) return;
+    }
+    const Flaw flaw = truth_.scenario.job.flaw;
+    if (flaw != Flaw::throws && flaw != Flaw::crashes_always) {
+      expect(outcome.kind == OutcomeKind::done, "a sound job failed: {}", outcome.reason);
+      return;
+    }
+    const auto says = [&](std::string_view text) {
+      return outcome.reason.find(text) != std::string::npos;
+    };
+    expect(outcome.kind == OutcomeKind::failed, "a job whose callback fails did not fail");
+    expect(says(fmt::format("block {}", truth_.scenario.job.culprit.value)) &&
+               (flaw != Flaw::throws || says(RealMischief::link_report)),
+           "the failure does not name its cause: {}", outcome.reason);
+  }
+
+  void on_ended(const Machine& machine, const Record& record) override {
+    const Record* real = world_.ledger.record();
+    expect(real != nullptr && real->outcome && to_bytes(real->outcome) == to_bytes(record.outcome),
+           "{} reports an ending that is not in the ledger", machine.name);
+  }
+
+  std::set<const Machine*> failed_on_;
+  bool has_met_defect_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_outcomes(const Truth& truth) {
+  return std::make_unique<Outcomes>(truth);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,135 @@
+// Promise 2: what the ledger calls saved is synced on two machines, the protocol never takes that
+// away, and it makes good what faults take away.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Replicas : public Checker {
+ public:
+  explicit Replicas(const Truth& truth) : Checker(truth, "copies") {}
+
+ private:
+  // A swap cannot be called back and may land late, so its excuse is judged when it is sent.
+  void on_proposal(const Record& next) override {
+    if (!next.outcome || next.outcome->kind != OutcomeKind::done) return;
+    const Shard& result = next.outcome->result;
+    if (result.holders.size() == 1 && !has_other_disk(*next.view, result)) {
+      sent_alone_.emplace(world_.now(), result.holders.front());
+    }
+  }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after)) {
+      expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one copy");
+      adopt(truth_.shards_of(*after.commit), *after.view, after.commit->replicated ? 2 : 1);
+    } else if (is_new_answer(before, after)) {
+      // With no second disk that works, the answer is given all the same, and says so.
+      const Shard& result = after.outcome->result;
+      const bool alone =
+          result.holders.size() == 1 &&
+          sent_alone_.contains({world_.ledger.record_sent_at(), result.holders.front()});
+      std::vector<Shard> shards{result};
+      for (const Hash pieces : after.outcome->pieces)
+        shards.push_back({pieces, {}, result.holders});
+      if (after.outcome->output != Hash())
+        shards.push_back({after.outcome->output, {}, result.holders});
+      adopt(shards, *after.view, alone ? 1 : 2);
+    } else if (!after.commit && !after.outcome) {
+      needed_.clear();
+    }
+  }
+
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  bool is_full(const Machine& machine) const {
+    const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
+    const std::optional<Time> refusal = machine.disk.last_refusal();
+    return refusal && world_.now() <= *refusal + notice;
+  }
+
+  // While some disks are full, the others count only if the result can reach them.
+  bool has_other_disk(const View& view, const Shard& result) const {
+    Machine& holder = world_.machine_named(view.member(result.holders.front()).node.name);
+    const bool any_is_full =
+        std::ranges::any_of(world_.machines, [&](const Machine& one) { return is_full(one); });
+    return std::ranges::any_of(view.members, [&](const Member& member) {
+      Machine& other = world_.machine_named(member.node.name);
+      const bool reachable = world_.network.passes(*holder.node(), other, nullptr) &&
+                             world_.network.passes(*other.node(), holder, nullptr);
+      return member.alive && &other != &holder && !is_full(other) && (reachable || !any_is_full);
+    });
+  }
+
+  // A disk may have been destroyed since its node last spoke, but not before that node started.
+  void adopt(const std::vector<Shard>& shards, const View& view, std::size_t least) {
+    needed_.clear();
+    least_ = least;
+    for (const Shard& shard : shards) {
+      for (const Hash blob : truth_.blobs_of(shard)) {
+        needed_.insert(blob);
+        const auto kept = [&](MachineId holder) {
+          const NodeInfo& node = view.member(holder).node;
+          return world_.machine_named(node.name).disk.kept(blob, boot_time(node));
+        };
+        const std::set<MachineId> holders(shard.holders.begin(), shard.holders.end());
+        const std::size_t copies = std::ranges::count_if(holders, kept);
+        expect(copies >= least, "blob {} of blocks {} counts as saved with {} synced copies",
+               describe(blob), describe(shard.blocks), copies);
+      }
+    }
+  }
+
+  Time boot_time(const NodeInfo& info) const {
+    for (const NodeProcess& node : world_.machine_named(info.name).nodes()) {
+      if (node.info.instance == info.instance) return node.booted;
+    }
+    return world_.now();
+  }
+
+  void on_discard(const Machine& machine, Hash blob) override {
+    if (!needed_.contains(blob)) return;
+    const std::size_t others = std::ranges::count_if(world_.machines, [&](const Machine& other) {
+      return &other != &machine && other.disk.kept(blob, Time());
+    });
+    expect(others >= least_, "{} discarded blob {}, which is needed and has {} other copies",
+           machine.name, describe(blob), others);
+  }
+
+  // Damage to a running machine's disk goes unnoticed until the blob is read.
+  void on_second() override {
+    const std::optional<Time> calm = truth_.person.calm_since();
+    if (!calm || world_.now() < *calm + Operator::timeout || needed_.empty()) return;
+    if (world_.ledger.record()->outcome || !world_.ledger.coordinator_status()->missing.empty())
+      return;
+    if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)
+      return;
+    world_.event("check:copies-after-calm", nullptr);
+    for (const Shard& shard : truth_.shards_of(*world_.ledger.record()->commit)) {
+      const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
+        const auto kept = [&](Hash blob) {
+          return machine.disk.kept(blob, machine.node()->booted);
+        };
+        return machine.up() && std::ranges::all_of(truth_.blobs_of(shard), kept);
+      });
+      const bool any_is_whole = std::ranges::any_of(world_.machines, [&](Machine& machine) {
+        const auto keeps = [&](Hash blob) { return machine.disk.keeps(blob); };
+        return machine.up() && std::ranges::all_of(truth_.blobs_of(shard), keeps);
+      });
+      expect(copies >= 2 || !any_is_whole,
+             "long after the last fault, blocks {} have one live copy", describe(shard.blocks));
+    }
+  }
+
+  std::set<std::pair<Time, MachineId>> sent_alone_;
+  std::set<Hash> needed_;
+  std::size_t least_ = 0;  // copies of each
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_replicas(const Truth& truth) {
+  return std::make_unique<Replicas>(truth);
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,231 @@
+// Stories that need only one machine's keeper.
+
+#include "protocol/node/replica_manager.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/coordinator/replica_map.hpp"
+
+namespace bw {
+namespace {
+
+using Blobs = std::map<Hash, Bytes>;
+
+// A disk that fails only when told to, and other nodes that give what is in `elsewhere`. Nothing
+// answers until the test runs `pending`.
+struct Surroundings : NodeHost, Store {
+  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
+    pending.emplace_back([=, this] {
+      disk.emplace(hash, blob);
+      done(true);
+    });
+  }
+  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+    pending.emplace_back([=, this] { done(find(disk, hash)); });
+  }
+  void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
+    pending.emplace_back([=, this]() mutable {
+      std::erase_if(hashes, [&](Hash hash) { return disk.contains(hash); });
+      done(hashes);
+    });
+  }
+  void sync(std::function<void(bool)> done) override {
+    pending.emplace_back([=, this] {
+      const std::vector<Hash> lost = std::exchange(lost_in_next_sync, {});
+      for (const Hash hash : lost) disk.erase(hash);
+      done(lost.empty());
+    });
+  }
+  void keep_only(std::vector<Hash> /*hashes*/) override {}
+
+  void send(const Address& /*node*/, Lane /*lane*/, NodeMessage message) override {
+    for (const Hash hash : std::get<BlobsWanted>(message).hashes) {
+      pending.emplace_back([=, this] { on_blob({hash, find(elsewhere, hash)}); });
+    }
+  }
+  Store& store() override { return *this; }
+  Time now() override { return {}; }
+  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+
+  // A keeper has no use for the rest.
+  std::uint64_t random() override { std::abort(); }
+  Ledger& ledger() override { std::abort(); }
+  Congestion take_measured_congestion() override { std::abort(); }
+  void allow_for(Congestion /*congestion*/) override { std::abort(); }
+  WorkerGroup start_workers(IncarnationId /*incarnation*/) override { std::abort(); }
+  void tell_worker(std::uint16_t /*slot*/, ToWorker /*message*/) override { std::abort(); }
+  std::optional<CallbackMark> callback_mark(std::uint16_t /*slot*/) override { std::abort(); }
+  void ended(const Record& /*record*/) override { std::abort(); }
+  void refuse(Failure /*why*/) override { std::abort(); }
+
+  static std::optional<Bytes> find(const Blobs& blobs, Hash hash) {
+    return blobs.contains(hash) ? std::optional(blobs.at(hash)) : std::nullopt;
+  }
+
+  Blobs disk;
+  std::vector<Hash> lost_in_next_sync;  // which then fails
+  Blobs elsewhere;
+  std::deque<std::function<void()>> pending;
+  std::function<void(const BlobGiven&)> on_blob;
+};
+
+// Of blocks 0, 1 and so on.
+Manifest manifest_of(const std::vector<Bytes>& states) {
+  Manifest manifest;
+  for (const Bytes& state : states) {
+    manifest.push_back({BlockId(manifest.size()), hash_of(state), state.size()});
+  }
+  return manifest;
+}
+
+// Returns the part's manifest.
+Hash add_shard(Blobs& blobs, const std::vector<Bytes>& states) {
+  for (const Bytes& state : states) blobs.emplace(hash_of(state), state);
+  const Bytes manifest = to_bytes(manifest_of(states));
+  return blobs.emplace(hash_of(manifest), manifest).first->first;
+}
+
+// The keeper's copy of the commit lacks a state. A block that has not changed is saved as the same
+// blob, so a later cut brings that state back.
+class DamagedCopy : public testing::Test {
+ protected:
+  DamagedCopy() {
+    host.on_blob = [this](const BlobGiven& given) {
+      replica_manager.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+    };
+    host.disk.erase(hash_of(unchanged));
+    const auto view = std::make_shared<View>();
+    view->members.push_back({context.self});
+    Record record{.generation = Generation(2), .view = view};
+    record.commit = std::make_shared<Commit>(
+        Commit{.shards = {{committed, {{BlockId(0), BlockId(2)}}, {MachineId(0)}}}});
+    replica_manager.on_record(record);
+  }
+
+  void answer_one() {
+    const std::function<void()> answer = std::move(host.pending.front());
+    host.pending.pop_front();
+    answer();
+  }
+
+  bool is_held_in_the_end() {
+    while (!host.pending.empty()) answer_one();
+    return replica_manager.holds().contains(committed);
+  }
+
+  void save_later_checkpoint() {
+    for (const Bytes& state : later) replica_manager.put(hash_of(state), state, [] {});
+    replica_manager.hold_own(manifest_of(later));
+  }
+
+  const Bytes unchanged = to_bytes(1);
+  const std::vector<Bytes> later{unchanged, to_bytes(3)};
+  const Address other{"m1"};
+  const detail::Plan plan{Grid{.blocks = 2}};
+  Surroundings host;
+  const Hash committed = add_shard(host.disk, {unchanged, to_bytes(2)});
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  ReplicaManager replica_manager{context, [] {}};
+};
+
+TEST_F(DamagedCopy, IsMendedByACutThatItsOwnWorkersSave) {
+  ASSERT_FALSE(is_held_in_the_end());
+  save_later_checkpoint();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsFetched) {
+  ASSERT_FALSE(is_held_in_the_end());
+  replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsSavedWhileItIsBeingChecked) {
+  answer_one();  // its manifest
+  save_later_checkpoint();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+TEST_F(DamagedCopy, IsMendedByACutThatIsOnlyPartlyFetched) {
+  ASSERT_FALSE(is_held_in_the_end());
+  replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
+  host.elsewhere.erase(hash_of(later.back()));
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+// As when the other holder has come back with an empty disk.
+TEST_F(DamagedCopy, IsMendedWhileAnErrandAsksForItInVain) {
+  ASSERT_FALSE(is_held_in_the_end());
+  replica_manager.on_replicate_requests({{committed, {other}}});
+  ASSERT_FALSE(is_held_in_the_end());
+  save_later_checkpoint();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
+// What a keeper says that it holds must stay true for as long as the coordinator may count on it.
+class HeldCopy : public testing::Test {
+ protected:
+  HeldCopy() {
+    host.on_blob = [this](const BlobGiven& given) {
+      replica_manager.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+    };
+    view->members = {{context.self}, {{.name = "m1", .instance = NodeInstanceId(1)}}};
+  }
+
+  void answer_all() {
+    for (; !host.pending.empty(); host.pending.pop_front()) host.pending.front()();
+  }
+
+  const detail::Plan plan{Grid{.blocks = 2}};
+  Surroundings host;
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  ReplicaManager replica_manager{context, [] {}};
+  const std::shared_ptr<View> view = std::make_shared<View>();
+};
+
+// A node restarts on two parts that were never synced. Both pass their checks. The sync for the
+// first fails, and takes a blob of the second with it. The sync for the second then has nothing to
+// do.
+TEST_F(HeldCopy, IsCheckedAgainIfASyncFailedBetweenItsCheckAndItsOwnSync) {
+  const Hash first = add_shard(host.disk, {to_bytes(1)});
+  const Hash second = add_shard(host.disk, {to_bytes(2)});
+  host.lost_in_next_sync = {hash_of(to_bytes(2))};
+  const Commit commit{.shards = {{first, {{BlockId(0), BlockId(1)}}, {MachineId(0)}},
+                                 {second, {{BlockId(1), BlockId(2)}}, {MachineId(0)}}}};
+  replica_manager.on_record(
+      {.generation = Generation(2), .view = view, .commit = std::make_shared<Commit>(commit)});
+  answer_all();
+  EXPECT_FALSE(replica_manager.holds().contains(second));
+}
+
+// This machine fetched a part for a checkpoint, and was then evicted, which dropped the checkpoint.
+// It has yet to hear of that. The blocks have not changed, so the next checkpoint has the same
+// part.
+TEST_F(HeldCopy, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasDropped) {
+  const Hash manifest = add_shard(host.elsewhere, {to_bytes(1)});
+  replica_manager.on_record({.generation = Generation(2), .view = view});
+  replica_manager.on_replicate_requests({{manifest, {Address{"m1"}}}});
+  answer_all();
+  ASSERT_TRUE(replica_manager.holds().contains(manifest));
+
+  View next = *view;
+  next.members[0].alive = false;
+  FailureDetector roll(context, next, {});
+  for (const std::uint64_t machine : {0, 1}) {
+    roll.on_heartbeat({.node = next.members[machine].node,
+                       .progress = {.generation = Generation(2 + machine)},
+                       .holds = {manifest}});
+  }
+  Shard shard{manifest};
+  EXPECT_FALSE(
+      ReplicaMap(roll, next, Generation(3)).ensure_replicated(shard, 2, MachineId(1), {0, 1}));
+
+  replica_manager.on_record({.generation = Generation(3), .view = std::make_shared<View>(next)});
+  EXPECT_FALSE(replica_manager.holds().contains(manifest))
+      << "so a commit would have had one replica";
+}
+
+}  // namespace
+}  // namespace bw
