@@ -18,11 +18,14 @@ add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol Threads::Threads CURL::libcurl OpenSSL::Crypto)
 add_layer(transport blockwork_storage OpenSSL::SSL sodium)
 add_layer(runtime blockwork_transport ${CMAKE_DL_LIBS})
+add_layer(launcher blockwork_runtime)
+add_layer(check blockwork_launcher)
+add_layer(api blockwork_check)
 # Asio 1.22 otherwise picks its allocator by the order of includes, and frees with the wrong one.
 target_compile_definitions(blockwork_transport PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 
 # What a job inside this tree links: all layers, but only the public headers.
 add_library(blockwork INTERFACE)
 target_include_directories(blockwork INTERFACE ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(blockwork INTERFACE $<LINK_ONLY:blockwork_runtime>)
+target_link_libraries(blockwork INTERFACE $<LINK_ONLY:blockwork_api>)
 add_library(Blockwork::blockwork ALIAS blockwork)

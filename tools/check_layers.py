@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 # Each may use only those before it.
-LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime"]
+LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "launcher", "check", "api"]
 
 # The folders of libs/, and whose private headers each may include.
 LIBRARIES = ["algorithms", "grids", "io"]

@@ -6,7 +6,7 @@
 #include <blockwork/errors.hpp>
 #include <cstring>
 
-#include "runtime/launcher/job_dir.hpp"
+#include "launcher/job_dir.hpp"
 
 namespace command {
 

@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "commands.hpp"
-#include "runtime/launcher/status.hpp"
+#include "launcher/status.hpp"
 #include "storage/permissions.hpp"
 
 namespace command {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "commands.hpp"
-#include "runtime/launcher/job_dir.hpp"
+#include "launcher/job_dir.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 #include "transport/sockets.hpp"

@@ -9,10 +9,10 @@
 #include <thread>
 
 #include "commands.hpp"
-#include "runtime/launcher/delivery.hpp"
-#include "runtime/launcher/health_news.hpp"
-#include "runtime/launcher/printing.hpp"
-#include "runtime/launcher/stop_signals.hpp"
+#include "launcher/delivery.hpp"
+#include "launcher/health_news.hpp"
+#include "launcher/printing.hpp"
+#include "launcher/stop_signals.hpp"
 #include "runtime/words.hpp"
 #include "slurm_nodes.hpp"
 #include "storage/permissions.hpp"
@@ -217,7 +217,7 @@ class Allocation {
     shown_at_ = bw::Clock::now();
   }
 
-  // This fails once Slurm is outcome the job, and then Slurm has signalled the steps itself.
+  // This fails once Slurm is ending the job, and then Slurm has signalled the steps itself.
   static void ask_to_save() {
     bw::say("saving before it stops");
     std::ignore = std::system(R"(scancel --quiet --signal=TERM "$SLURM_JOB_ID" 2>/dev/null)");

@@ -1,2 +1,2 @@
 add_executable(storage_bench storage_bench.cpp)
-target_link_libraries(storage_bench PRIVATE blockwork_storage)
+target_link_libraries(storage_bench PRIVATE blockwork_launcher)

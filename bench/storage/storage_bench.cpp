@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/require.hpp"
+#include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "storage/io_thread.hpp"
 #include "storage/pack.hpp"
 

@@ -73,7 +73,7 @@ Variable DataFile::variable(const std::string& name) const {
 
 bool DataFile::is_time(const std::string& dimension) const {
   const auto lowered = [](std::string text) {
-    for (char& envelope : text) envelope = static_cast<char>(std::tolower(std::uint8_t(envelope)));
+    for (char& letter : text) letter = static_cast<char>(std::tolower(std::uint8_t(letter)));
     return text;
   };
   if (lowered(dimension).starts_with("time")) return true;

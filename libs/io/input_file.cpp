@@ -119,7 +119,7 @@ void refuse(const std::string& path, const std::string& reason) {
   std::string line = fmt::format("{}: {}", path, reason);
   // The reason may quote names from a damaged file.
   std::ranges::replace_if(
-      line, [](char envelope) { return static_cast<unsigned char>(envelope) < ' '; }, '?');
+      line, [](char letter) { return static_cast<unsigned char>(letter) < ' '; }, '?');
   throw BadInput(line);
 }
 

@@ -9,11 +9,11 @@ namespace bw {
 
 std::vector<std::string> split(std::string_view text, char separator) {
   std::vector<std::string> parts(1);
-  for (const char envelope : text) {
-    if (envelope == separator) {
+  for (const char letter : text) {
+    if (letter == separator) {
       parts.emplace_back();
     } else {
-      parts.back() += envelope;
+      parts.back() += letter;
     }
   }
   return parts;

@@ -9,7 +9,7 @@
 namespace bw::storage {
 
 // The calls block, start no thread, and return nothing if the ledger does not answer. Names may
-// hold envelopes, digits and "-_.".
+// hold letters, digits and "-_.".
 class Registers {
  public:
   // Values must not be empty, and etcd refuses requests of more than 1.5 MiB.

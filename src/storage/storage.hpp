@@ -41,22 +41,4 @@ std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
 // no swap could ever succeed, where the job would wait for good. Blocks.
 void check_ledger(const LedgerPlace& place);
 
-// Three etcd members for one job, on loopback and with client certificates. They keep their data
-// in `dir`, start again from it, and end with this object or with the thread that calls it, which
-// should be the main one. It starts no threads. `dir`/members.json lists their pids, URLs and
-// disks.
-class EtcdCluster {
- public:
-  virtual ~EtcdCluster() = default;
-
-  // Waits for a quorum. Throws BadInput if there is no etcd or `dir` is unusable, and JobFailed if
-  // the members do not start or two have lost their disks.
-  static std::unique_ptr<EtcdCluster> start(const std::filesystem::path& dir);
-
-  virtual LedgerPlace place() const = 0;
-
-  // Call now and then: restarts a member that died, by the safe procedure if its disk is in doubt.
-  virtual void supervise() = 0;
-};
-
 }  // namespace bw

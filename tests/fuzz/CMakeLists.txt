@@ -7,7 +7,7 @@ set(formats PkgConfig::fuzz_formats)  # which make the seeds
 # instrumented. Any other compiles them, so that a change to what they use is noticed at once.
 if(NOT CMAKE_CXX_FLAGS MATCHES fuzzer-no-link)
   add_library(fuzz_targets OBJECT ${sources})
-  target_link_libraries(fuzz_targets PRIVATE blockwork_io blockwork_runtime ${formats})
+  target_link_libraries(fuzz_targets PRIVATE blockwork_io blockwork_api ${formats})
   target_compile_options(fuzz_targets PRIVATE -O0)  # never run
   return()
 endif()
@@ -16,6 +16,6 @@ add_custom_target(fuzzers)
 foreach(source ${sources})
   get_filename_component(name ${source} NAME_WE)
   add_executable(${name} ${source} driver.cpp)
-  target_link_libraries(${name} PRIVATE blockwork_io blockwork_runtime ${formats} -fsanitize=fuzzer)
+  target_link_libraries(${name} PRIVATE blockwork_io blockwork_api ${formats} -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name})
 endforeach()

@@ -3,8 +3,9 @@
 #include <blockwork/errors.hpp>
 #include <nlohmann/json.hpp>
 
+#include "launcher/etcd_supervisor/etcd_cluster.hpp"
+#include "launcher/etcd_supervisor/member_process.hpp"
 #include "ledger_rig.hpp"
-#include "storage/etcd/member_process.hpp"
 
 namespace bw::storage_rig {
 namespace {

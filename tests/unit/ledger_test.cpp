@@ -3,6 +3,7 @@
 #include <atomic>
 #include <list>
 
+#include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "ledger_rig.hpp"
 #include "storage/blocking_ledger.hpp"
 
@@ -59,12 +60,12 @@ TEST_P(LedgerContract, ShowsTheLastStatusAndKeepsItsVersion) {
   EXPECT_EQ(reader.newest().version, 1);
 }
 
-// Each writer adds its envelope to the record, which so tells who made each version. What writers
+// Each writer adds its letter to the record, which so tells who made each version. What writers
 // were told is kept in memory that they share.
 struct Race {
   static constexpr std::size_t versions = 300;
 
-  bool write_as(char envelope, const LedgerPlace& place) {
+  bool write_as(char letter, const LedgerPlace& place) {
     OpenLedger ledger(place);
     for (;;) {
       const std::uint64_t at_least = confirmed;
@@ -72,11 +73,11 @@ struct Race {
       if (entry.version < at_least || entry.record.size() != entry.version) return false;
       if (entry.version >= versions) return true;
       const CasResult outcome =
-          ledger.compare_and_swap(entry.version, std::string(entry.record.text()) + envelope);
-      if (outcome == CasResult::lost) losers[entry.version] |= 1 << (envelope - 'a');
-      if (outcome == CasResult::unknown) doubters[entry.version] |= 1 << (envelope - 'a');
+          ledger.compare_and_swap(entry.version, std::string(entry.record.text()) + letter);
+      if (outcome == CasResult::lost) losers[entry.version] |= 1 << (letter - 'a');
+      if (outcome == CasResult::unknown) doubters[entry.version] |= 1 << (letter - 'a');
       if (outcome != CasResult::won) continue;
-      if (winners[entry.version].exchange(envelope) != 0) return false;
+      if (winners[entry.version].exchange(letter) != 0) return false;
       confirmed = entry.version + 1;
     }
   }
@@ -91,8 +92,8 @@ TEST_P(LedgerContract, RacingWritersWinEachVersionOnceAndAPausedOneDelaysNobody)
       ::mmap(nullptr, sizeof(Race), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Race& race = *new (shared) Race{};
   std::list<Child> writers;
-  for (const char envelope : {'a', 'b', 'c', 'd'}) {
-    writers.emplace_back([&] { return race.write_as(envelope, place); });
+  for (const char letter : {'a', 'b', 'c', 'd'}) {
+    writers.emplace_back([&] { return race.write_as(letter, place); });
   }
   // Each pause outlasts the versions that the directory ledger keeps whole.
   while (race.confirmed < Race::versions - 50) {

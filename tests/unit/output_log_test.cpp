@@ -4,18 +4,18 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/launcher/output_files.hpp"
+#include "launcher/output_files.hpp"
 #include "storage/pack_set.hpp"
 #include "storage_rig.hpp"
 
 namespace bw {
 namespace {
 
-// A log whose rounds each have one piece, which is an envelope.
+// A log whose rounds each have one piece, which is a letter.
 struct EnvelopeBatch {
   explicit EnvelopeBatch(std::string_view text) {
-    for (const char envelope : text) {
-      const Bytes piece = Bytes::copy_of({&envelope, 1});
+    for (const char letter : text) {
+      const Bytes piece = Bytes::copy_of({&letter, 1});
       const Bytes segment = log.append({{{Round(log.pieces().size() + 1)}, 0, hash_of(piece), 1}});
       blobs[hash_of(piece)] = piece;
       blobs[log.head()] = segment;

@@ -6,8 +6,9 @@
 
 #include <future>
 
-#include "runtime/launcher/resources.hpp"
-#include "runtime/launcher/shared_work.hpp"
+#include "launcher/etcd_supervisor/etcd_cluster.hpp"
+#include "launcher/resources.hpp"
+#include "launcher/shared_work.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {

@@ -1,4 +1,4 @@
-#include "runtime/launcher/status.hpp"
+#include "launcher/status.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

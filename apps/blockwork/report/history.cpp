@@ -5,7 +5,7 @@
 #include <fstream>
 #include <set>
 
-#include "runtime/launcher/status.hpp"
+#include "launcher/status.hpp"
 #include "runtime/machine/event_log.hpp"
 
 namespace report {

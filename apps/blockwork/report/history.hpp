@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/launcher/profile.hpp"
+#include "launcher/profile.hpp"
 
 namespace report {
 

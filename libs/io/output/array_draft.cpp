@@ -35,7 +35,7 @@ Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> valu
 }
 
 void check_name(const Destination& destination, const std::string& name) {
-  const auto is_control = [](unsigned char envelope) { return envelope < ' '; };
+  const auto is_control = [](unsigned char letter) { return letter < ' '; };
   const bool starts_well =
       !name.empty() && (std::isalnum(static_cast<unsigned char>(name[0])) != 0 || name[0] == '_' ||
                         static_cast<unsigned char>(name[0]) >= 0x80);

@@ -13,7 +13,7 @@ namespace {
 std::string quoted_if_needed(const std::string& text) {
   if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
   std::string quoted = "\"";
-  for (const char envelope : text) quoted.append(envelope == '"' ? 2 : 1, envelope);
+  for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
   return quoted + '"';
 }
 

@@ -1,0 +1,201 @@
+#include "launcher/job_dir.hpp"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "storage/permissions.hpp"
+
+template <class T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& out, const std::optional<T>& value) {
+    if (value) out = *value;
+  }
+  static void from_json(const json& in, std::optional<T>& value) {
+    if (!in.is_null()) value = in.get<T>();
+  }
+};
+
+namespace bw {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
+                                   processes, share_with)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
+                                   machines, processes, ledger, own_etcd, node, resources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node)
+
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
+
+bool is_utf8(const Json& text) {
+  using Handler = Json::error_handler_t;
+  return text.dump(-1, ' ', false, Handler::replace) == text.dump(-1, ' ', false, Handler::ignore);
+}
+
+// A path or an argument may be any bytes, but a string of JSON may not. It becomes {"bytes":
+// [...]}.
+void spell_out_bytes(Json& json) {
+  if (json.is_structured()) std::ranges::for_each(json, spell_out_bytes);
+  if (!json.is_string() || is_utf8(json)) return;
+  const std::string text = json;
+  json = {{"bytes", std::vector<std::uint8_t>(text.begin(), text.end())}};
+}
+
+void join_bytes(Json& json) {
+  if (json.contains("bytes")) {
+    const std::vector<std::uint8_t> bytes = json["bytes"];
+    json = std::string(bytes.begin(), bytes.end());
+  }
+  if (json.is_structured()) std::ranges::for_each(json, join_bytes);
+}
+
+std::string text_of(Json json, int indent) {
+  spell_out_bytes(json);
+  return json.dump(indent);
+}
+
+template <class T>
+T parse(const std::string& text, const std::string& source) {
+  try {
+    Json json = Json::parse(text);
+    join_bytes(json);
+    return json.get<T>();
+  } catch (const Json::exception&) {
+    throw BadInput(fmt::format("{} is damaged, or from another version of Blockwork", source));
+  }
+}
+
+// Locks of an open file, unlike flock, can be asked about without being taken.
+struct flock whole_file() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+}
+
+// A job writes over files with these names, so they must not be there when it starts.
+bool is_reserved(const std::string& name) {
+  static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record",
+                                              "shown-record"};
+  return names.contains(name) || (name.size() > 1 && name[0] == 'm' &&
+                                  name.find_first_not_of("0123456789", 1) == name.npos);
+}
+
+}  // namespace
+
+Handover Handover::from_environment() {
+  const char* text = std::getenv(handover_variable);
+  return text == nullptr ? Handover() : parse<Handover>(text, handover_variable);
+}
+
+void Handover::put_in_environment() const {
+  checked(setenv(handover_variable, text_of(*this, -1).c_str(), 1), "set the environment");
+}
+
+std::string local_machine_name(std::size_t number) { return fmt::format("m{}", number); }
+
+JobDir::JobDir(const fs::path& path) : path_(fs::absolute(path).lexically_normal()) {}
+
+JobDir JobDir::make_new() {
+  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
+                                random_number() >> 40);
+  std::error_code error;
+  if (mkdir(name.c_str(), 0700) == 0) return JobDir(name);
+  const fs::path elsewhere = fs::temp_directory_path(error) / name;
+  if (!error && mkdir(elsewhere.c_str(), 0700) == 0) return JobDir(elsewhere);
+  throw BadInput("cannot make a directory for the job here or in TMPDIR; name one with --dir");
+}
+
+void JobDir::lock(const std::string& group) {
+  // Whoever can open the lock can hold it, and so keep the job from starting.
+  if (storage::claim_directory(path_, group)) {
+    storage::check_trusted(path_ / "lock");
+    lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  }
+  if (!lock_) {
+    throw BadInput(fmt::format("cannot use {}: {}", path_.string(), std::strerror(errno)));
+  }
+  struct flock lock = whole_file();
+  if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
+    throw BadInput(
+        fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
+  }
+  storage::claim_directory(logs(), group);
+  if (!storage::is_shared(path_)) return;
+  // A read lock, which no reader can stand in the way of.
+  running_ = storage::File(path_ / "running", O_RDONLY | O_CREAT, Readers::as_directory);
+  lock.l_type = F_RDLCK;
+  fcntl(running_.fd(), F_OFD_SETLK, &lock);
+}
+
+// After a lock has been refused. False if another process has the directory.
+bool JobDir::lease_instead() {
+  if (errno == EAGAIN || errno == EACCES) return false;
+  lease_ = storage::Lease::acquire(path_ / "lock");
+  if (lease_ || errno == EBUSY) return lease_ != nullptr;
+  throw BadInput(fmt::format("cannot lock {}: {}", path_.string(), std::strerror(errno)));
+}
+
+bool JobDir::in_use() const {
+  storage::File file(path_ / "lock", O_RDONLY);
+  if (!file) file = storage::File(path_ / "running", O_RDONLY);
+  struct flock lock = whole_file();
+  if (fcntl(file.fd(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
+  return storage::Lease::is_held_here(path_ / "lock");
+}
+
+bool JobDir::holds_job() const {
+  std::error_code ignored;
+  return fs::exists(path_ / "job.json", ignored);
+}
+
+void JobDir::check_unused() const {
+  if (holds_job()) {
+    throw BadInput(fmt::format(
+        "{0} already holds a job: continue it with `blockwork resume {0}`, or use another --dir",
+        path_.string()));
+  }
+  for (const auto& entry : fs::directory_iterator(path_)) {
+    if (!is_reserved(entry.path().filename())) continue;
+    throw BadInput(fmt::format("{} is in the way; use an empty --dir", entry.path().string()));
+  }
+}
+
+JobFile JobDir::read() const { return job_from(read_file(path_ / "job.json")); }
+
+JobFile JobDir::read_trusted() const {
+  constexpr std::uint64_t max_bytes = 64 << 20;
+  storage::check_trusted(path_);
+  const storage::File file(path_ / "job.json", O_RDONLY);
+  storage::check_trusted(file, path_ / "job.json");
+  const std::optional<Bytes> text = file.read_whole(max_bytes);
+  return job_from(text ? std::optional(std::string(text->text())) : std::nullopt);
+}
+
+JobFile JobDir::job_from(const std::optional<std::string>& text) const {
+  const fs::path file = path_ / "job.json";
+  if (!text && access(file.c_str(), R_OK) != 0 && errno == EACCES) {
+    throw BadInput(fmt::format("the job in {} is private: its owner did not give --share-with",
+                               path_.string()));
+  }
+  if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
+  auto job = parse<JobFile>(*text, file);
+  const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
+  if (!is_a_store && job.ledger.endpoints.empty()) job.ledger.dir = ledger();  // it may have moved
+  return job;
+}
+
+void JobDir::write(const JobFile& job) const {
+  replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
+}
+
+}  // namespace bw

@@ -1,0 +1,90 @@
+#include "launcher/launch.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/delivery.hpp"
+#include "launcher/printing.hpp"
+#include "launcher/resumption.hpp"
+#include "launcher/watch.hpp"
+#include "runtime/machine/input_host.hpp"
+#include "runtime/thread_pools.hpp"
+#include "runtime/words.hpp"
+
+namespace bw {
+namespace {
+
+void point_elsewhere(const Record& record, const RunOptions& options) {
+  say(fmt::format("the output is written on {}; the same command on {} writes it again",
+                  output_writer(record), fmt::join(result_holders(record), " or ")));
+  if (options.json) print_delivery_elsewhere(output_writer(record));
+}
+
+// Runs the job's machines on this host: local machines for all of them, or the one real one.
+// Returns nothing if another machine writes the output.
+std::optional<Result> run(const PreparedJob& job, const RunOptions& options, const Finish& finish) {
+  for (const std::string& line : options.announcements) say(line);
+  if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
+  EventLog log(job.dir.log("launcher"), "launcher");
+  log.write(job.resumed ? "resumed" : "launched", "");
+  const LedgerReading before = take_up_ledger(job);
+  OutputFiles outputs = prepare_outputs(job);
+  Machines machines(job.dir, job.file, job.setup.plan);
+  std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
+  if (!before.ended()) {
+    machines.start(job.setup, job.resumed ? std::vector<Fault>() : options.faults);
+  }
+  LedgerClient ledger(job.setup.ledger, before);
+
+  watch_until_ended(job, machines, ledger, outputs, log);
+  if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
+  if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
+  const Outcome outcome = *ledger.latest().record->outcome;
+  log.write("ended", outcome.reason);
+  if (outcome.kind != OutcomeKind::done) {
+    if (!ledger.latest().record->commit) outputs.on_job_over();  // a resume would begin afresh
+    throw_failure(outcome.kind, outcome.reason);
+  }
+  thread_limits.reset();  // `finish` may use every core
+  machines.warn_of_faults_not_reached(options.faults);
+
+  std::optional<Result> result = deliver(job, ledger, outputs, before.ended(), [&](Result& ours) {
+    if (!job.setup.plan.outputs.empty()) log.write("published", "");
+    ours.input_counts = total_input_counts(machines.input_counters());
+    ours.spilled_bytes = machines.spilled_bytes();
+    if (ours.spilled_bytes > 0) {
+      say(fmt::format("{} of block states went through the disk, to stay within --memory {}",
+                      format_size(ours.spilled_bytes), format_size(job.setup.memory_bytes)));
+    }
+    say_what_auto_chose(ours);
+    write_output(ours, finish, options);
+    log.write("delivered", "");
+  });
+  if (!result) point_elsewhere(*ledger.latest().record, options);
+  return result;
+}
+
+void remove_stores(const PreparedJob& job) {
+  std::error_code ignored;
+  for (int i = 0; i < job.file.machines; ++i) {
+    fs::remove_all(job.dir.store(local_machine_name(i)), ignored);
+  }
+}
+
+}  // namespace
+
+void write_output(Result& result, const Finish& finish, const RunOptions& options) {
+  if (finish) finish(result);
+  if (options.json) print_outcome(result);
+  flush_standard_output();
+}
+
+std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
+                              const Finish& finish) {
+  note_inherited_files();
+  const PreparedJob job = prepare(plan, options);
+  std::optional<Result> result = run(job, options, finish);
+  if (job.dir_is_new) remove_stores(job);
+  return result;
+}
+
+}  // namespace bw

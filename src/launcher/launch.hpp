@@ -1,0 +1,22 @@
+#pragma once
+
+// A job from its launch to its output, as the process that the user started sees it.
+
+#include <blockwork/detail/plan.hpp>
+#include <blockwork/options.hpp>
+#include <blockwork/result.hpp>
+
+namespace bw {
+
+// The program's own last step, which may write files and add notes to the result. It may be null.
+using Finish = std::function<void(Result&)>;
+
+// Runs the job to its end and writes its output. Returns nothing if another machine writes the
+// output instead. Throws BadInput or JobFailed.
+std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
+                              const Finish& finish);
+
+// Calls `finish`, and then prints the result if the options ask for JSON.
+void write_output(Result& result, const Finish& finish, const RunOptions& options);
+
+}  // namespace bw

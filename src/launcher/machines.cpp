@@ -1,0 +1,233 @@
+#include "launcher/machines.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "runtime/thread_pools.hpp"
+#include "transport/sockets.hpp"
+#include "transport/tls.hpp"
+
+namespace bw {
+namespace {
+
+void wait_for(pid_t pid) {
+  while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+std::vector<std::uint32_t> declared_merges(const detail::Plan& plan) {
+  std::vector<std::uint32_t> indices;
+  for (const detail::Step& step : plan.steps) {
+    const auto* merge = std::get_if<detail::Merge>(&step);
+    if (merge != nullptr && !merge->internal) indices.push_back(merge->index);
+  }
+  return indices;
+}
+
+}  // namespace
+
+Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& plan)
+    : machines_(file.node ? 1 : file.machines),
+      pids_(machines_.size() * (1 + file.processes)),
+      destroyed_(machines_.size()),
+      log_claims_(machines_.size() * file.processes),
+      profiles_(plan.decomposition.block_count(), machines_.size() * file.processes),
+      profile_{file.fingerprint, plan.decomposition.grid(), declared_merges(plan),
+               profiles_.launched_at()},
+      logs_(dir.logs()) {
+  const std::size_t each = 1 + file.processes;
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    const std::string name = file.node ? file.node->name : local_machine_name(i);
+    machines_[i].setup = {
+        .name = name,
+        .is_bootstrap_node = i == 0,  // real machines each try, and the first to start wins
+        .has_own_launcher = file.node.has_value(),
+        .network = file.node ? file.node->network : Network(),
+        .store = dir.store(name),
+        .log = dir.log(name),
+        .pids = pids_.all().subspan(i * each, each),
+        .log_claims = log_claims_.all(),
+        .first_worker = i * file.processes,
+        .profiles = &profiles_,
+        .marks = profiles_.marks().subspan(i * file.processes, file.processes)};
+  }
+  // The workers of a dead node become our children, so that we can see them out.
+  prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+Machines::~Machines() {
+  kill_all();
+  write_profile();
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    if (machines_[i].node == 0) continue;
+    wait_for(machines_[i].node);
+    reap(i);
+  }
+  for (const pid_t pid : orphans_) wait_for(pid);
+  prctl(PR_SET_CHILD_SUBREAPER, was_reaper_);
+}
+
+void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
+  const SharedArray<std::atomic<bool>> done(faults.size());
+  is_pending_ = SharedArray<std::atomic<bool>>(faults.size());
+  for (std::size_t i = 0; i < faults.size(); ++i) {
+    // Of separate machines, each is given every fault and inflicts only its own.
+    const auto victim = std::ranges::find(machines_, local_machine_name(faults[i].machine),
+                                          [](const Machine& one) { return one.setup.name; });
+    if (victim == machines_.end()) continue;
+    Fault fault = faults[i];
+    fault.machine = static_cast<int>(victim - machines_.begin());
+    is_pending_[i] = true;
+    const auto trip = [&, i, fault] {
+      is_pending_[i] = false;
+      inflict(fault, done[i]);
+    };
+    job.fault_triggers.push_back({Round(fault.round), trip});
+  }
+  std::ranges::stable_sort(job.fault_triggers, {}, &FaultTrigger::round);
+
+  for (Machine& machine : machines_) machine.setup.memory.emplace(job.memory_bytes, job.workers);
+  prepare_tls(job.secret);
+  Fd theirs;
+  std::tie(events_, theirs) = socket_pair(SOCK_DGRAM);
+  widen_send_buffer(theirs.get());
+  const auto fork_nodes = [&] {
+    const NoOpenMpPool no_pool;
+    for (Machine& machine : machines_) {
+      machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
+    }
+  };
+  job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
+  measure_memory();
+}
+
+// The launcher measures the nodes, since that can take too long for one that sends heartbeats.
+// Stand-in machines each bear an equal part of it.
+void Machines::measure_memory() {
+  const Clock::time_point start = Clock::now();
+  if (!events_ || start < next_measurement_) return;
+  const std::uint64_t own_bytes = launcher_gauge_.read(*machines_.front().setup.memory).bytes;
+  for (Machine& machine : machines_) {
+    if (machine.node == 0) continue;
+    const MachineMemory& memory = *machine.setup.memory;
+    if (!machine.node_gauge) machine.node_gauge.emplace(machine.node);
+    memory.claim_for_node_and_launcher(machine.node_gauge->read(memory).bytes +
+                                       own_bytes / machines_.size());
+  }
+  constexpr int rest_per_measurement = 20;
+  next_measurement_ = start + (Clock::now() - start) * rest_per_measurement;
+}
+
+std::uint64_t Machines::spilled_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Machine& machine : machines_) {
+    if (machine.setup.memory) bytes += machine.setup.memory->spilled_bytes();
+  }
+  return bytes;
+}
+
+void Machines::warn_of_faults_not_reached(const std::vector<Fault>& faults) const {
+  for (std::size_t i = 0; i < is_pending_.all().size(); ++i) {
+    if (!is_pending_[i]) continue;
+    say(fmt::format("warning: --{} m{}@{} did nothing, since the job ended before that round",
+                    faults[i].kind == Fault::Kind::kill ? "kill" : "freeze", faults[i].machine,
+                    faults[i].round));
+  }
+}
+
+// Runs in a worker, which may be one of the victims and so goes last.
+void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
+  if (done) return;
+  const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;
+  if (fault.kind == Fault::Kind::kill) destroyed_[fault.machine] = true;
+  bool victim = false;
+  for (const pid_t pid : machines_[fault.machine].setup.pids) {
+    victim = victim || pid == getpid();
+    if (pid > 0 && pid != getpid()) kill(pid, signal);
+  }
+  done = true;  // only now, or other workers could run on while this one waits for a core
+  if (victim) kill(getpid(), signal);
+}
+
+NodeEvent Machines::wait(std::chrono::milliseconds timeout,
+                         const std::function<void(Hash)>& on_output) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  NodeEvent heard;
+  pollfd events{.fd = events_.get(), .events = POLLIN};
+  while (await(events, timeout)) {
+    std::optional<NodeEvent> notice = receive_event(events_.get());
+    if (!notice) break;
+    if (notice->refusal) return *notice;
+    if (notice->output) on_output(*notice->output);
+    if (notice->record) heard.record = std::move(notice->record);
+    heard.ended = heard.ended || notice->ended;
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    timeout = heard.ended ? 0ms : std::max(left, 0ms);
+  }
+  return heard;
+}
+
+// Goes on measuring meanwhile. False on a signal, or if nothing came.
+bool Machines::await(pollfd& events, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds measurement_interval = 100ms;
+  for (;; timeout -= measurement_interval) {
+    measure_memory();
+    const auto wait = std::min(timeout, measurement_interval);
+    const int ready = poll(&events, 1, static_cast<int>(wait.count()));
+    if (ready != 0 || wait == timeout) return ready > 0;
+  }
+}
+
+void Machines::write_profile() {
+  if (!events_) return;  // they were never started
+  profile_.seconds = profiles_.seconds();
+  profile_.machines.clear();
+  for (const Machine& machine : machines_) {
+    profile_.machines.push_back({machine.setup.name, slowest_of(machine.setup.marks)});
+  }
+  profile_.costs.clear();
+  for (std::uint32_t block = 0; block < profiles_.block_seconds().size(); ++block) {
+    const float seconds = profiles_.block_seconds()[block].load(std::memory_order_relaxed);
+    if (seconds > 0) profile_.costs.push_back({block, seconds});
+  }
+  profile_.write(logs_);
+}
+
+bool Machines::any_running() {
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    if (machines_[i].node != 0 && waitpid(machines_[i].node, nullptr, WNOHANG) != 0) reap(i);
+  }
+  std::erase_if(orphans_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
+  return std::ranges::any_of(machines_, [](const Machine& machine) { return machine.node != 0; });
+}
+
+void Machines::reap(std::size_t index) {
+  Machine& machine = machines_[index];
+  machine.node = 0;
+  machine.setup.pids[0] = 0;
+  for (std::atomic<pid_t>& worker : machine.setup.pids.subspan(1)) {
+    if (const pid_t pid = worker.exchange(0); pid > 0) orphans_.push_back(pid);
+  }
+  std::error_code ignored;
+  if (destroyed_[index]) fs::remove_all(machine.setup.store, ignored);
+}
+
+void Machines::ask_to_save() {
+  for (const Machine& machine : machines_) {
+    if (machine.node != 0) kill(machine.node, SIGTERM);
+  }
+}
+
+void Machines::kill_all() {
+  for (const Machine& machine : machines_) {
+    if (machine.node != 0) kill(machine.node, SIGKILL);  // its workers follow
+  }
+}
+
+}  // namespace bw

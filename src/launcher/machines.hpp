@@ -1,0 +1,66 @@
+#pragma once
+
+#include <poll.h>
+#include <unistd.h>
+
+#include "launcher/profile.hpp"
+#include "runtime/machine/node_process.hpp"
+
+namespace bw {
+
+// The machines that a launcher runs on this host. None of their processes outlives this object.
+class Machines {
+ public:
+  Machines(const JobDir& dir, const JobFile& file, const detail::Plan& plan);  // starts nothing
+  Machines(const Machines&) = delete;
+  ~Machines();
+
+  // Forks the nodes. The faults are set up as tripwires of `job`.
+  void start(JobSetup job, const std::vector<Fault>& faults);
+
+  // Call when the job is done, with the faults that start() was given.
+  void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
+
+  // The latest that the nodes have said. Returns early on a signal, a refusal or an outcome.
+  // Word of the output is not held back so long, but given to `on_output` as it comes.
+  NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
+
+  // What the workers have measured so far, into the logs. The destructor does so too.
+  void write_profile();
+
+  const detail::InputCounters& input_counters() const { return profiles_.input_counters(); }
+
+  std::uint64_t spilled_bytes() const;
+
+  bool any_running();
+  void ask_to_save();
+  void kill_all();  // does not wait for them
+
+ private:
+  struct Machine {
+    MachineSetup setup;
+    pid_t node = 0;  // 0 once reaped
+    std::optional<ProcessGauge> node_gauge;
+  };
+
+  void inflict(const Fault& fault, std::atomic<bool>& done) const;
+  bool await(pollfd& events, std::chrono::milliseconds timeout);
+  void measure_memory();
+  void reap(std::size_t index);
+
+  std::vector<Machine> machines_;
+  SharedArray<std::atomic<pid_t>> pids_;
+  SharedArray<std::atomic<bool>> destroyed_;            // by machine
+  SharedArray<std::atomic<std::uint64_t>> log_claims_;  // by worker
+  SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
+  ProcessGauge launcher_gauge_{getpid()};
+  Clock::time_point next_measurement_{};
+  WorkerProfiles profiles_;
+  Profile profile_;
+  fs::path logs_;
+  std::vector<pid_t> orphans_;
+  Fd events_;
+  int was_reaper_ = 0;
+};
+
+}  // namespace bw

@@ -1,0 +1,288 @@
+#include "launcher/prepare.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <cmath>
+#include <set>
+
+#include "launcher/failed_start.hpp"
+#include "launcher/resources.hpp"
+#include "protocol/plan_checks.hpp"
+#include "runtime/fingerprint.hpp"
+#include "runtime/memory.hpp"
+#include "runtime/words.hpp"
+#include "storage/permissions.hpp"
+
+namespace bw {
+namespace {
+
+std::uint64_t workers_on_host(const JobFile& file) {
+  return std::uint64_t{1} * file.processes * (file.node ? 1 : file.machines);
+}
+
+// It is a limit, of which a job that releases its chunks touches little.
+std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
+  const std::uint64_t memory = own_resources(options, file.node).memory_bytes;
+  if (!options.read_cache_mb) return memory / 3;
+  return std::min(std::uint64_t{*options.read_cache_mb} << 20, memory / 4 * 3);
+}
+
+JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
+  static int launches = 0;
+  std::error_code ignored;
+  JobFile file{.executable = fs::read_symlink("/proc/self/exe", ignored),
+               .command = options.command,
+               .cwd = fs::current_path(ignored),
+               .host = host_name(),
+               .ordinal = launches++,
+               .machines = node ? node->machines : options.machines,
+               .processes = node && node->processes > 0 ? node->processes : options.processes,
+               .own_etcd = !node && options.ledger == "etcd",
+               .node = node,
+               .resources = resources_given_out()};
+  if (node && file.ordinal > 0) {  // its ledger would answer with the first job's result
+    throw BadInput(
+        "under blockwork node or slurm a program runs one job: declare all the steps in it, or "
+        "start the program once for each job");
+  }
+  if (file.machines < 1 || file.processes < 0) {
+    throw BadInput("a job needs at least one machine and one process");
+  }
+  if (file.processes == 0) {
+    file.processes = std::max(1, usable_cores() / (node ? 1 : file.machines));
+  }
+  for (const Fault& fault : options.faults) {
+    if (fault.machine < 0 || fault.machine >= file.machines) {
+      throw BadInput(fmt::format("there is no machine m{} to fail: give --machines {} or more",
+                                 fault.machine, fault.machine + 1));
+    }
+  }
+  return file;
+}
+
+// `blockwork node` has options of its own for these, and `blockwork slurm` sets them.
+void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
+  const auto warn = [](bool is_ignored, std::string_view option) {
+    if (!is_ignored) return;
+    say(fmt::format("the program's {} is ignored: blockwork node or slurm decides that", option));
+  };
+  warn(options.machines > 1 && options.machines != file.machines, "--machines");
+  warn(options.processes > 0 && options.processes != file.processes, "--processes");
+  warn(!options.dir.empty(), "--dir");
+  warn(options.ledger != "dir", "--ledger");
+  warn(!options.share_with.empty() && options.share_with != file.node->share_with, "--share-with");
+}
+
+Timeouts timeouts_for(const RunOptions& options) {
+  const double seconds = options.failure_timeout_seconds;
+  const double min = Seconds(Timeouts::min_failure).count();
+  const double max = Seconds(Timeouts::max_failure).count();
+  if (std::isnan(seconds) || seconds < min || seconds > max) {
+    throw BadInput(
+        fmt::format("--failure-timeout must be from {} to {} seconds, not {}", min, max, seconds));
+  }
+  return {std::chrono::round<Duration>(Seconds(seconds))};
+}
+
+Settings settings_for(const RunOptions& options, const JobFile& file) {
+  Settings settings{.machines = static_cast<std::uint32_t>(file.machines),
+                    .schedule = options.schedule,
+                    .commit_every = options.commit_every,
+                    .recovery = options.recovery};
+  settings.timeouts = timeouts_for(options);
+  if (options.replay_log_mb)
+    settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
+  // States on their way to and from the node count against the machine's memory.
+  const std::uint64_t in_flight_bytes = std::max<std::uint64_t>(
+      own_resources(options, file.node).memory_bytes / file.processes / 32, 2 << 20);
+  settings.restore_window_bytes = std::min(settings.restore_window_bytes, in_flight_bytes);
+  settings.max_unwritten_bytes = std::min(settings.max_unwritten_bytes, in_flight_bytes);
+  if (!file.node) settings.save_bytes_per_second = 200e6;  // no network lies between local machines
+  return settings;
+}
+
+// Nodes raise their own limits as far as they may.
+void check_limits(const JobFile& file) {
+  const auto check = [](auto resource, rlim_t need, const char* what) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    if (limit.rlim_max >= need) return;
+    throw BadInput(fmt::format("this job needs {} {}, but the limit is {}; raise it, or use fewer",
+                               need, what, limit.rlim_max));
+  };
+  constexpr rlim_t threads_per_node = 9;
+  constexpr rlim_t threads_per_worker = 3;
+  check(RLIMIT_NOFILE, 64 + file.processes + 2 * file.machines, "open files (ulimit -n)");
+  check(RLIMIT_NPROC,
+        threads_per_worker * workers_on_host(file) +
+            threads_per_node * (file.node ? 1 : file.machines),
+        "processes and threads (ulimit -u)");
+}
+
+// Spilling cannot help with the processes themselves, nor with the block that each worker is
+// running, of which there are up to three copies while it is read back and saved.
+void check_memory(const detail::Plan& plan, const RunOptions& options, const JobFile& file) {
+  constexpr std::uint64_t bytes_per_process = 3 << 20;
+  constexpr std::uint64_t replicas_of_block = 3;
+  const std::uint64_t limit = own_resources(options, file.node).memory_bytes;
+  const std::uint64_t machines = file.machines;
+  const std::uint64_t program = resident_size("/proc/self").bytes() / (file.node ? 1 : machines);
+  const std::uint64_t base = program + bytes_per_process * (file.processes + 1);
+  const std::uint64_t busy_workers = std::min<std::uint64_t>(
+      file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
+  const std::uint64_t blocks = busy_workers * replicas_of_block * plan.block_memory_bytes;
+  if (base + blocks <= limit) return;
+  // The program's own size varies a little from run to run, and the figure must do for the next.
+  const std::uint64_t needed = base + blocks + program / 16;
+  throw BadInput(fmt::format(
+      "this job needs --memory {} or more on each machine, but has {}: {} for the program and its "
+      "{} workers{}",
+      format_size(needed), format_size(limit), format_size(base), file.processes,
+      blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
+}
+
+// A program may launch several jobs. A resume is for the one at the same place in that sequence,
+// and for any other whose --dir holds it. Two of them may well have one fingerprint, so no
+// directory is resumed twice.
+std::optional<fs::path> dir_to_resume(const Handover& handover, const RunOptions& options,
+                                      const JobFile& file) {
+  if (handover.resume_dir.empty()) return std::nullopt;
+  static std::set<fs::path> taken;
+  const auto take = [](const fs::path& dir) {
+    return taken.insert(fs::weakly_canonical(fs::absolute(dir) / "")).second;
+  };
+  if (JobDir(handover.resume_dir).read().ordinal == file.ordinal && take(handover.resume_dir)) {
+    return handover.resume_dir;
+  }
+  if (!options.dir.empty() && take(options.dir) && JobDir(options.dir).holds_job()) {
+    return options.dir;
+  }
+  return std::nullopt;
+}
+
+JobDir choose_dir(const std::optional<fs::path>& resumed, const RunOptions& options,
+                  const JobFile& file) {
+  if (resumed) return JobDir(*resumed);
+  if (file.node) return JobDir(file.node->dir);
+  return options.dir.empty() ? JobDir::make_new() : JobDir(options.dir);
+}
+
+void check_same_job(const JobDir& dir, const JobFile& file) {
+  if (dir.read().fingerprint == file.fingerprint) return;
+  throw BadInput(fmt::format(
+      "{} holds a job with another program, plan, arguments, input or secret; restore them, or "
+      "start a new job in another directory",
+      dir.path().string()));
+}
+
+// For a real machine the ledger decides which job this is, and job.json only guards the copies of
+// another one. So a disk on which it is damaged is no reason to stay away.
+void check_store(const JobDir& dir, const JobFile& file) {
+  std::optional<JobFile> earlier;
+  try {
+    earlier = dir.read();
+  } catch (const BadInput&) {
+    return;
+  }
+  if (earlier->ledger.key != file.node->ledger.key) {
+    throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));
+  }
+  check_same_job(dir, file);
+}
+
+// A real machine goes on even if its disk is full, which may hold the very copies that a paused job
+// is waiting for.
+void write_job_file(const JobDir& dir, const JobFile& file) {
+  try {
+    dir.write(file);
+  } catch (const JobFailed& error) {
+    if (!file.node) throw;
+    say(fmt::format("{}; going on without it", error.what()));
+  }
+}
+
+// Machines with different secrets cannot hear each other. Under one ledger they would fight for it.
+Hash with_secret(Hash fingerprint, const JobFile& file) {
+  if (!file.node) return fingerprint;
+  return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
+}
+
+// But for its key in an etcd that is not ours, which follows from the secret.
+LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFile& file) {
+  if (file.node) return file.node->ledger;
+  if (options.ledger == "dir") return {.dir = dir.ledger()};
+  const auto whole = [](const std::string& path) { return path.empty() ? "" : fs::absolute(path); };
+  return {.endpoints = split(options.ledger, ','),
+          .ca = whole(options.ledger_ca),
+          .certificate = whole(options.ledger_cert),
+          .private_key = whole(options.ledger_key)};
+}
+
+void warn_if_unencrypted(const LedgerPlace& ledger) {
+  for (const std::string& url : ledger.endpoints) {
+    const bool is_here = url.starts_with("http://127.") || url.starts_with("http://localhost:");
+    if (!url.starts_with("http://") || is_here) continue;
+    return say(fmt::format("anyone who can reach {} can read and change this job; use https", url));
+  }
+}
+
+Secret secret_for(const JobDir& dir, const JobFile& file) {
+  const Bytes purpose = to_bytes(file.fingerprint, file.node ? file.node->ledger.key : "");
+  return Secret::load(file.node ? fs::path(file.node->secret) : dir.secret(), purpose.text());
+}
+
+}  // namespace
+
+PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
+  const Handover handover = Handover::from_environment();
+  JobFile file = describe_job(options, handover.node);
+  if (file.node) warn_of_ignored_options(options, file);
+  Settings settings = settings_for(options, file);
+  check_plan(plan, settings);
+  check_limits(file);
+  check_memory(plan, options, file);
+  const Hash input = stamp_of_input(plan);
+  note_job_identified();
+  settings.fingerprint = file.fingerprint =
+      with_secret(fingerprint_of_job(plan, options, input), file);
+
+  const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
+  JobDir dir = choose_dir(resumed, options, file);
+  const std::string& group = file.node ? file.node->share_with : options.share_with;
+  dir.lock(group);
+  const bool was_here_before = dir.holds_job();
+  if (file.node) {
+    check_store(dir, file);
+  } else if (resumed && was_here_before) {
+    check_same_job(dir, file);
+  } else {
+    dir.check_unused();
+  }
+
+  // The ledger comes first, so that a mistake about it leaves nothing in the way of the next try.
+  std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
+  file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
+  if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
+  if (!was_here_before) check_ledger(file.ledger);
+  warn_if_unencrypted(file.ledger);
+  if (!was_here_before && !file.node) Secret::create(dir.secret());
+  const Secret secret = secret_for(dir, file);
+  if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
+  write_job_file(dir, file);
+
+  return {
+      .dir = std::move(dir),
+      .file = file,
+      .setup = {plan, settings, secret, file.ledger, input,
+                static_cast<std::uint16_t>(file.processes),
+                static_cast<double>(workers_on_host(file)) / usable_cores(),
+                read_cache_bytes(options, file), own_resources(options, file.node).memory_bytes},
+      .etcd = std::move(etcd),
+      .dir_is_new = !resumed && !file.node && options.dir.empty(),
+      .resumed = resumed.has_value(),
+      .from_start = resumed && handover.from_start,
+      .was_here_before = was_here_before};
+}
+
+}  // namespace bw

@@ -1,0 +1,121 @@
+#include "launcher/progress_display.hpp"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+namespace bw {
+namespace {
+
+constexpr const char* erase_line = "\r\033[K";
+
+std::string summary(const Status& status) {
+  std::string text = fmt::format("{}, round {}, ", name_of(status.state), status.round.value);
+  text += status.committed_round ? fmt::format("committed {}", status.committed_round->value)
+                                 : "no commit";
+  if (const std::uint64_t count = status.counters.recoveries; count > 0) {
+    text += fmt::format(", {} {}", count, count == 1 ? "recovery" : "recoveries");
+  }
+  return text;
+}
+
+// The smallest box of cells around those blocks, such as "[0:16, 32:64]".
+std::string where(const Decomposition& decomposition, const BlockRange& blocks) {
+  Box box = decomposition.bounds(blocks.first);
+  for (BlockId block = blocks.first; block < blocks.end; block = block + 1) {
+    const Box bounds = decomposition.bounds(block);
+    for (int axis = 0; axis < decomposition.axes(); ++axis) {
+      box.lower[axis] = std::min(box.lower[axis], bounds.lower[axis]);
+      box.upper[axis] = std::max(box.upper[axis], bounds.upper[axis]);
+    }
+  }
+  std::vector<std::string> spans(decomposition.axes());
+  for (int axis = 0; axis < decomposition.axes(); ++axis) {
+    spans[axis] = fmt::format("{}:{}", box.lower[axis], box.upper[axis]);
+  }
+  return fmt::format("[{}]", fmt::join(spans, ", "));
+}
+
+std::size_t terminal_columns() {
+  winsize size{};
+  return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
+}
+
+}  // namespace
+
+ProgressDisplay::ProgressDisplay(const Decomposition& decomposition, const JobDir& dir)
+    : decomposition_(decomposition), dir_(dir), terminal_(isatty(STDERR_FILENO) != 0) {}
+
+ProgressDisplay::~ProgressDisplay() {
+  if (bar_drawn_) std::fputc('\n', stderr);
+}
+
+void ProgressDisplay::announce(std::string_view line) {
+  if (std::exchange(bar_drawn_, false)) std::fputs(erase_line, stderr);
+  say(line);
+}
+
+void ProgressDisplay::show(const Status& status) {
+  if (health_news_.is_awaiting_retry(status, Clock::now())) return;
+  if (status.state != JobState::failed) announce_changes(status);
+  if (terminal_) {
+    draw_bar(status);
+  } else if (const std::string line = summary(status);
+             line != last_line_ &&
+             (status.state != shown_.state || Clock::now() >= next_line_at_)) {
+    if (status.state != JobState::starting && status.state != JobState::failed) say(line);
+    last_line_ = line;
+    next_line_at_ = Clock::now() + 1s;
+  }
+  shown_ = status;
+}
+
+void ProgressDisplay::announce_changes(const Status& status) {
+  if (status.ledger_answers != shown_.ledger_answers) {
+    announce(status.ledger_answers ? "the ledger answers again"
+                                   : "the ledger does not answer; waiting for it");
+  }
+  for (const Status::Machine& machine : status.machines) {
+    if (!machine.alive && lost_.insert(machine.name).second) {
+      announce(fmt::format("lost touch with {}", machine.name));
+    } else if (machine.alive && lost_.erase(machine.name) > 0) {
+      announce(fmt::format("{} is back", machine.name));
+    }
+  }
+  for (const std::string& line : health_news_.take(status)) announce(line);
+  if (status.counters.recoveries > shown_.counters.recoveries) {
+    announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,
+                         status.counters.blocks_moved - shown_.counters.blocks_moved));
+  }
+  if (!status.missing.empty() && status.missing != shown_.missing) announce_pause(status);
+  if (!status.no_room.empty() && shown_.no_room.empty()) announce("paused: " + status.no_room);
+  if (!status.saving && shown_.saving && status.no_room.empty()) {
+    announce("nothing more is being saved: there are not two machines with working stores");
+  }
+}
+
+void ProgressDisplay::announce_pause(const Status& status) {
+  constexpr std::size_t max_places = 20;
+  announce(fmt::format("paused: no live copy of blocks {}, which were held by {}",
+                       describe(status.missing), fmt::join(status.missing_holders, ", ")));
+  for (const BlockRange& range : status.missing | std::views::take(max_places)) {
+    if (range.end.value > decomposition_.block_count()) continue;
+    announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
+                         where(decomposition_, range)));
+  }
+  announce("the job goes on when a copy returns; or, to load the input again: blockwork restart " +
+           dir_.path().string());
+}
+
+void ProgressDisplay::draw_bar(const Status& status) {
+  constexpr int width = 20;
+  const float progress = status.progress > 0 ? std::min(status.progress, 1.0F) : 0;
+  std::string line = fmt::format("[{:-<{}}] {:3.0f}% {}",
+                                 std::string(static_cast<std::size_t>(progress * width), '#'),
+                                 width, 100 * progress, summary(status));
+  line.resize(std::min(line.size(), terminal_columns() - 1));
+  std::fputs((erase_line + line).c_str(), stderr);
+  bar_drawn_ = true;
+}
+
+}  // namespace bw

@@ -1,0 +1,94 @@
+#include "launcher/resources.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "launcher/job_dir.hpp"
+#include "protocol/timeouts.hpp"
+#include "runtime/memory.hpp"
+#include "storage/blocking_ledger.hpp"
+
+namespace bw {
+namespace {
+
+std::optional<Resources> given_out;
+
+// Those with which this machine took part in the job before. Of the jobs of a resumed program, each
+// that has a --dir is resumed from it.
+std::optional<Resources> recorded_resources(const RunOptions& options, const Handover& handover) {
+  if (!handover.node && handover.resume_dir.empty()) return std::nullopt;
+  for (const std::string& dir : handover.node ? std::vector{handover.node->dir}
+                                              : std::vector{options.dir, handover.resume_dir}) {
+    try {
+      if (!dir.empty()) return JobDir(dir).read().resources;
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
+    }
+  }
+  return std::nullopt;
+}
+
+// A job cannot begin without its ledger either, so this waits for it.
+Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
+  const auto registers = storage::open_registers(node.ledger, node.share_with);
+  check_ledger(node.ledger);
+  const auto has_begun = [&]() -> std::optional<bool> {
+    const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
+                                                      : storage::etcd_ledger(node.ledger);
+    const std::optional<Ledger::Entry> entry = ledger->read(0);
+    return entry ? std::optional(entry->version > 0) : std::nullopt;
+  };
+  for (bool has_said = false;; std::this_thread::sleep_for(pace::shared_work_max_poll)) {
+    if (const auto agreed = agree_on_resources(*registers, node.name, own, has_begun))
+      return *agreed;
+    if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");
+  }
+}
+
+}  // namespace
+
+Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node) {
+  const int on_this_host = node ? 1 : std::max(options.machines, 1);
+  const int asked = node && node->processes > 0 ? node->processes : options.processes;
+  return {.machines = node ? node->machines : on_this_host,
+          .workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host),
+          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
+          .over_network = node && node->machines > 1};
+}
+
+// A job that was refused for want of memory may be launched again with more, on the same ledger. So
+// until the job has begun, a machine that comes back changed moves on to the next generation.
+std::optional<Resources> agree_on_resources(storage::Registers& registers,
+                                            const std::string& machine, const Resources& own,
+                                            const std::function<std::optional<bool>()>& has_begun) {
+  using storage::Durable;
+  const auto name_of = [](int generation) { return fmt::format("resources-{}", generation); };
+  const Bytes offer = to_bytes(own);
+  for (int generation = 0;; ++generation) {
+    const std::optional<Bytes> next = registers.read(name_of(generation + 1));
+    if (!next) return std::nullopt;
+    if (!next->empty()) continue;
+    const std::optional<Bytes> earlier_offer =
+        registers.propose(name_of(generation) + "-machine-" + machine, offer, Durable::yes);
+    const std::optional<Bytes> agreed = registers.propose(name_of(generation), offer, Durable::yes);
+    if (!earlier_offer || !agreed) return std::nullopt;
+    const std::optional<bool> is_final = *earlier_offer == offer ? true : has_begun();
+    if (!is_final) return std::nullopt;
+    if (*is_final) return from_bytes<Resources>(*agreed);
+  }
+}
+
+std::optional<Resources> resources_given_out() { return given_out; }
+
+Resources RunOptions::resources() const {
+  const Handover handover = Handover::from_environment();
+  if (handover.node && given_out) return *given_out;
+  given_out = recorded_resources(*this, handover);
+  if (!given_out) {
+    const Resources own = own_resources(*this, handover.node);
+    given_out = handover.node ? resources_of_cluster(*handover.node, own) : own;
+  }
+  return *given_out;
+}
+
+}  // namespace bw

@@ -1,0 +1,118 @@
+#include "launcher/resumption.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "launcher/status.hpp"
+#include "launcher/stop_signals.hpp"
+#include "protocol/timeouts.hpp"
+
+namespace bw {
+namespace {
+
+bool is_done(const Record& record) {
+  return record.outcome && record.outcome->kind == OutcomeKind::done;
+}
+
+// After a loss of power, a machine may well be up before the ledger is. Silence says nothing about
+// the job, so it must never be taken for an empty ledger or a stopped coordinator.
+void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
+  if (ledger.refresh()) return;
+  const StopSignals signals;  // Python's own handler would not run until the wait was over
+  say("the ledger does not answer; waiting for it");
+  for (bool answered = false; !answered;) {
+    std::this_thread::sleep_for(pace::ledger_retry);
+    answered = ledger.refresh();
+    if (StopSignals::count() == 0) continue;
+    throw JobFailed(fmt::format(
+        "stopped by a signal while waiting for the ledger; continue with: blockwork resume {}{}",
+        job.from_start ? "--from-start " : "", job.dir.path().string()));
+  }
+}
+
+// Whether a coordinator is at work. A node has waited for the ledger's first answer already.
+bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
+  ledger.refresh();
+  if (!ledger.latest().record || ledger.latest().ended()) return false;
+  const Bytes first_status = to_bytes(ledger.latest().coordinator_status);
+  const Duration timeout =
+      std::max(job.setup.settings.timeouts.failure, pace::default_failure_timeout);
+  if (status_moves(ledger, Clock::now() + timeout)) return true;
+  if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
+  return to_bytes(ledger.latest().coordinator_status) != first_status;
+}
+
+// A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
+// one, and delete their copies of the commit as garbage.
+void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  const std::uint64_t version = reading.record ? reading.record->version : 0;
+  if (!seen || seen->fingerprint != job.file.fingerprint) return;
+  if (!seen->commit || is_done(*seen) || version >= seen->version) return;
+  throw JobFailed(
+      fmt::format("the ledger has gone back from version {} to {}: put the right one in its place, "
+                  "or drop the commit with: blockwork resume --from-start {}",
+                  seen->version, version, job.dir.path().string()));
+}
+
+// Whether the coordinator is a process that this machine had not heard of when it stopped.
+bool was_taken_up_since(const std::optional<Record>& seen, const Record& record) {
+  const NodeInstanceId coordinator = record.view->coordinator.instance;
+  const auto is_it = [&](const Member& member) { return member.node.instance == coordinator; };
+  return !seen || (seen->view->coordinator.instance != coordinator &&
+                   std::ranges::none_of(seen->view->members, is_it));
+}
+
+void take_back_outcome(Record& record) {
+  record.outcome.reset();
+  record.health = {};
+  record.delivered_by.clear();
+}
+
+void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
+      return false;
+    }
+    take_back_outcome(record);
+    return true;
+  });
+}
+
+// Takes back any outcome, and drops the commit. Every machine of a cluster may be told to, some of
+// them late, so this acts only on a job that has stood still since this machine left it.
+// Returns false if the job has not.
+bool start_over(const PreparedJob& job, LedgerClient& ledger) {
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  const bool is_running = is_job_running(job, ledger);
+  bool has_moved = false;
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint) return false;
+    has_moved = is_running || (job.file.node && was_taken_up_since(seen, record));
+    if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
+    take_back_outcome(record);
+    record.start_over = record.commit != nullptr;
+    return true;
+  });
+  return !has_moved;
+}
+
+}  // namespace
+
+LedgerReading take_up_ledger(const PreparedJob& job) {
+  // A machine that is new to the job holds no result, and leaves the first look to its node.
+  if (!job.resumed && !job.was_here_before) return {};
+  LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
+  if (job.file.node) wait_for_an_answer(job, ledger);
+  if (job.from_start) {
+    if (start_over(job, ledger)) return ledger.latest();
+    say("--from-start is ignored here: other machines have gone on with the job since this one "
+        "stopped");
+  }
+  if (job.resumed) take_back_failure(job, ledger);
+  if (!job.from_start) check_not_gone_back(job, ledger.latest());
+  return ledger.latest();
+}
+
+}  // namespace bw

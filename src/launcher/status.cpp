@@ -1,0 +1,308 @@
+#include "launcher/status.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <thread>
+
+namespace bw {
+namespace {
+
+// Every block is missing if the output is, and then it is one of its replicas that must return.
+std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator_status,
+                                            const Record& record) {
+  if (!record.commit || coordinator_status.missing.empty()) return {};
+  std::set<std::string> names;
+  const auto add = [&](const Shard& shard) {
+    for (const MachineId holder : shard.holders)
+      names.insert(record.view->member(holder).node.name);
+  };
+  if (coordinator_status.output_is_missing) {
+    add(record.commit->output);
+  } else {
+    for (const Shard& shard : record.commit->shards) {
+      if (!intersection(shard.blocks, coordinator_status.missing).empty()) add(shard);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+std::string describe_full_stores(const std::vector<MachineId>& machines, const View& view) {
+  constexpr std::size_t max_named = 4;
+  std::vector<std::string> places;
+  for (const MachineId machine : machines | std::views::take(max_named)) {
+    if (machine.value >= view.members.size()) continue;
+    const NodeInfo& node = view.member(machine).node;
+    places.push_back(fmt::format("{} on {}", node.store, node.name));
+  }
+  return fmt::format(
+      "no store can hold the result: the disk is full, or a quota or `ulimit -f` is in the way. "
+      "The "
+      "job goes on once there is room in {}{}",
+      fmt::join(places, ", "), machines.size() > max_named ? " and others" : "");
+}
+
+void add_status(Status& status, const CoordinatorStatus& coordinator_status, const Record& record) {
+  status.round = std::max(status.round, coordinator_status.round);
+  if (record.outcome) return;
+  if (coordinator_status.state < JobState::done)
+    status.state = coordinator_status.state;  // only the record ends a job
+  status.progress = coordinator_status.progress;
+  status.saving = coordinator_status.saving;
+  status.unsaved = coordinator_status.checkpoints.unsaved;
+  if (!coordinator_status.full_stores.empty()) {
+    status.no_room = describe_full_stores(coordinator_status.full_stores, *record.view);
+  } else if (!coordinator_status.no_room.empty()) {
+    status.no_room = coordinator_status.no_room +
+                     "; the job goes on when that disk has room, or a machine joins";
+  }
+  status.missing = coordinator_status.missing;
+  status.missing_holders = holders_of_missing(coordinator_status, record);
+  for (const MachineId silent : coordinator_status.silent) {
+    if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
+  }
+  for (const LongCallback& callback : coordinator_status.long_callbacks) {
+    if (callback.machine.value < status.machines.size()) status.long_callbacks.push_back(callback);
+  }
+}
+
+std::vector<Status::Quarantine> quarantines_of(const Record& record) {
+  std::vector<Status::Quarantine> quarantines;
+  for (const auto& [machine, history] : record.health.machines) {
+    const bool has_started = history.last.kind != Incident::Kind::not_started;
+    const bool is_the_only_one = has_started && record.view->members.size() == 1 &&
+                                 history.last.kind != Incident::Kind::out_of_memory;
+    if (!history.quarantined || is_the_only_one) continue;
+    quarantines.push_back({machine, describe(history.last), history.failures,
+                           has_started ? history.quarantine_seconds : 0});
+  }
+  return quarantines;
+}
+
+// The later of the launcher's copy and ours: the launcher may lag, and a commit that status has
+// shown once must not seem to be taken back.
+LedgerReading last_known(const JobDir& dir) {
+  LedgerReading known;
+  for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
+    std::optional<Record> record = read_record_copy(copy);
+    if (record && (!known.record || record->version > known.record->version)) {
+      known.record = std::move(record);
+    }
+  }
+  return known;
+}
+
+void remember_shown(const JobDir& dir, const Record& record) {
+  try {
+    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
+  }
+}
+
+std::uint64_t unsaved_rounds(const Status& status) {
+  if (!status.record || status.state >= JobState::done) return 0;
+  const auto& commit = status.record->commit;
+  return status.round.value - (commit ? commit->round.value : 0);
+}
+
+bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
+
+}  // namespace
+
+std::optional<Record> read_record_copy(const fs::path& copy) {
+  try {
+    return decode_record(Bytes::copy_of(read_file(copy).value_or("")));
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
+bool status_moves(LedgerClient& ledger, Clock::time_point deadline) {
+  const auto mark = [&] { return to_bytes(ledger.latest().coordinator_status); };
+  const Bytes first = mark();
+  while (mark() == first && Clock::now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+    ledger.refresh(deadline - Clock::now());
+  }
+  return mark() != first;
+}
+
+Status status_of(const LedgerReading& reading) {
+  Status status;
+  if (!reading.record) return status;
+  const Record& record = *reading.record;
+  status.coordinator = record.view->coordinator.name;
+  status.counters = record.counters;
+  status.record = record;
+  status.quarantines = quarantines_of(record);
+  for (const Member& member : record.view->members) {
+    std::vector<std::int32_t> pids = {member.node.pid};
+    pids.insert(pids.end(), member.worker_group.pids.begin(), member.worker_group.pids.end());
+    status.machines.push_back({member.node.name, member.alive, pids, member.node.store});
+  }
+  if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
+  if (record.commit) status.round = record.commit->round;
+  if (record.view->started()) {  // until a coordinator status says more
+    status.state = record.counters.recoveries > 0 ? JobState::recovering : JobState::running;
+  }
+  if (record.outcome) {
+    status.state = record.outcome->kind == OutcomeKind::done ? JobState::done : JobState::failed;
+    status.progress = status.state == JobState::done ? 1 : 0;
+    status.reason = record.outcome->reason;
+    status.round =
+        std::max(status.round, record.outcome->round);  // the last coordinator status lags
+  }
+  if (reading.coordinator_status) add_status(status, *reading.coordinator_status, record);
+  return status;
+}
+
+Status look_up_status(const JobDir& dir) {
+  const Clock::time_point deadline = Clock::now() + 1400ms;
+  const JobFile job = dir.read();
+  bool running = dir.in_use();
+  // A group that the job is shared with cannot have the key to etcd, which would let it write.
+  const bool is_locked_out = access(job.ledger.private_key.c_str(), R_OK) != 0 && errno == EACCES;
+  if (is_locked_out) say("only the job's owner can ask its etcd; this is the launcher's last copy");
+  std::optional<LedgerClient> ledger;
+  if (!is_locked_out) ledger.emplace(job.ledger);
+  const bool answers =
+      ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
+  if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
+    running = status_moves(*ledger, deadline);
+  }
+
+  if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
+  Status status = status_of(answers ? ledger->latest() : last_known(dir));
+  status.running = running;
+  status.ledger_answers = answers;
+  if (status.state >= JobState::done) return status;
+  if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
+  if (!running) status.long_callbacks.clear();
+  const bool pids_are_here = !job.node && running && job.host == host_name();
+  for (Status::Machine& machine : status.machines) {
+    if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
+  }
+  return status;
+}
+
+std::string_view name_of(JobState state) {
+  constexpr std::array names = {"starting", "running", "recovering", "paused", "done", "failed"};
+  return names.at(static_cast<std::size_t>(state));
+}
+
+std::string describe(const BlockRanges& blocks) {
+  std::vector<std::string> shards;
+  for (const BlockRange& range : blocks) {
+    shards.push_back(range.size() == 1
+                         ? std::to_string(range.first.value)
+                         : fmt::format("{}-{}", range.first.value, range.end.value - 1));
+  }
+  return fmt::format("{}", fmt::join(shards, ", "));
+}
+
+std::string describe(const Status::Quarantine& quarantine) {
+  const std::string length =
+      quarantine.seconds > 0 ? fmt::format(" for {} s", quarantine.seconds) : "";
+  return fmt::format("{} is quarantined{}: {}", quarantine.machine, length, quarantine.reason);
+}
+
+std::string describe(const LongCallback& callback, const Status& status) {
+  return fmt::format("block {} has been in {} of round {} on {} for {:.0f} s{}",
+                     callback.block.value,
+                     callback.step > 0 ? fmt::format("step {}", callback.step) : "the load",
+                     callback.round.value, status.machines[callback.machine.value].name,
+                     callback.seconds, callback.is_outlier ? ", far longer than its peers" : "");
+}
+
+std::string as_json(const Status& status) {
+  using Json = nlohmann::ordered_json;
+  Json missing = Json::array();
+  for (const BlockRange& range : status.missing) {
+    missing.push_back({range.first.value, range.end.value - 1});
+  }
+  Json machines = Json::array();
+  for (const auto& [name, alive, pids, store] : status.machines) {
+    machines.push_back({{"name", name}, {"alive", alive}, {"pids", pids}, {"store", store}});
+  }
+  Json quarantined = Json::array();
+  for (const auto& [name, reason, failures, seconds] : status.quarantines) {
+    quarantined.push_back(
+        {{"name", name}, {"reason", reason}, {"failures", failures}, {"seconds", seconds}});
+  }
+  Json long_callbacks = Json::array();
+  for (const LongCallback& callback : status.long_callbacks) {
+    long_callbacks.push_back({{"machine", status.machines[callback.machine.value].name},
+                              {"block", callback.block.value},
+                              {"step", callback.step},
+                              {"round", callback.round.value},
+                              {"seconds", std::lround(callback.seconds)},
+                              {"far_longer_than_peers", callback.is_outlier}});
+  }
+  Json all = {
+      {"state", name_of(status.state)},
+      {"round", status.round.value},
+      {"committed_round", status.committed_round ? Json(status.committed_round->value) : Json()},
+      {"coordinator", status.coordinator.empty() ? Json() : Json(status.coordinator)},
+      {"missing_blocks", missing},
+      {"missing_held_by", status.missing_holders},
+      {"machines", machines},
+      {"quarantined", quarantined},
+      {"long_callbacks", long_callbacks},
+      {"running", status.running},
+      {"ledger_answers", status.ledger_answers},
+      {"saving", status.saving},
+      {"unsaved_rounds", unsaved_rounds(status)},
+      {"unsaved_seconds", std::round(status.unsaved.count() * 10) / 10},
+      {"progress", status.progress},
+      {"commits", status.counters.commits},
+      {"recoveries", status.counters.recoveries},
+      {"blocks_moved", status.counters.blocks_moved}};
+  if (!status.no_room.empty()) all["reason"] = status.no_room;
+  if (status.state == JobState::failed) all["reason"] = status.reason;
+  return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string as_text(const Status& status) {
+  std::string text;
+  const auto line = [&](std::string_view label, const auto& value) {
+    text += fmt::format("{:<12} {}\n", label, value);
+  };
+  line("state", name_of(status.state));
+  if (status.state == JobState::failed) line("reason", status.reason);
+  if (!status.no_room.empty()) line("reason", status.no_room);
+  if (status.state < JobState::done && !status.running) {
+    line("note", "nothing is running; continue with blockwork resume");
+  } else if (status.state < JobState::done && !status.ledger_answers) {
+    line("note", "the ledger does not answer; this is the last that was known");
+  } else if (!status.saving) {
+    line("note", "nothing more is being saved");
+  }
+  line("round", status.round.value);
+  line("committed",
+       status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  if (const std::uint64_t rounds = unsaved_rounds(status); rounds > 0) {
+    line("unsaved", fmt::format("{} round{}, {:.0f} s of work", rounds, rounds == 1 ? "" : "s",
+                                status.unsaved.count()));
+  }
+  line("recoveries", status.counters.recoveries);
+  line("coordinator", status.coordinator);
+  if (!status.missing.empty()) {
+    line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
+                                fmt::join(status.missing_holders, ", ")));
+  }
+  for (const Status::Quarantine& one : status.quarantines) line("quarantine", describe(one));
+  for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));
+  const std::string_view survivor = status.running ? "alive" : "ended";
+  for (const Status::Machine& machine : status.machines) {
+    line(machine.name,
+         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? survivor : "dead",
+                     machine.pids.front(), machine.pids.size() - 1, machine.store));
+  }
+  return text;
+}
+
+}  // namespace bw

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "launcher/job_dir.hpp"
+#include "launcher/ledger_client.hpp"
+
+namespace bw {
+
+// A job as people and scripts see it.
+struct Status {
+  struct Machine {
+    std::string name;
+    bool alive = false;              // of a job that has ended: it was, at the end
+    std::vector<std::int32_t> pids;  // the node's first
+    std::string store;
+  };
+
+  struct Quarantine {
+    std::string machine;  // which need not be among `machines`, if it could not even start
+    std::string reason;
+    std::uint32_t failures = 0;
+    std::uint32_t seconds = 0;  // its whole length; 0 for until the machine is started again
+  };
+
+  JobState state = JobState::starting;
+  bool running = true;  // false once none of its processes is left
+  bool ledger_answers = true;
+  Round round;
+  std::optional<Round> committed_round;
+  float progress = 0;
+  bool saving = true;
+  Seconds unsaved{};  // how much of the run a rollback would repeat
+  std::string coordinator;
+  BlockRanges missing;
+  std::vector<std::string> missing_holders;  // the machines that held those blocks' copies
+  std::string no_room;  // why it is paused, if some blocks or the result fit nowhere
+  std::vector<Machine> machines;
+  std::vector<Quarantine> quarantines;
+  std::vector<LongCallback> long_callbacks;
+  Counters counters;
+  std::string reason;  // if it failed
+  std::optional<Record> record;
+};
+
+std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
+
+// Whether a coordinator on some other machine is at work. Waits for a beat until the deadline.
+bool status_moves(LedgerClient& ledger, Clock::time_point deadline);
+
+Status status_of(const LedgerReading& reading);
+
+// For a job that another process runs or ran. Takes under two seconds, whoever is dead.
+Status look_up_status(const JobDir& dir);
+
+std::string_view name_of(JobState state);
+std::string describe(const BlockRanges& blocks);  // "3, 64-95"
+std::string describe(const Status::Quarantine& quarantine);
+std::string describe(const LongCallback& callback, const Status& status);
+std::string as_json(const Status& status);
+std::string as_text(const Status& status);
+
+}  // namespace bw

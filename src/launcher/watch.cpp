@@ -1,0 +1,131 @@
+#include "launcher/watch.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/progress_display.hpp"
+#include "launcher/stop_signals.hpp"
+
+namespace bw {
+namespace {
+
+constexpr Clock::duration profile_interval = 5s;
+
+// For a job that is stopped with no last commit.
+std::string describe_loss(const Status& status) {
+  if (status.state == JobState::starting || !status.record) return "stopped by a signal";
+  const auto& commit = status.record->commit;
+  return fmt::format(
+      "stopped by a signal before one more commit could be made: {}, and {:.0f} s of work will be "
+      "done again",
+      commit ? fmt::format("round {} is saved", commit->round.value) : "no round is saved",
+      status.unsaved.count());
+}
+
+class Watch {
+ public:
+  Watch(const PreparedJob& job, Machines& machines, LedgerClient& ledger, OutputFiles& outputs,
+        EventLog& log)
+      : job_(job),
+        machines_(machines),
+        ledger_(ledger),
+        outputs_(outputs),
+        log_(log),
+        display_(job.setup.plan.decomposition, job.dir) {}
+
+  void until_ended() {
+    // A node says when the job ends. Hundreds of launchers must not keep one ledger busy.
+    const auto poll_interval = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
+    Clock::time_point next_profile = Clock::now() + 500ms;
+    while (true) {
+      const bool any_running = machines_.any_running();
+      NodeEvent notice = machines_.wait(any_running ? poll_interval : 0ms,
+                                        [&](Hash head) { outputs_.follow(head); });
+      if (notice.refusal) throw_failure(notice.refusal->kind, notice.refusal->reason);
+      if (notice.record) ledger_.learn(std::move(*notice.record));
+      if (job_.etcd) job_.etcd->supervise();
+      const Status status = look();
+      display_.show(status);
+      if (ledger_.latest().ended()) return;
+      if (Clock::now() >= next_profile) {
+        machines_.write_profile();
+        next_profile = Clock::now() + profile_interval;
+      }
+      if (!any_running) {
+        stop(job_.file.node ? "this machine's node has died" : "every machine has died");
+      }
+      if (StopSignals::count() > 0) wind_down(status);
+    }
+  }
+
+ private:
+  Status look() {
+    const bool answers = ledger_.latest().ended() || ledger_.refresh();
+    const std::optional<Record>& record = ledger_.latest().record;
+    if (record && record->fingerprint != job_.file.fingerprint) {
+      throw BadInput(
+          "the ledger holds a job with another program, plan, arguments, secret or input (the "
+          "sizes and times of input files count); use another ledger or --job");
+    }
+    if (record && std::exchange(seen_version_, record->version) != record->version) {
+      try {
+        replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
+                     Readers::as_directory);
+      } catch (const JobFailed& error) {
+        log_.write("record-not-copied", error.what());
+      }
+    }
+    Status status = status_of(ledger_.latest());
+    status.ledger_answers = answers;
+    return status;
+  }
+
+  // After a signal: one more commit if it can be had soon, and then out.
+  void wind_down(const Status& status) {
+    if (!stopping_) {
+      stopping_ = {Clock::now() + grace_to_save - 2s, status.counters.commits};
+      display_.announce("saving before it stops; Ctrl-C to quit at once");
+      machines_.ask_to_save();
+    }
+    const bool saved = status.counters.commits > stopping_->commits;
+    const bool cannot_save =
+        !status.saving || status.state == JobState::paused || status.state == JobState::starting;
+    if (saved || cannot_save || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
+      stop(saved ? "stopped by a signal, after saving" : describe_loss(status));
+    }
+  }
+
+  [[noreturn]] void stop(std::string_view why) {
+    log_.write("stopped", why);
+    throw JobFailed(
+        fmt::format("{}; continue with: blockwork resume {}", why, job_.dir.path().string()));
+  }
+
+  struct Stopping {
+    Clock::time_point deadline;
+    std::uint64_t commits = 0;
+  };
+
+  const PreparedJob& job_;
+  Machines& machines_;
+  LedgerClient& ledger_;
+  OutputFiles& outputs_;
+  EventLog& log_;
+  const StopSignals signals_;
+  ProgressDisplay display_;
+  std::uint64_t seen_version_ = 0;
+  std::optional<Stopping> stopping_;
+};
+
+}  // namespace
+
+void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
+                       OutputFiles& outputs, EventLog& log) {
+  Watch(job, machines, ledger, outputs, log).until_ended();
+}
+
+void throw_failure(OutcomeKind kind, const std::string& reason) {
+  if (kind == OutcomeKind::bad_input) throw BadInput(reason);
+  throw JobFailed(reason);
+}
+
+}  // namespace bw
