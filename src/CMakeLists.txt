@@ -7,6 +7,7 @@ function(add_layer name)
   set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_${name})
 endfunction()
 
+find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED)
@@ -20,7 +21,7 @@ add_layer(transport blockwork_storage OpenSSL::SSL sodium)
 add_layer(runtime blockwork_transport ${CMAKE_DL_LIBS})
 add_layer(launcher blockwork_runtime)
 add_layer(check blockwork_launcher)
-add_layer(api blockwork_check)
+add_layer(api blockwork_check CLI11::CLI11)
 # Asio 1.22 otherwise picks its allocator by the order of includes, and frees with the wrong one.
 target_compile_definitions(blockwork_transport PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 

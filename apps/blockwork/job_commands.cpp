@@ -59,7 +59,9 @@ int restart(const Words& words) {
   }
   // Status then says "paused" too, though the job may lack nothing.
   if (!status.ledger_answers) {
-    throw bw::BadInput("the ledger does not answer, and a restart would not mend that");
+    throw bw::BadInput(
+        "the ledger does not answer, and restarting the job cannot fix that; bring the ledger back "
+        "first");
   }
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));

@@ -51,7 +51,7 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
     """The command line has the last word, so that a script's keywords act as its defaults."""
     defaults = as_words(keywords)
     if unknown := _parse(defaults).arguments:
-        raise BadInput(f"{unknown[0]} is no run option\n{_engine.RunOptions.help()}")
+        raise BadInput(f"{unknown[0]} is not a run option\n{_engine.RunOptions.help()}")
     options = _parse(defaults + (sys.argv[1:] if _is_script() else []))
     if options.arguments in (["--help"], ["-h"]):
         print(_engine.RunOptions.help(), end="")

@@ -7,13 +7,16 @@
 #include <cmath>
 #include <cstdlib>
 #include <functional>
-#include <map>
 #include <regex>
 #include <string_view>
 
 #include "runtime/system.hpp"
 #include "runtime/words.hpp"
 #include "storage/storage.hpp"
+
+// A job may use another version of CLI11, whose inline functions must not replace ours.
+#define CLI blockwork_cli
+#include <CLI/CLI.hpp>
 
 namespace bw {
 namespace {
@@ -85,88 +88,160 @@ std::uint64_t parse_size(Text text, const char* option) {
   throw BadInput(fmt::format("{} takes a size, such as 512M or 8G, not '{}'", option, text));
 }
 
-const auto& setters() {
-  static const std::map<std::string, std::function<void(RunOptions&, Text)>> table = {
-      {"--machines",
-       [](RunOptions& options, Text text) {
-         options.machines = static_cast<int>(whole_number(text, 1, max_machines, "--machines"));
-       }},
-      {"--processes",
-       [](RunOptions& options, Text text) {
-         options.processes = static_cast<int>(whole_number(text, 1, max_processes, "--processes"));
-       }},
-      {"--dir", [](RunOptions& options, Text text) { options.dir = text; }},
-      {"--share-with", [](RunOptions& options, Text text) { options.share_with = text; }},
-      {"--schedule", set_schedule},
-      {"--commit", set_commit},
-      {"--ledger", set_ledger},
-      {"--ledger-ca", [](RunOptions& options, Text text) { options.ledger_ca = text; }},
-      {"--ledger-cert", [](RunOptions& options, Text text) { options.ledger_cert = text; }},
-      {"--ledger-key", [](RunOptions& options, Text text) { options.ledger_key = text; }},
-      {"--memory",
-       [](RunOptions& options, Text text) { options.memory_bytes = parse_size(text, "--memory"); }},
-      {"--recovery", set_recovery},
-      {"--failure-timeout", set_failure_timeout},
-      {"--replay-log",
-       [](RunOptions& options, Text text) {
-         options.replay_log_mb = whole_number(text, 0, UINT32_MAX, "--replay-log");
-       }},
-      {"--read-cache",
-       [](RunOptions& options, Text text) {
-         options.read_cache_mb = whole_number(text, 0, UINT32_MAX, "--read-cache");
-       }},
-      {"--kill", [](RunOptions& options,
-                    Text text) { options.faults.push_back(parse_fault(Fault::Kind::kill, text)); }},
-      {"--freeze",
-       [](RunOptions& options, Text text) {
-         options.faults.push_back(parse_fault(Fault::Kind::freeze, text));
-       }},
-  };
-  return table;
+using Setter = std::function<void(RunOptions&, Text)>;
+
+template <class Field>
+Setter text_in(Field RunOptions::*field) {
+  return [field](RunOptions& options, Text text) { options.*field = text; };
 }
+
+Setter fault_of(Fault::Kind kind) {
+  return
+      [kind](RunOptions& options, Text text) { options.faults.push_back(parse_fault(kind, text)); };
+}
+
+// The run options, each declared once for parsing and for the help. Words that are not among them
+// are left over for the program's own parser, untouched and in order.
+class Parser {
+ public:
+  explicit Parser(RunOptions& options) : options_(options) {
+    app_.allow_extras()->set_help_flag();
+    declare_options();
+  }
+
+  void parse(std::span<const char* const> words) {
+    std::vector<std::string> reversed;
+    bool is_after_options = false;
+    for (const std::string word : words) {
+      is_after_options = is_after_options || word == "--";
+      const std::string name = word.substr(0, word.find('='));
+      // After `--dir=`, as from a variable that a script left unset, CLI11 would take the next
+      // word.
+      if (!is_after_options && word == name + "=" && app_.get_option_no_throw(name) != nullptr) {
+        reversed.insert(reversed.end(), {name, ""});
+      } else {
+        reversed.push_back(word);
+      }
+    }
+    std::ranges::reverse(reversed);
+    try {
+      app_.parse(reversed);
+    } catch (const CLI::ArgumentMismatch& error) {
+      if (app_.get_option_no_throw(words.back()) == nullptr) throw BadInput(error.what());
+      throw BadInput(fmt::format("{} needs a value", words.back()));
+    } catch (const CLI::ParseError& error) {
+      throw BadInput(error.what());
+    }
+    options_.arguments = app_.remaining();
+  }
+
+  std::vector<const CLI::Option*> all() const { return app_.get_options(); }
+
+  std::string help() const {
+    CLI::Formatter formatter;
+    formatter.column_width(30);
+    return formatter.make_group("Run options", false, all()).substr(1);  // without its empty line
+  }
+
+ private:
+  void declare_options() {
+    add_number("--machines", "M", "how many machines to imitate on this host (1)",
+               &RunOptions::machines, 1, max_machines);
+    add_number("--processes", "P", "workers on each machine (cores / M)", &RunOptions::processes, 1,
+               max_processes);
+    add("--memory", "SIZE", "the most that one machine uses, such as 8G (most of what it has)",
+        [](RunOptions& options, Text text) {
+          options.memory_bytes = parse_size(text, "--memory");
+        });
+    add("--dir", "DIR", "the job's ledger, stores and logs (a new one, printed)",
+        text_in(&RunOptions::dir));
+    add("--share-with", "GROUP", "let that group read the job's status and logs (nobody may)",
+        text_in(&RunOptions::share_with));
+    add("--schedule", "auto|K,K,...", "merge group sizes (auto)", set_schedule);
+    add("--commit", "auto|every|N", "take a checkpoint every N rounds (auto)", set_commit);
+    add("--recovery", "replay|rollback", "run only the lost blocks again, or all of them (replay)",
+        set_recovery);
+    add("--failure-timeout", "SECONDS", "how long a machine may go unheard (1.5)",
+        set_failure_timeout);
+    add_number("--replay-log", "MB",
+               "the most that a worker keeps for replay (256, unless the job says)",
+               &RunOptions::replay_log_mb, 0, UINT32_MAX);
+    add_number("--read-cache", "MB",
+               "the most that a machine keeps of input chunks (1/3 of its memory)",
+               &RunOptions::read_cache_mb, 0, UINT32_MAX);
+    add("--ledger", "dir|etcd|URL,...",
+        "a directory, three etcd members of its own, or an etcd cluster (dir)", set_ledger);
+    add("--ledger-ca", "FILE", "for https URLs: the certificate that signed the etcd members'",
+        text_in(&RunOptions::ledger_ca));
+    add("--ledger-cert", "FILE", "for https URLs: this client's certificate",
+        text_in(&RunOptions::ledger_cert));
+    add("--ledger-key", "FILE", "for https URLs: this client's private key",
+        text_in(&RunOptions::ledger_key));
+    add_flag("--json", "print the outcome as one JSON object on standard output",
+             &RunOptions::json);
+    add_flag("--check", "run it several ways on this host, and look for flaws in its callbacks",
+             &RunOptions::check);
+    add("--kill", "mN@ROUND", "inject a fault: destroy that machine and its store in that round",
+        fault_of(Fault::Kind::kill));
+    add("--freeze", "mN@ROUND", "inject a fault: make that machine hang in that round",
+        fault_of(Fault::Kind::freeze));
+  }
+
+  // An option may be repeated, and each use is applied in turn.
+  void add(const std::string& name, const std::string& value, const std::string& help,
+           const Setter& set) {
+    const auto apply = [this, name, set](const CLI::results_t& values) {
+      // Left to itself, CLI11 would take the next option for the value.
+      if (values.back().starts_with("--")) throw BadInput(name + " needs a value");
+      set(options_, values.back());
+      options_.given.insert(options_.given.end(), {name, values.back()});
+      return true;
+    };
+    app_.add_option(name, apply, help)->type_name(value)->trigger_on_parse();
+  }
+
+  template <class Field>
+  void add_number(const std::string& name, const std::string& value, const std::string& help,
+                  Field RunOptions::*field, std::uint64_t min, std::uint64_t max) {
+    add(name, value, help, [=](RunOptions& options, Text text) {
+      options.*field = static_cast<std::uint32_t>(whole_number(text, min, max, name));
+    });
+  }
+
+  void add_flag(const std::string& name, const std::string& help, bool RunOptions::*field) {
+    const auto apply = [this, name, field] {
+      options_.*field = true;
+      options_.given.push_back(name);
+    };
+    app_.add_flag_callback(name, apply, help)->disable_flag_override()->trigger_on_parse();
+  }
+
+  RunOptions& options_;
+  CLI::App app_;
+};
 
 }  // namespace
 
-// By hand, because every other word must reach the program's own parser untouched and in order.
 RunOptions RunOptions::parse(int argc, const char* const* argv) {
   RunOptions options;
   options.command.assign(argv, argv + argc);
-  for (int i = 1; i < argc; ++i) {
-    const std::string word = argv[i];
-    if (word == "--") {
-      options.arguments.insert(options.arguments.end(), argv + i, argv + argc);
-      break;
-    }
-    const int first = i;
-    const std::size_t equals = word.find('=');
-    const auto setter = setters().find(word.substr(0, equals));
-    if (word == "--json") {
-      options.json = true;
-    } else if (word == "--check") {
-      options.check = true;
-    } else if (setter == setters().end()) {
-      options.arguments.push_back(word);
-      continue;
-    } else if (equals != std::string::npos) {
-      setter->second(options, word.substr(equals + 1));
-    } else if (++i < argc && !std::string_view(argv[i]).starts_with("--")) {
-      setter->second(options, argv[i]);
-    } else {
-      throw BadInput(fmt::format("{} needs a value", word));
-    }
-    options.given.insert(options.given.end(), argv + first, argv + i + 1);
-  }
+  if (argc > 1) Parser(options).parse({argv + 1, argv + argc});
   return options;
 }
 
 void RunOptions::warn_of_misspellings() const {
+  RunOptions unused;
+  const Parser parser(unused);
   for (Text word : arguments) {
     if (word == "--") return;
     const std::string given = word.substr(0, word.find('='));
-    for (const auto& [name, setter] : setters()) {
-      if (name == given + "s" || name == given + "es" || given == name + "s") {
-        say(fmt::format("{} is no run option, and is left to the program; did you mean {}?", given,
-                        name));
+    for (const CLI::Option* option : parser.all()) {
+      const std::string name = option->get_name();
+      if (option->get_expected() > 0 &&
+          (name == given + "s" || name == given + "es" || given == name + "s")) {
+        say(fmt::format(
+            "{} is not a run option, so it is passed on to the program; did you mean {}?", given,
+            name));
       }
     }
   }
@@ -179,25 +254,8 @@ void RunOptions::exit_if_asked_for_help() const {
 }
 
 std::string RunOptions::help() {
-  return R"(Run options:
-  --machines M                stand-in machines on this host (1)
-  --processes P               workers on each machine (cores / M)
-  --memory SIZE               the most that one machine uses, such as 8G (most of what it has)
-  --dir DIR                   the job's ledger, stores and logs (a new one, printed)
-  --share-with GROUP          let that group read the job's status and logs (nobody may)
-  --schedule auto|K,K,...     merge group sizes (auto)
-  --commit auto|every|N       commit every N rounds (auto)
-  --recovery replay|rollback  run only the lost blocks again, or all of them (replay)
-  --failure-timeout SECONDS   how long a machine may go unheard (1.5)
-  --replay-log MB             the most that a worker keeps for replay (256, unless the job says)
-  --read-cache MB             the most that a machine keeps of input chunks (1/3 of its memory)
-  --ledger dir|etcd|URL,...   a directory, three etcd members of its own, or an etcd cluster (dir)
-  --ledger-ca FILE, --ledger-cert FILE, --ledger-key FILE    for https URLs
-  --json                      the outcome as one JSON object on standard output
-  --check                     run it several ways on this host, and look for flaws in its callbacks
-  --kill mN@ROUND             a rehearsal: destroy that machine and its store in that round
-  --freeze mN@ROUND           a rehearsal: stop that machine silently in that round
-)";
+  RunOptions unused;
+  return Parser(unused).help();
 }
 
 }  // namespace bw
