@@ -2,69 +2,13 @@
 
 // Finds the fields of a plain struct, so that it serializes with no code at all.
 
-#include <cstddef>
-#include <exception>
-#include <tuple>
-#include <type_traits>
+#include <boost/pfr/core.hpp>
 
 namespace bw::detail {
 
-struct AnyField {
-  template <class T>
-  operator T() const {  // NOLINT(google-explicit-constructor)
-    // Never called, but Clang wants a definition for an optional field of a type with no linkage.
-    std::terminate();
-  }
-};
-
-inline constexpr std::size_t max_fields = 24;
-
-template <class T, class... Fields>
-constexpr std::size_t count_fields() {
-  if constexpr (sizeof...(Fields) <= max_fields && requires { T{Fields{}..., AnyField{}}; }) {
-    return count_fields<T, Fields..., AnyField>();
-  } else {
-    return sizeof...(Fields);
-  }
-}
-
-// A tuple of references to the fields. If this does not compile for your struct (it has a base
-// class, a C array or a reference), give it `void serialize(auto& archive) { archive(a, b); }`.
 template <class T>
 auto fields_of(T& value) {
-  constexpr std::size_t count = count_fields<std::remove_const_t<T>>();
-  static_assert(count <= max_fields, "give this struct a serialize(archive) member");
-  if constexpr (std::is_empty_v<T>) return std::tie();
-#define BW_FIELDS(n, ...)                                                       \
-  else if constexpr (count == (n)) {                                            \
-    auto& [__VA_ARGS__] = value; /* a C array or base class? Add serialize() */ \
-    return std::tie(__VA_ARGS__);                                               \
-  }
-  BW_FIELDS(1, a)
-  BW_FIELDS(2, a, b)
-  BW_FIELDS(3, a, b, c)
-  BW_FIELDS(4, a, b, c, d)
-  BW_FIELDS(5, a, b, c, d, e)
-  BW_FIELDS(6, a, b, c, d, e, f)
-  BW_FIELDS(7, a, b, c, d, e, f, g)
-  BW_FIELDS(8, a, b, c, d, e, f, g, h)
-  BW_FIELDS(9, a, b, c, d, e, f, g, h, i)
-  BW_FIELDS(10, a, b, c, d, e, f, g, h, i, j)
-  BW_FIELDS(11, a, b, c, d, e, f, g, h, i, j, k)
-  BW_FIELDS(12, a, b, c, d, e, f, g, h, i, j, k, l)
-  BW_FIELDS(13, a, b, c, d, e, f, g, h, i, j, k, l, m)
-  BW_FIELDS(14, a, b, c, d, e, f, g, h, i, j, k, l, m, n)
-  BW_FIELDS(15, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)
-  BW_FIELDS(16, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p)
-  BW_FIELDS(17, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q)
-  BW_FIELDS(18, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r)
-  BW_FIELDS(19, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s)
-  BW_FIELDS(20, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t)
-  BW_FIELDS(21, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u)
-  BW_FIELDS(22, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v)
-  BW_FIELDS(23, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w)
-  BW_FIELDS(24, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x)
-#undef BW_FIELDS
+  return boost::pfr::structure_tie(value);
 }
 
 }  // namespace bw::detail
