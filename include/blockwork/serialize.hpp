@@ -1,7 +1,8 @@
 #pragma once
 
-// Turns values into bytes and back. Numbers, enums, standard containers, tuples, optionals,
-// variants, smart pointers and plain structs of these need no code. Any other class needs one line:
+// Turns values into bytes and back. Numbers, enums, C arrays, standard containers, tuples,
+// optionals, variants, smart pointers and plain structs of these need no code. Any other class
+// needs one line:
 //
 //   void serialize(auto& archive) { archive(first_, second_); }
 //
@@ -94,6 +95,8 @@ struct FloatValues {
   std::vector<double> doubles;
 };
 
+// Appends values to memory that the caller owns, and which must be large enough: measure first. It
+// is one of the two archives that a `serialize` member is given.
 class Writer {
  public:
   // Large Bytes that were left out of the output, and the offset at which each belongs.
@@ -105,10 +108,10 @@ class Writer {
 
   // For comparing values, not for reading back: it sets floating-point numbers aside, and sorts
   // unordered containers.
-  Writer(std::byte* out, FloatValues& reals) : Writer(out) { reals_ = &reals; }
+  Writer(std::byte* out, FloatValues& floats) : Writer(out) { floats_ = &floats; }
   Writer(const Writer&) = delete;  // take the archive by reference: serialize(auto& archive)
 
-  bool splits_floats() const { return reals_ != nullptr; }
+  bool splits_floats() const { return floats_ != nullptr; }
 
   void operator()(const auto&... values) { (write(values), ...); }
   std::size_t size() const { return size_; }
@@ -124,7 +127,7 @@ class Writer {
 
   template <class T>
   void packed(const T* values, std::size_t count) {
-    if constexpr (std::is_floating_point_v<T> || std::is_class_v<T>) {
+    if constexpr (std::is_floating_point_v<T> || std::is_class_v<T> || std::is_array_v<T>) {
       if (splits_floats()) [[unlikely]] {
         for (const T& value : std::span(values, count)) set_aside(value);
         return;
@@ -136,9 +139,9 @@ class Writer {
   template <class T>
   void set_aside(const T& value) {
     if constexpr (std::is_same_v<T, float>) {
-      reals_->singles.push_back(value);
+      floats_->singles.push_back(value);
     } else if constexpr (std::is_floating_point_v<T>) {
-      reals_->doubles.push_back(static_cast<double>(value));
+      floats_->doubles.push_back(static_cast<double>(value));
     } else if constexpr (detail::is_a<T, std::complex>) {
       (*this)(value.real(), value.imag());
     } else if constexpr (detail::is_a<T, std::chrono::duration>) {
@@ -199,6 +202,8 @@ class Writer {
       std::visit(*this, value);
     } else if constexpr (detail::TupleLike<T>) {
       std::apply(*this, value);
+    } else if constexpr (std::is_array_v<T>) {
+      for (const auto& element : value) write(element);
     } else if constexpr (detail::PackedRange<T>) {
       length(value.size());
       packed(value.data(), value.size());
@@ -217,11 +222,13 @@ class Writer {
 
   std::byte* out_;
   Splices* splices_;
-  FloatValues* reals_ = nullptr;
+  FloatValues* floats_ = nullptr;
   std::size_t size_ = 0;
   std::size_t spliced_ = 0;
 };
 
+// Reads values in the order in which a Writer wrote them, and throws Malformed if the bytes do not
+// hold them. It is the other archive that a `serialize` member is given.
 class Reader {
  public:
   // `bytes` outlives the reader. Nested Bytes come out as slices of it.
@@ -293,6 +300,8 @@ class Reader {
       std::memcpy(static_cast<void*>(&value), take(sizeof value), sizeof value);
     } else if constexpr (detail::TupleLike<T>) {
       std::apply(*this, value);
+    } else if constexpr (std::is_array_v<T>) {
+      for (auto& element : value) read(element);
     } else if constexpr (detail::PackedRange<T>) {
       value.resize(length(sizeof *value.data()));
       const std::size_t size = value.size() * sizeof *value.data();
@@ -322,18 +331,22 @@ class Reader {
   std::size_t offset_ = 0;
 };
 
+// The size of what to_bytes would return.
 std::size_t serialized_size(const auto&... values) {
   Writer measure;
   measure(values...);
   return measure.size();
 }
 
+// The values, one after another, in a new buffer.
 Bytes to_bytes(const auto&... values) {
   Bytes bytes(serialized_size(values...));
   Writer(bytes.data())(values...);
   return bytes;
 }
 
+// The inverse of to_bytes. Throws Malformed unless the bytes hold exactly one T. Any Bytes inside
+// the result share the buffer.
 template <class T>
 T from_bytes(const Bytes& bytes) {
   T value{};

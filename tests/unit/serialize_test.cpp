@@ -56,6 +56,42 @@ TEST(Serialize, RoundTripsStandardTypesAndPlainStructs) {
                      std::vector<std::vector<int>>{{}, {1}}, example(), Nested{});
 }
 
+struct Corner {
+  double position[3];
+  std::int64_t block;
+  friend bool operator==(const Corner&, const Corner&) = default;
+};
+
+struct WithArrays {
+  char initial;
+  float table[40][2];
+  std::string names[2];
+  bool flags[3];
+  Padded eddies[2];
+  std::vector<Corner> corners;
+  std::optional<int> last[1];
+  friend bool operator==(const WithArrays&, const WithArrays&) = default;
+};
+
+struct OnlyAnArray {
+  int counts[100];
+};
+
+TEST(Serialize, RoundTripsStructsWithCArrays) {
+  WithArrays value{'w', {}, {"a", "bc"}, {true, false, true}, {}, {{{1, 2, 3}, 4}}, {5}};
+  value.table[39][1] = 7;
+  value.eddies[1].area = 8;
+  expect_round_trips(value, value.corners[0]);
+  static_assert(detail::is_packed<Corner>() && detail::is_packed<OnlyAnArray>());
+  EXPECT_EQ(serialized_size(value.eddies), 2 * serialized_size(Padded()));  // without padding
+}
+
+TEST(Serialize, SetsAsideTheFloatsOfCArrays) {
+  FloatValues floats;
+  Writer(nullptr, floats)(Corner{{1, 2, 3}, 4});
+  EXPECT_EQ(floats.doubles, (std::vector<double>{1, 2, 3}));
+}
+
 TEST(Serialize, RoundTripsPointersAndArrays) {
   EXPECT_EQ(*from_bytes<std::unique_ptr<int>>(to_bytes(std::make_unique<int>(4))), 4);
   EXPECT_EQ(from_bytes<std::shared_ptr<const int>>(to_bytes(std::shared_ptr<int>())), nullptr);
