@@ -25,18 +25,24 @@ struct Cells {
 template <class T>
 class Array {
  public:
+  // An array owns its values, and a copy copies them. The first of these has no cells.
   Array() = default;
   explicit Array(const Box& box, T fill = {}) : box_(box), values_(box.cells(), fill) {}
 
   const Box& box() const { return box_; }
+  // All values, ghost cells included. The span is valid until the array is assigned to or
+  // destroyed.
   std::span<T> values() { return values_; }
   std::span<const T> values() const { return values_; }
 
+  // The value of one cell, which must lie in box(). With bounds checks, std::out_of_range
+  // otherwise.
   T& operator[](const Coords& cell) { return values_[offset(cell)]; }
   const T& operator[](const Coords& cell) const { return values_[offset(cell)]; }
   T& operator()(std::integral auto... cell) { return values_[offset_of(cell...)]; }
   const T& operator()(std::integral auto... cell) const { return values_[offset_of(cell...)]; }
 
+  // For the library.
   detail::Cells cells() { return {box_, sizeof(T), reinterpret_cast<std::byte*>(values_.data())}; }
   void serialize(auto& archive) { archive(box_, values_); }
 

@@ -33,6 +33,7 @@ constexpr std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
 }  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
+// It is a small value: capture it by copy.
 template <class T>
 struct Merged {
   std::uint32_t index = UINT32_MAX;
@@ -42,6 +43,8 @@ struct Merged {
 // The latest result of each merge. A worker decodes each once, for all of its blocks.
 class MergedValues {
  public:
+  // The reference is valid until that merge runs again. Throws std::logic_error if it has not run
+  // yet, or belongs to another job.
   template <class T>
   const T& get(Merged<T> merged) const {
     if (job_ != 0 && merged.job != job_) {
@@ -86,9 +89,11 @@ class PlanContext {
   PlanContext(const MergedValues& values, std::int64_t iteration, std::uint64_t place = 0)
       : values_(&values), iteration_(iteration), place_(place) {}
 
-  // Of the innermost loop, from 0.
+  // The iteration of the innermost loop, counted from 0.
   std::int64_t iteration() const { return iteration_; }
 
+  // The latest result of a merge. The worker owns it, and the reference is valid during the
+  // callback. Throws std::logic_error if that merge has not run yet, or belongs to another job.
   template <class T>
   const T& get(Merged<T> merged) const {
     return values_->get(merged);
@@ -109,10 +114,12 @@ class Block : public PlanContext {
   Block(const Decomposition& decomposition, BlockId id, Round round, PlanContext context)
       : PlanContext(context), decomposition_(&decomposition), id_(id), round_(round) {}
 
+  // Which block this is, the round that it is in, and the blocks of the present window.
   BlockId id() const { return id_; }
   Round round() const { return round_; }
   const Decomposition& decomposition() const { return *decomposition_; }
   std::int64_t window() const { return decomposition_->window(); }  // 0 outside Job::each_window
+  // Its place in the grid of blocks; the cells that it owns; and those with its ghost cells.
   Coords position() const { return decomposition_->position(id_); }
   Box bounds() const { return decomposition_->bounds(id_); }
   Box ghost_bounds() const { return decomposition_->ghost_bounds(id_); }

@@ -16,6 +16,7 @@ class Bytes {
  public:
   Bytes() = default;
   explicit Bytes(std::size_t size) { allocate(size); }  // not zeroed; aligned to 16
+  // These make a new buffer, and throw std::bad_alloc if there is no memory for it.
   static Bytes copy_of(std::string_view text);
   static Bytes joined(std::span<const Bytes> parts);  // a lone part is not copied
   // A view of memory that someone else owns. `release` runs when the last copy is dropped, on the
@@ -34,15 +35,18 @@ class Bytes {
     if (buffer_ != nullptr) release(buffer_);
   }
 
+  // The pointer and the text are valid while any copy or slice of this lives.
   std::byte* data() const { return data_; }
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   std::string_view text() const { return {reinterpret_cast<const char*>(data_), size_}; }
 
+  // Whether another Bytes refers to the same buffer.
   bool is_shared() const {
     return buffer_ != nullptr && buffer_->users.load(std::memory_order_acquire) > 1;
   }
 
+  // A part of the same buffer, which keeps all of it alive. The range is not checked.
   Bytes slice(std::size_t offset, std::size_t size) const {
     Bytes part = *this;
     part.data_ += offset;

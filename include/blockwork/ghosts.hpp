@@ -18,7 +18,7 @@ class GhostSwap {
   const Links& links() const { return links_; }
 
   // Every array covers the block's ghost_bounds(); throws otherwise.
-  void send(const Block& block, std::span<const Cells> arrays, OutboxBuffers& drafts) const;
+  void send(const Block& block, std::span<const Cells> arrays, OutboxBuffers& buffers) const;
   void receive(const Block& block, std::span<const Cells> arrays,
                std::span<const Envelope> envelopes) const;
 

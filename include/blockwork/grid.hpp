@@ -42,9 +42,11 @@ struct Box {
   Coords lower;
   Coords upper;
 
+  // The number of cells along each axis.
   Coords shape() const;
   std::int64_t cells() const;  // 0 if it is empty along any axis
   bool contains(const Coords& cell) const;
+  // The cells that are in both, which may be none.
   Box intersect(const Box& other) const;
   friend bool operator==(const Box&, const Box&) = default;
 };
@@ -69,14 +71,15 @@ struct Grid {
   std::optional<Windows> windows{};
 };
 
-// A grid cut into blocks. Immutable, and cheap to copy.
+// A grid divided into blocks. Immutable, and cheap to copy.
 //
 // If the grid has windows, this describes one of them. Every window has the same block ids, links
 // and merges, and an id stands for other cells in each. The last window may reach past the end of
 // the grid, and its blocks there have no cells.
 class Decomposition {
  public:
-  explicit Decomposition(Grid grid);  // of the first window; BadInput if it cannot be cut so
+  // Describes the first window. Throws BadInput, with the reason, if the grid cannot be divided so.
+  explicit Decomposition(Grid grid);
 
   int axes() const { return blocks_.size(); }
   const Grid& grid() const { return *declared_; }   // all of it, with every default filled in
@@ -99,6 +102,7 @@ class Decomposition {
   BlockId block_at(const Coords& position) const;
   BlockId owner(const Coords& cell) const;  // in whichever window has the cell
 
+  // The cells that the block owns. Every cell of the grid has exactly one owner.
   Box bounds(BlockId block) const;
   // The bounds widened by the ghost layer on every side, also past the edges of the grid.
   Box ghost_bounds(BlockId block) const;

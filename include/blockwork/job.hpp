@@ -17,21 +17,33 @@ using detail::exit_on_error;
 // captured before run(), by value if they will be gone by then. Each may take `const bw::Block&` as
 // one more, last, argument. State, messages and merged values are default-constructible and
 // serializable (serialize.hpp).
+//
+// The job keeps its own copy of every callback and argument, and owns the blocks' states. A
+// reference that a callback is given is valid only until it returns. A declaration that cannot be
+// right throws BadInput, at once or from run(). A callback that throws BadInput ends the job with
+// that message; one that throws anything else, or crashes, is tried on another machine before the
+// job fails (docs/bad-machines.md). A Job is used from one thread.
 template <class State>
 class Job {
  public:
-  // Throws BadInput.
+  // Makes a job with no steps yet. Throws BadInput if the grid cannot be divided as it says.
   Job(RunOptions options, Grid grid) : options_(std::move(options)), plan_(std::move(grid)) {}
 
   // For a plain main(): a mistake prints one line and exits with status 2.
   Job(int argc, const char* const* argv, const Grid& grid)
       : Job(detail::or_exit<Job>([&] { return Job(RunOptions::parse(argc, argv), grid); })) {}
 
+  // The blocks of the grid (of its first window, if it has windows), and the options that the job
+  // will run with. Both references live as long as the job.
   const Decomposition& decomposition() const { return plan_.decomposition; }
   const RunOptions& options() const { return options_; }
 
-  // The order in which merges see the blocks: a permutation of their ids. C order by default.
+  // Sets the order in which merges and tables see the blocks, which is C order by default. Unless
+  // it is a permutation of their ids, run() throws BadInput.
   void order(std::vector<BlockId> blocks) { plan_.order = std::move(blocks); }
+
+  // Says which blocks are costly, or belong together. This affects only the speed, never the
+  // answer.
   void placement_hints(PlacementHints hints) { plan_.hints = std::move(hints); }
 
   // Declares the most memory that one block takes while it runs: its state, and whatever its
@@ -43,7 +55,9 @@ class Job {
   // Machines and resumes that differ in it are refused.
   void add_to_fingerprint(std::string_view text) { plan_.identity += text; }
 
-  // State make(const Block&). Unless the input is Rereadable, it is committed before round 1.
+  // Declares how each block gets its first state: `State make(const Block&)`. If the input is
+  // Rereadable, a lost block is loaded again; otherwise all states are checkpointed before round 1.
+  // Throws BadInput if it is called twice, or inside a loop or a condition.
   void load(auto make, std::optional<Rereadable> rereadable = std::nullopt) {
     plan_.check_may_load();
     plan_.rereadable = std::move(rereadable);
@@ -58,7 +72,7 @@ class Job {
     };
   }
 
-  // void work(State&)
+  // A local step: calls `void work(State&)` for every block. It takes no round.
   void each(auto work) {
     plan_.add(detail::Work{
         [work](void* held, const Block& block) { detail::update(work, block, state(held)); }});
@@ -72,13 +86,18 @@ class Job {
     std::get<detail::Work>(plan_.steps.back()).reads = true;
   }
 
-  // One round: void send(State&, Outbox<Message>&), then void receive(State&, Inbox<Message>&).
+  // One round of messages. Every block calls `void send(State&, Outbox<Message>&)`, and then, once
+  // all its partners have done so, `void receive(State&, Inbox<Message>&)`. Each message arrives
+  // exactly once. Sending to a block that is not a link fails the job.
   template <class Message>
   void exchange(const Links& links, auto send, auto receive) {
     plan_.add(detail::Exchange{links, sender<Message>(send), receiver<Message>(receive)});
   }
 
-  // One round that fills the ghost cells of an Array member, or of several in a tuple.
+  // One round that fills the ghost cells of an Array member, such as `&Tile::heat`, or of several
+  // in a tuple. Ghost cells outside the grid are left as they are. The job fails if an array does
+  // not cover Block::ghost_bounds(). Throws BadInput if there are ghosts along the axis of the
+  // windows.
   void swap_ghosts(auto members, Neighbors neighbors = Neighbors::all) {
     const auto swap = std::make_shared<const detail::GhostSwap>(decomposition(), neighbors);
     const auto arrays = [all = as_tuple(members)](void* held) {
@@ -87,8 +106,8 @@ class Job {
     };
     plan_.add(detail::Exchange{
         swap->links(),
-        [=](void* held, detail::OutboxBuffers& drafts, const Block& block) {
-          swap->send(block, arrays(held), drafts);
+        [=](void* held, detail::OutboxBuffers& buffers, const Block& block) {
+          swap->send(block, arrays(held), buffers);
         },
         [=](void* held, std::span<const detail::Envelope> envelopes, const Block& block) {
           swap->receive(block, arrays(held), envelopes);
@@ -136,7 +155,7 @@ class Job {
   // A merge of arrays of `count` elements, such as images or histograms, which goes radix-k where
   // that is faster. `void fill(State&, std::span<Element>)` is given a block's array, all zeros,
   // and `combine` is for two elements. The result is the merged array, or whatever
-  // `T finish(std::span<const Element>)` makes of it, which saves handing back the whole.
+  // `T finish(std::span<const Element>)` makes of it, which saves broadcasting the whole.
   template <class Element, class Finish = detail::ToVector>
   auto merge_arrays(std::size_t count, auto fill, auto combine, Finish finish = {},
                     MergeHints hints = {}) {
@@ -150,15 +169,15 @@ class Job {
   }
 
   // The same, but the merged array is left spread over the blocks, evenly and in the declared
-  // order: `void keep(State&, std::size_t first, std::span<const Element> share)`.
+  // order: `void keep(State&, std::size_t first, std::span<const Element> slice)`.
   template <class Element>
   void scatter_arrays(std::size_t count, auto fill, auto combine, auto keep,
                       MergeHints hints = {}) {
     detail::Merge step = array_merge<Element>(count, fill, combine, !hints.fill_sets_all);
     step.array->keep = [keep](void* held, std::size_t first, const Bytes& bytes,
                               const Block& block) {
-      const auto share = detail::elements_in<const Element>(bytes);
-      detail::update(keep, block, state(held), first, share);
+      const auto slice = detail::elements_in<const Element>(bytes);
+      detail::update(keep, block, state(held), first, slice);
     };
     step.array->result_bytes = 0;
     plan_.add_merge(std::move(step), std::move(hints));
@@ -202,8 +221,8 @@ class Job {
       field.send(field.cells_of(arrays), block, outbox, detail::emitter(output, block));
     };
     if (const std::optional<Links> links = field.links()) {
-      const auto share = [=](void* held, detail::OutboxBuffers& drafts, const Block& block) {
-        Outbox<Bytes> outbox(drafts);
+      const auto share = [=](void* held, detail::OutboxBuffers& buffers, const Block& block) {
+        Outbox<Bytes> outbox(buffers);
         send(held, &outbox, block);
       };
       const auto join = [=](void*, std::span<const detail::Envelope> envelopes,
@@ -231,7 +250,8 @@ class Job {
     plan_.add(detail::Route{ways, collect, receiver<Message>(receive)});
   }
 
-  // The steps that `void declare()` declares, `count` times.
+  // Repeats, `count` times, the steps that `void declare()` declares. Here and in the other loops
+  // and conditions, `declare` itself is called once, right away.
   void repeat(std::int64_t count, const auto& declare) {
     const std::uint32_t loop = plan_.open_loop(count);
     declare();
@@ -265,8 +285,8 @@ class Job {
   void exchange_until_quiet(const Links& links, auto send, auto receive) {
     const detail::Exchange step{
         links,
-        [send](void* held, detail::OutboxBuffers& drafts, const Block& block) {
-          Outbox<Message> outbox(drafts);
+        [send](void* held, detail::OutboxBuffers& buffers, const Block& block) {
+          Outbox<Message> outbox(buffers);
           if (awake(held)) awake(held) = detail::is_busy_after(send, block, state(held), outbox);
         },
         [receive = receiver<Message>(receive)](void* held, auto envelopes, const Block& block) {
@@ -318,7 +338,8 @@ class Job {
     return detail::or_exit<Result>([&] { return try_run(finish); });
   }
 
-  // The same, but throws BadInput or JobFailed.
+  // The same, but it throws BadInput for a mistake of the user's, or JobFailed, where run() would
+  // exit. No output file has appeared in either case.
   Result try_run(const std::function<void(Result&)>& finish = nullptr) const {
     const detail::Running running(plan_);
     return detail::launch(plan_, options_, finish);
@@ -367,8 +388,8 @@ class Job {
 
   template <class Message>
   static auto sender(auto send) {
-    return [send](void* held, detail::OutboxBuffers& drafts, const Block& block) {
-      Outbox<Message> outbox(drafts);
+    return [send](void* held, detail::OutboxBuffers& buffers, const Block& block) {
+      Outbox<Message> outbox(buffers);
       detail::update(send, block, state(held), outbox);
     };
   }

@@ -18,14 +18,17 @@ class Links {
  public:
   using TargetsOf = std::function<std::vector<BlockId>(BlockId)>;
 
-  // Any graph. Links may be one-way, and a block may link to itself.
+  // Any graph. `targets_of` is called once for each block, right away, and is not kept. Links may
+  // be one-way, and a block may link to itself. Throws BadInput if a target does not exist.
   Links(std::uint32_t block_count, const TargetsOf& targets_of);
 
   // Adjacent blocks, along the given axes only (all of them by default) and across periodic edges.
+  // Throws BadInput if the grid has no such axis.
   static Links adjacent(const Decomposition& decomposition, Neighbors neighbors,
                         const std::vector<int>& axes = {});
 
-  // Where `block` may send: rising, without repeats.
+  // Where `block` may send, by rising id and without repeats. This span and the next are valid
+  // while any copy of these links lives.
   std::span<const BlockId> targets(BlockId block) const { return targets_->of(block); }
 
   // The blocks linked to `block` in either direction: rising, without repeats. Partners wait for

@@ -7,7 +7,7 @@
 
 namespace bw {
 
-// Whether a merge of arrays goes radix-k, each member of a group taking one piece.
+// Whether a merge of arrays goes radix-k, each member of a group taking one slice.
 enum class Split : std::uint8_t { when_it_pays, never, always };
 
 // Overrides the library's choices for one merge.
@@ -38,7 +38,7 @@ struct MergeStats {
   bool automatic = false;           // the group sizes were the library's choice
   std::uint32_t split_levels = 0;   // the last so many levels went radix-k
   std::uint64_t absent_blocks = 0;  // that pad the block count to the schedule's product
-  std::uint32_t fan_out = 0;        // of the tree of machines that hands the result back
+  std::uint32_t fan_out = 0;        // of the tree of machines that broadcasts the result
   std::uint64_t value_bytes = 0;    // of one block, as sampled
   double predicted_seconds = 0;
   // The slowest worker's best time, which includes any wait for blocks that came later.

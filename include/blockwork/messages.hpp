@@ -78,43 +78,47 @@ inline constexpr bool is_view<std::span<const T>> = true;
 
 }  // namespace detail
 
+// Takes the messages that one block sends in one round. It is valid during the callback.
 template <class Message>
 class Outbox {
  public:
-  explicit Outbox(detail::OutboxBuffers& drafts) : drafts_(drafts) {}
+  explicit Outbox(detail::OutboxBuffers& buffers) : buffers_(buffers) {}
 
   // The blocks that this one may send to, by rising id. Sending to any other fails the job.
-  std::span<const BlockId> links() const { return drafts_.targets(); }
+  std::span<const BlockId> links() const { return buffers_.targets(); }
 
-  // A link takes any number of messages in a round, or none.
+  // Sends a copy of the message. A link takes any number of them in a round, or none. Throws
+  // std::invalid_argument, which fails the job, if `to` is not a link.
   void send(BlockId to, const Message& message) {
     if constexpr (detail::is_view<Message>) {
       std::ranges::copy(message, make(to, message.size()).begin());
     } else {
-      Writer(drafts_.append(to, serialized_size(message)))(message);
+      Writer(buffers_.append(to, serialized_size(message)))(message);
     }
   }
 
   // Sends `count` elements, all of which the caller fills in before its next message to `to`.
+  // The outbox owns that memory.
   auto make(BlockId to, std::size_t count) requires detail::is_view<Message> {
     using T = typename Message::value_type;
     static_assert(detail::is_packed<T>() && alignof(T) <= detail::alignment);
-    return std::span(reinterpret_cast<T*>(drafts_.append(to, count * sizeof(T))), count);
+    return std::span(reinterpret_cast<T*>(buffers_.append(to, count * sizeof(T))), count);
   }
 
  private:
-  detail::OutboxBuffers& drafts_;
+  detail::OutboxBuffers& buffers_;
 };
 
-// An outbox for a redistribution, in which a block may send to any other.
+// An outbox for a redistribution, in which a block may send to any other. It is valid during the
+// callback. `send` copies the message, and throws std::invalid_argument if there is no such block.
 template <class Message>
 class RoutedOutbox {
  public:
   explicit RoutedOutbox(detail::RoutedBuffers& routed) : routed_(routed) {}
 
   void send(BlockId to, const Message& message) {
-    detail::OutboxBuffers drafts({&to, 1}, {&routed_.body_for(to), 1});
-    Outbox<Message>(drafts).send(to, message);
+    detail::OutboxBuffers buffers({&to, 1}, {&routed_.body_for(to), 1});
+    Outbox<Message>(buffers).send(to, message);
   }
 
  private:
@@ -123,6 +127,8 @@ class RoutedOutbox {
 
 // A round's messages for one block, by rising sender and then in the order of sending:
 //   for (auto [from, message] : inbox) ...
+// Each message is decoded as it is visited. The inbox, and a message that is a span, are valid only
+// during the callback.
 template <class Message>
 class Inbox {
  public:

@@ -12,7 +12,8 @@ enum class Recovery {
   rollback,  // the safe path: every block returns to the last commit
 };
 
-// A rehearsed failure of a local machine, as soon as any block runs a callback of `round`.
+// An injected fault, which strikes a machine of a local cluster as soon as any block runs a
+// callback of `round`.
 struct Fault {
   enum class Kind {
     kill,    // its processes and its store are destroyed
@@ -59,8 +60,10 @@ struct RunOptions {
   std::vector<std::string> arguments;  // those of its words that are the program's own
   std::vector<std::string> given;      // and those that are run options, to pass on to another job
 
-  // Picks the run options out of a command line. Throws BadInput.
+  // Picks the run options out of a command line, and leaves the other words in `arguments`, in
+  // order. Throws BadInput for a missing or malformed value.
   static RunOptions parse(int argc, const char* const* argv);
+  // The description of the run options, for a program's own --help.
   static std::string help();
   // What these options come to, with the defaults filled in. Every machine of a job and every
   // resume of it gets the same answer, as it must if the plan is to be the same. Real machines

@@ -14,9 +14,10 @@ namespace bw {
 // Job::run, so that a mistyped path does not cost a whole run.
 void check_writable(const std::string& path);
 
-// Calls `write` with the name of an empty draft beside `path`, which it fills and closes. The draft
-// then replaces `path`, and is on disk under that name when this returns. Throws JobFailed, or
-// whatever `write` throws, and then removes the draft. A symbolic link is followed, and stays.
+// Calls `write` with the name of an empty temporary file beside `path`, which it fills and closes.
+// That file then replaces `path`, and is on disk under that name when this returns. Throws
+// JobFailed, or whatever `write` throws, and then removes the temporary file. A symbolic link is
+// followed, and stays.
 void write_by_rename(const std::string& path, const std::function<void(const std::string&)>& write);
 
 // ---- For those who add a file format. Analysts use io/table.hpp and io/field.hpp.
@@ -86,13 +87,13 @@ class Output {
 };
 
 // A new, empty file beside `path`, which is removed unless it is published. Its name begins with
-// draft_prefix(path, tag), and nobody else writes to it. Its calls throw JobFailed.
-class DraftFile {
+// temporary_prefix(path, tag), and nobody else writes to it. Its calls throw JobFailed.
+class TemporaryFile {
  public:
-  explicit DraftFile(std::string path, const std::string& tag = "");
-  DraftFile(const DraftFile&) = delete;
-  DraftFile& operator=(const DraftFile&) = delete;
-  ~DraftFile();
+  explicit TemporaryFile(std::string path, const std::string& tag = "");
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+  ~TemporaryFile();
 
   const std::string& name() const { return name_; }
   void publish() const;  // as write_by_rename does
@@ -106,9 +107,9 @@ class DraftFile {
 std::string behind_links(const std::string& path);
 
 // The start of a hidden name in the directory that `path` is in, behind any links.
-std::string draft_prefix(const std::string& path, const std::string& tag);
+std::string temporary_prefix(const std::string& path, const std::string& tag);
 
-// Removes every file and directory whose name begins with draft_prefix(path, tag), if it can.
-void remove_drafts(const std::string& path, const std::string& tag) noexcept;
+// Removes every file and directory whose name begins with temporary_prefix(path, tag), if it can.
+void remove_temporaries(const std::string& path, const std::string& tag) noexcept;
 
 }  // namespace bw

@@ -30,6 +30,8 @@ struct Result {
   // The program's own fields for the outcome that --json prints.
   std::map<std::string, std::variant<std::string, std::int64_t, double>> notes;
 
+  // The last result of a merge, valid while this Result lives. Throws std::logic_error if that
+  // merge never ran, or belongs to another job.
   template <class T>
   const T& get(Merged<T> merged) const& {
     return values.get(merged);

@@ -180,12 +180,12 @@ GhostSwap::GhostSwap(const Decomposition& decomposition, Neighbors neighbors)
 }
 
 void GhostSwap::send(const Block& block, std::span<const Cells> arrays,
-                     OutboxBuffers& drafts) const {
+                     OutboxBuffers& buffers) const {
   if (block.bounds().cells() == 0) return;  // and so are its neighbors, past the last window's end
   Geometry::check_covered(block, arrays);
   for (const BlockId to : links_.targets(block.id())) {
     const std::vector<Patch> patches = geometry_->patches(block.decomposition(), block.id(), to);
-    std::byte* out = drafts.append(to, message_bytes(patches, arrays));
+    std::byte* out = buffers.append(to, message_bytes(patches, arrays));
     for (const Cells& array : arrays) {
       for (const Patch& patch : patches) {
         for_each_row(array, patch.source, [&](const std::byte* row, std::size_t bytes) {

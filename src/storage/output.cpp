@@ -43,12 +43,12 @@ std::string behind_links(const std::string& path) {
 }
 
 // It is not made from the name of `path`, which may already be as long as a name can be.
-std::string draft_prefix(const std::string& path, const std::string& tag) {
+std::string temporary_prefix(const std::string& path, const std::string& tag) {
   return Path(behind_links(path)).parent_path() / (".blockwork-" + tag);
 }
 
-void remove_drafts(const std::string& path, const std::string& tag) noexcept try {
-  const Path prefix = absolute(Path(draft_prefix(path, tag)));
+void remove_temporaries(const std::string& path, const std::string& tag) noexcept try {
+  const Path prefix = absolute(Path(temporary_prefix(path, tag)));
   for (const auto& entry : std::filesystem::directory_iterator(prefix.parent_path())) {
     std::error_code ignored;
     if (entry.path().native().starts_with(prefix.native())) remove_all(entry.path(), ignored);
@@ -56,18 +56,18 @@ void remove_drafts(const std::string& path, const std::string& tag) noexcept try
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they only take up space
 }
 
-DraftFile::DraftFile(std::string path, const std::string& tag)
+TemporaryFile::TemporaryFile(std::string path, const std::string& tag)
     : path_(std::move(path)),
-      name_(fmt::format("{}{:08x}.part", draft_prefix(path_, tag), std::random_device()())) {
+      name_(fmt::format("{}{:08x}.part", temporary_prefix(path_, tag), std::random_device()())) {
   if (const std::string obstacle = obstacle_at(path_); !obstacle.empty()) fail(path_, obstacle);
   if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
     fail(path_, std::strerror(errno));
   }
 }
 
-DraftFile::~DraftFile() { ::unlink(name_.c_str()); }
+TemporaryFile::~TemporaryFile() { ::unlink(name_.c_str()); }
 
-void DraftFile::publish() const {
+void TemporaryFile::publish() const {
   const Path target = behind_links(path_);
   const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
   if (!file || !file.sync() || ::rename(name_.c_str(), target.c_str()) != 0) {
@@ -81,7 +81,7 @@ void DraftFile::publish() const {
 
 void check_writable(const std::string& path) {
   try {
-    const DraftFile draft(path);
+    const TemporaryFile draft(path);
   } catch (const JobFailed& error) {
     throw BadInput(fmt::format("{}; choose another path", error.what()));
   }
@@ -89,7 +89,7 @@ void check_writable(const std::string& path) {
 
 void write_by_rename(const std::string& path,
                      const std::function<void(const std::string&)>& write) {
-  const DraftFile draft(path);
+  const TemporaryFile draft(path);
   write(draft.name());
   draft.publish();
 }

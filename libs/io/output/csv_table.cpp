@@ -56,7 +56,7 @@ class CsvWriter final : public OutputWriter {
 
  private:
   TableBase& table_;
-  const DraftFile draft_;
+  const TemporaryFile draft_;
   const OpenFile file_;
   std::uint64_t size_;
   std::int64_t rows_ = 0;

@@ -37,7 +37,7 @@ Destination::Destination(std::string path)
 
 void Destination::prepare(const OutputContext& context) {
   context_ = context;
-  remove_drafts(path_, draft_tag());
+  remove_temporaries(path_, draft_tag());
 }
 
 std::string Destination::job_tag() const {

@@ -24,7 +24,7 @@ class Destination {
 
   // Removes the drafts that an earlier launcher of this name left when it was killed.
   void prepare(const OutputContext& context);
-  void remove_all_drafts() const noexcept { remove_drafts(path_, job_tag()); }
+  void remove_all_drafts() const noexcept { remove_temporaries(path_, job_tag()); }
 
   std::string job_tag() const;  // begins the name of all that this job keeps beside this output
   std::string draft_tag() const;

@@ -216,7 +216,7 @@ class NetcdfDraft final : public ArrayDraft {
 
   const Destination& destination_;
   const DatasetDescription description_;
-  const DraftFile draft_;
+  const TemporaryFile draft_;
   const OpenFile handle_;
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;

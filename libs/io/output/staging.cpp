@@ -18,7 +18,7 @@ constexpr auto marker_check_interval = std::chrono::seconds(1);
 
 void Staging::leave_marker() {
   const fs::path root =
-      absolute(fs::path(draft_prefix(destination_.path(), destination_.job_tag()) + "staged"));
+      absolute(fs::path(temporary_prefix(destination_.path(), destination_.job_tag()) + "staged"));
   std::error_code error;
   create_directories(root / "markers", error);
   if (std::ofstream(root / "markers" / destination_.draft_tag())) root_ = root;

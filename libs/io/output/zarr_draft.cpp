@@ -43,7 +43,8 @@ class ZarrDraft final : public ArrayDraft {
   ZarrDraft(const Destination& destination, DatasetDescription description)
       : destination_(destination),
         description_(std::move(description)),
-        root_(draft_prefix(destination.path(), destination.draft_tag()) + random_word() + ".part") {
+        root_(temporary_prefix(destination.path(), destination.draft_tag()) + random_word() +
+              ".part") {
     destination_.check(::mkdir(root_.c_str(), 0777) == 0);
   }
 
@@ -170,7 +171,7 @@ void check_zarr_writable(const std::string& path) {
     throw BadInput(fmt::format("cannot write {}: {}, or choose another path", path, reason));
   };
   if (!may_replace(path)) refuse(not_ours);
-  const std::string trial = draft_prefix(path, random_word());
+  const std::string trial = temporary_prefix(path, random_word());
   if (::mkdir(trial.c_str(), 0777) != 0) {
     refuse(std::generic_category().message(errno) + "; see to that");
   }
