@@ -1,6 +1,7 @@
 #pragma once
 
-#include <blockwork/grid.hpp>
+#include <algorithm>
+#include <blockwork/array.hpp>
 #include <vector>
 
 namespace bw {
@@ -24,6 +25,15 @@ struct SparseArray {
   void add(const CellRun& run, T value) {
     runs.push_back(run);
     values.push_back(value);
+  }
+
+  Array<T> to_array() const {
+    Array<T> array(box, background);
+    const auto cells = array.values().begin();
+    for (std::size_t i = 0; i < runs.size(); ++i) {
+      std::fill(cells + runs[i].begin, cells + runs[i].end, values[i]);
+    }
+    return array;
   }
 };
 

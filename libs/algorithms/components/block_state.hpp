@@ -1,0 +1,57 @@
+#pragma once
+
+// What a Labelling holds. Each member is emptied by the step that fills the next.
+
+#include <map>
+
+#include "algorithms/components/local.hpp"
+#include "algorithms/components/tracks.hpp"
+
+namespace bw::components {
+
+// One of the block's own snapshots, until its components go to a collector.
+struct OwnSnapshot {
+  LocalComponents local;
+  std::vector<Overlap> overlaps;  // with the same block's components in the snapshot before
+  std::vector<LabelRun> runs;     // only for as long as overlaps or labels need them
+};
+
+// With `keep_labels`, the runs of one of the block's snapshots, and in the end their labels.
+struct LabelledRuns {
+  Box box;
+  std::vector<LabelRun> runs;
+  std::vector<std::int64_t> labels;  // by component
+};
+
+// What a block has joined as a collector: a snapshot, or one group of the tree.
+struct Collected {
+  RegionTable table;
+  std::vector<BlockId> senders;  // of the parts
+  Renumbering renumbering;
+  std::vector<std::vector<Overlap>> overlaps;  // of each part
+  Tracks tracks;
+};
+
+// What the first snapshot of a collector needs of the one before it.
+struct Predecessor {
+  std::int64_t snapshot = 0;
+  Renumbering renumbering;
+  std::optional<Tracks> tracks;  // if it is of an earlier window, and so knows them all
+};
+
+struct BlockState {
+  std::vector<OwnSnapshot> snapshots;
+  std::map<std::int64_t, Collected> collected;  // by snapshot, or by level of the tree
+  // These two are for the tree: what goes up to the next level, and the labels that came back.
+  Part open;
+  std::vector<std::int64_t> open_labels;
+
+  Box bounds;  // of the labels, if they are kept
+  std::vector<LabelledRuns> labelled;
+
+  // Only these two are kept from one window to the next.
+  Bytes runs_before;                       // packed, in a block that begins a window
+  std::optional<Predecessor> predecessor;  // in the last collector of a window
+};
+
+}  // namespace bw::components

@@ -1,0 +1,126 @@
+// The one exchange between neighboring blocks. Runs go forward only: the block that receives them
+// works out the contacts, and the block that sent them keeps its ports.
+
+#include "algorithms/components/exchanges.hpp"
+
+namespace bw::components {
+namespace {
+
+// In place of a direction: the runs are all those of the snapshot before.
+constexpr std::uint32_t from_snapshot_before = UINT32_MAX;
+
+struct BorderRuns {
+  std::int64_t snapshot = 0;  // the receiver's
+  std::uint32_t direction = 0;
+  std::uint32_t ports = 0;
+  Bytes runs;
+};
+
+// The block at the same place that has the snapshot after this block's last, in any window.
+std::optional<BlockId> block_with_next_snapshot(const Box& bounds, const Settings& settings) {
+  if (!settings.options.track_axis) return std::nullopt;
+  const int axis = *settings.options.track_axis;
+  Coords cell = bounds.lower;
+  cell[axis] = bounds.upper[axis];
+  if (cell[axis] == settings.decomposition.grid().cells[axis]) return std::nullopt;
+  return settings.decomposition.owner(cell);
+}
+
+std::vector<BlockId> targets_of(BlockId block, const Settings& settings) {
+  const Decomposition& decomposition = settings.decomposition;
+  Coords position = decomposition.position(block);
+  std::vector<BlockId> targets;
+  for (const Step& step : settings.directions) {
+    if (const auto neighbor = settings.neighbor(position, step, 1)) targets.push_back(*neighbor);
+  }
+  if (const std::optional<int> axis = settings.options.track_axis) {
+    position[*axis] = (position[*axis] + 1) % decomposition.blocks()[*axis];
+    if (position[*axis] > 0 || decomposition.window_count() > 1) {
+      targets.push_back(decomposition.block_at(position));
+    }
+  }
+  return targets;
+}
+
+void send(BlockState& state, Outbox<Bytes>& outbox, const Box& bounds, const Settings& settings) {
+  if (std::ssize(state.snapshots) != settings.snapshot_count(bounds)) {
+    throw std::logic_error("a block has not added each of its snapshots to its Labelling");
+  }
+  std::int64_t snapshot = settings.first_snapshot(bounds);
+  for (OwnSnapshot& own : state.snapshots) {
+    for (Side& side : std::exchange(own.local.exit_sides, {})) {
+      const auto ports = static_cast<std::uint32_t>(side.components.size());
+      outbox.send(side.border.to, to_bytes(BorderRuns{snapshot, side.border.direction, ports,
+                                                      pack_runs(side.runs)}));
+      own.local.part.exits.push_back({side.border, std::move(side.components)});
+    }
+    ++snapshot;
+  }
+  if (state.snapshots.empty() || state.snapshots.back().runs.empty()) return;
+  if (const std::optional<BlockId> next = block_with_next_snapshot(bounds, settings)) {
+    const Bytes runs = pack_runs(state.snapshots.back().runs);
+    outbox.send(*next, to_bytes(BorderRuns{snapshot, from_snapshot_before, 0, runs}));
+  }
+}
+
+void add_overlaps(OwnSnapshot& own, const Bytes& runs_before) {
+  own.overlaps =
+      overlaps_between(unpack_runs(runs_before), own.runs, own.local.part.components.size());
+}
+
+void add_entry(LocalComponents& local, const BorderRuns& theirs, const Box& box,
+               const Settings& settings) {
+  for (const Side& ours : local.entry_sides) {
+    if (ours.border.direction != theirs.direction) continue;
+    Entry entry{ours.border,
+                find_contacts(unpack_runs(theirs.runs), theirs.ports, ours, box, settings)};
+    if (!entry.contacts.empty()) local.part.entries.push_back(std::move(entry));
+  }
+}
+
+void receive(BlockState& state, Inbox<Bytes>& inbox, const Block& block, const Settings& settings) {
+  const Box bounds = block.bounds();
+  const std::int64_t first = settings.first_snapshot(bounds);
+  const std::int64_t count = settings.snapshot_count(bounds);
+  if (const Bytes runs = std::exchange(state.runs_before, {}); !runs.empty()) {
+    add_overlaps(state.snapshots.at(0), runs);
+  }
+  for (const auto [from, bytes] : inbox) {
+    const auto message = from_bytes<BorderRuns>(bytes);
+    if (message.direction != from_snapshot_before) {
+      add_entry(state.snapshots.at(message.snapshot - first).local, message,
+                settings.snapshot_box(bounds, message.snapshot), settings);
+    } else if (message.snapshot == first) {
+      add_overlaps(state.snapshots.at(0), message.runs);
+    } else {
+      // They are for the next window. A copy does not keep the whole batch of messages alive.
+      state.runs_before = Bytes::copy_of(message.runs.text());
+    }
+  }
+  // Whatever an earlier labelling left behind goes now.
+  state.collected.clear();
+  state.labelled.clear();
+  if (settings.options.keep_labels) state.bounds = bounds;
+  for (std::int64_t i = 0; i < count; ++i) {
+    OwnSnapshot& own = state.snapshots[i];
+    own.local.entry_sides = std::vector<Side>();
+    std::vector<LabelRun> runs = std::exchange(own.runs, {});
+    if (!settings.options.keep_labels) continue;
+    state.labelled.push_back({settings.snapshot_box(bounds, first + i), std::move(runs)});
+  }
+}
+
+}  // namespace
+
+Labeller::Exchange border_exchange(const SharedSettings& settings) {
+  return {Links(settings->decomposition.block_count(),
+                [&](BlockId block) { return targets_of(block, *settings); }),
+          [settings](Labelling& labelling, Outbox<Bytes>& outbox, const Block& block) {
+            send(labelling.state(), outbox, block.bounds(), *settings);
+          },
+          [settings](Labelling& labelling, Inbox<Bytes>& inbox, const Block& block) {
+            receive(labelling.state(), inbox, block, *settings);
+          }};
+}
+
+}  // namespace bw::components

@@ -1,0 +1,79 @@
+#include "algorithms/components/settings.hpp"
+
+#include <fmt/format.h>
+
+namespace bw::components {
+namespace {
+
+void check(const Decomposition& decomposition, const ComponentOptions& options) {
+  const Grid& grid = decomposition.grid();
+  if (options.connectivity < 1) {
+    throw BadInput(fmt::format("connectivity must be 1 or more, not {}", options.connectivity));
+  }
+  if (options.ways < 2) throw BadInput("labelling needs `ways` of 2 or more");
+  if (const std::optional<int> axis = options.track_axis) {
+    if (*axis < 0 || *axis >= decomposition.axes()) {
+      throw BadInput(fmt::format("the grid has no axis {} to track along", *axis));
+    }
+    if (grid.periodic[*axis]) {
+      throw BadInput("tracks have a first snapshot, so their dimension cannot be periodic");
+    }
+  }
+  if (grid.windows && options.track_axis != grid.windows->axis) {
+    throw BadInput(
+        "regions cannot connect from one window to the next: track them along the windows' "
+        "dimension, or use a grid without windows");
+  }
+}
+
+}  // namespace
+
+Settings::Settings(Decomposition decomposition_, const ComponentOptions& options_, Regroup regroup_)
+    : decomposition(std::move(decomposition_)), options(options_), regroup(std::move(regroup_)) {
+  check(decomposition, options);
+  std::vector<bool> has_borders(decomposition.axes());
+  for (int axis = 0; axis < decomposition.axes(); ++axis) {
+    has_borders[axis] = axis != options.track_axis &&
+                        (decomposition.blocks()[axis] > 1 || decomposition.grid().periodic[axis]);
+  }
+  for (const Step& step : steps_along(has_borders, options.connectivity)) {
+    if (step.forward) directions.push_back(step);
+  }
+  // This throws now, and not in a worker, if the blocks are too large.
+  static_cast<void>(RunLayout(snapshot_box(decomposition.bounds(BlockId(0)), 0)));
+}
+
+std::int64_t Settings::first_snapshot(const Box& bounds) const {
+  return options.track_axis ? bounds.lower[*options.track_axis] : 0;
+}
+
+std::int64_t Settings::snapshot_count(const Box& bounds) const {
+  if (bounds.cells() == 0) return 0;
+  return options.track_axis ? bounds.shape()[*options.track_axis] : 1;
+}
+
+Box Settings::snapshot_box(Box bounds, std::int64_t snapshot) const {
+  if (const std::optional<int> axis = options.track_axis) {
+    bounds.lower[*axis] = snapshot;
+    bounds.upper[*axis] = snapshot + 1;
+  }
+  return bounds;
+}
+
+std::optional<BlockId> Settings::neighbor(Coords position, const Step& step, int sign) const {
+  for (int axis = 0; axis < position.size(); ++axis) {
+    position[axis] += sign * step.along[axis];
+    const bool outside = position[axis] < 0 || position[axis] == decomposition.blocks()[axis];
+    if (outside && !decomposition.grid().periodic[axis]) return std::nullopt;
+  }
+  return decomposition.block_at(position);
+}
+
+std::int64_t Settings::index_of(const Coords& cell) const {
+  const Coords& cells = decomposition.grid().cells;
+  std::int64_t index = 0;
+  for (int axis = 0; axis < cell.size(); ++axis) index = index * cells[axis] + cell[axis];
+  return index;
+}
+
+}  // namespace bw::components

@@ -1,0 +1,196 @@
+// Labelling with tracks. Each snapshot's components go to its collector, which joins them and links
+// the regions to those of the snapshot before. The collectors then find the first region of every
+// track by pointer jumping, so no block sees all snapshots, however long a track is.
+
+#include "algorithms/components/collectors.hpp"
+#include "algorithms/components/exchanges.hpp"
+
+namespace bw::components {
+namespace {
+
+// In each round of pointer jumping, a collector hears from one less than this many earlier ones.
+constexpr std::int64_t jump_ways = 8;
+
+struct SnapshotPart {
+  std::int64_t snapshot = 0;
+  Part part;
+  std::vector<Overlap> overlaps;
+};
+
+struct SnapshotLabels {
+  std::int64_t snapshot = 0;
+  std::vector<std::int64_t> labels;
+};
+
+struct SnapshotTracks {
+  std::int64_t snapshot = 0;
+  Tracks tracks;
+};
+
+class Tracking {
+ public:
+  explicit Tracking(SharedSettings settings)
+      : settings_(std::move(settings)),
+        collectors_(settings_->decomposition, *settings_->options.track_axis) {}
+
+  const Collectors& collectors() const { return collectors_; }
+
+  void send_parts(BlockState& state, Outbox<Bytes>& outbox, const Block& block) const {
+    std::int64_t snapshot = settings_->first_snapshot(block.bounds());
+    for (OwnSnapshot& own : std::exchange(state.snapshots, {})) {
+      const SnapshotPart message{snapshot, std::move(own.local.part), std::move(own.overlaps)};
+      outbox.send(collectors_.collector_of(snapshot++), to_bytes(message));
+    }
+  }
+
+  void join_snapshots(BlockState& state, Inbox<Bytes>& inbox, const Block& /*block*/) const {
+    std::map<std::int64_t, std::vector<Part>> parts;
+    for (const auto [from, bytes] : inbox) {
+      auto message = from_bytes<SnapshotPart>(bytes);
+      parts[message.snapshot].push_back(std::move(message.part));
+      Collected& collected = state.collected[message.snapshot];
+      collected.senders.push_back(from);
+      collected.overlaps.push_back(std::move(message.overlaps));
+    }
+    for (auto& [snapshot, collected] : state.collected) {
+      const auto inside = [](BlockId) { return true; };
+      Joined joined = join_parts(std::move(parts[snapshot]), inside, settings_->options.min_cells,
+                                 settings_->regroup);
+      collected.table = std::move(joined.complete);
+      collected.table.snapshot = snapshot;
+      collected.renumbering = std::move(joined.renumbering);
+    }
+  }
+
+  static void send_labels(BlockState& state, Outbox<Bytes>& outbox) {
+    for (const auto& [snapshot, collected] : state.collected) {
+      for (std::size_t part = 0; part < collected.senders.size(); ++part) {
+        const SnapshotLabels message{
+            snapshot, labels_of_part(collected.renumbering, part, collected.table.regions, {})};
+        outbox.send(collected.senders[part], to_bytes(message));
+      }
+    }
+  }
+
+  void keep_labels(BlockState& state, Inbox<Bytes>& inbox, const Block& block) const {
+    const std::int64_t first = settings_->first_snapshot(block.bounds());
+    for (const auto [from, bytes] : inbox) {
+      auto message = from_bytes<SnapshotLabels>(bytes);
+      state.labelled.at(message.snapshot - first).labels = std::move(message.labels);
+    }
+  }
+
+  void send_predecessor(BlockState& state, Outbox<Bytes>& outbox, const Block& /*block*/) const {
+    if (const std::optional<Predecessor> kept = std::exchange(state.predecessor, {})) {
+      outbox.send(collectors_.collector_of(kept->snapshot + 1), to_bytes(*kept));
+    }
+    if (state.collected.empty()) return;
+    const auto& [snapshot, last] = *state.collected.rbegin();
+    if (const std::optional<BlockId> next = collectors_.later_in_window(snapshot, 1)) {
+      outbox.send(*next, to_bytes(Predecessor{snapshot, last.renumbering}));
+    }
+  }
+
+  // Afterwards, all of a collector's ancestors are in the last snapshot of the collector before it.
+  void link(BlockState& state, Inbox<Bytes>& inbox, const Block& /*block*/) const {
+    Predecessor predecessor;
+    for (const auto [from, bytes] : inbox) predecessor = from_bytes<Predecessor>(bytes);
+    const Renumbering* before = &predecessor.renumbering;
+    const Tracks* tracks_before = predecessor.tracks ? &*predecessor.tracks : nullptr;
+    for (auto& [snapshot, now] : state.collected) {
+      now.tracks =
+          Tracks(now.table.regions, std::exchange(now.overlaps, {}), *before, now.renumbering);
+      if (tracks_before != nullptr) now.tracks.follow(*tracks_before);
+      before = &now.renumbering;
+      tracks_before = &now.tracks;
+    }
+  }
+
+  void send_tracks(BlockState& state, Outbox<Bytes>& outbox, std::int64_t distance) const {
+    if (state.collected.empty()) return;
+    const auto& [snapshot, last] = *state.collected.rbegin();
+    const Bytes message = to_bytes(SnapshotTracks{snapshot, last.tracks});
+    for (std::int64_t jump = 1; jump < jump_ways; ++jump) {
+      const std::optional<BlockId> later = collectors_.later_in_window(snapshot, jump * distance);
+      if (later) outbox.send(*later, message);
+    }
+  }
+
+  // The ancestors of each sender are in the snapshot of the sender before it.
+  static void follow_tracks(BlockState& state, Inbox<Bytes>& inbox) {
+    std::map<std::int64_t, Tracks, std::greater<>> latest_first;
+    for (const auto [from, bytes] : inbox) {
+      auto message = from_bytes<SnapshotTracks>(bytes);
+      latest_first[message.snapshot] = std::move(message.tracks);
+    }
+    if (latest_first.empty()) return;
+    Tracks combined = std::move(latest_first.extract(latest_first.begin()).mapped());
+    for (const auto& [snapshot, tracks] : latest_first) combined.follow(tracks);
+    for (auto& [snapshot, collected] : state.collected) collected.tracks.follow(combined);
+  }
+
+  void finish(BlockState& state) const {
+    if (state.collected.empty()) return;
+    auto& [last_snapshot, last] = *state.collected.rbegin();
+    if (collectors_.precedes_next_window(last_snapshot)) {
+      state.predecessor = {last_snapshot, std::move(last.renumbering), last.tracks};
+    }
+    for (auto& [snapshot, collected] : state.collected) {
+      collected.table.tracks = collected.tracks.take_ids();
+      collected = {std::move(collected.table)};
+    }
+  }
+
+ private:
+  SharedSettings settings_;
+  Collectors collectors_;
+};
+
+}  // namespace
+
+Exchanges collector_exchanges(const SharedSettings& settings) {
+  const auto tracking = std::make_shared<const Tracking>(settings);
+  const Collectors& collectors = tracking->collectors();
+  Exchanges all{border_exchange(settings)};
+  // `send` and `receive` take the Tracking, the state, the outbox or the inbox, and the block.
+  const auto add = [&](const Collectors::Pairs& pairs, auto send, auto receive) {
+    const auto bound = [&](auto step) {
+      return [tracking, step](Labelling& labelling, auto& box, const Block& block) {
+        std::invoke(step, *tracking, labelling.state(), box, block);
+      };
+    };
+    all.push_back(
+        {links_of(settings->decomposition.block_count(), pairs), bound(send), bound(receive)});
+  };
+
+  Collectors::Pairs pairs = collectors.blocks_and_collectors();
+  add(pairs, &Tracking::send_parts, &Tracking::join_snapshots);
+  if (settings->options.keep_labels) {
+    for (auto& [block, collector] : pairs) std::swap(block, collector);
+    const auto send = [](auto&, auto& state, auto& outbox, auto&) {
+      Tracking::send_labels(state, outbox);
+    };
+    add(pairs, send, &Tracking::keep_labels);
+  }
+  add(collectors.collectors_apart(1, true), &Tracking::send_predecessor, &Tracking::link);
+  for (std::int64_t distance = 1; distance < collectors.longest_chain(); distance *= jump_ways) {
+    pairs.clear();
+    for (std::int64_t jump = 1; jump < jump_ways; ++jump) {
+      std::ranges::copy(collectors.collectors_apart(jump * distance, false),
+                        std::back_inserter(pairs));
+    }
+    const auto send = [distance](const Tracking& self, auto& state, auto& outbox, auto&) {
+      self.send_tracks(state, outbox, distance);
+    };
+    add(pairs, send,
+        [](auto&, auto& state, auto& inbox, auto&) { Tracking::follow_tracks(state, inbox); });
+  }
+  all.back().receive = [tracking, receive = all.back().receive](
+                           Labelling& labelling, Inbox<Bytes>& inbox, const Block& block) {
+    receive(labelling, inbox, block);
+    tracking->finish(labelling.state());
+  };
+  return all;
+}
+
+}  // namespace bw::components

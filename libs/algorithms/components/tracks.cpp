@@ -1,0 +1,89 @@
+#include "algorithms/components/tracks.hpp"
+
+#include <numeric>
+
+namespace bw::components {
+namespace {
+
+// Leaves one entry for each pair, ordered by `later` and then by `earlier`. There are only a few
+// for most values of `later`, so it sorts by counting first.
+void sum_overlaps(std::vector<Overlap>& overlaps, std::size_t later_count) {
+  std::vector<std::size_t> starts(later_count + 1);
+  for (const Overlap& overlap : overlaps) ++starts[overlap.later];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::vector<Overlap> sorted(overlaps.size());
+  for (const Overlap& overlap : overlaps) sorted[--starts[overlap.later]] = overlap;
+  overlaps.clear();
+  for (std::size_t later = 0; later < later_count; ++later) {
+    const std::span same(sorted.data() + starts[later], sorted.data() + starts[later + 1]);
+    if (same.size() > 1) std::ranges::sort(same, {}, &Overlap::earlier);
+    for (std::size_t i = 0; i < same.size(); ++i) {
+      if (i > 0 && same[i].earlier == same[i - 1].earlier) {
+        overlaps.back().cells += same[i].cells;
+      } else {
+        overlaps.push_back(same[i]);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Overlap> overlaps_between(Runs earlier, Runs later, std::size_t later_components) {
+  // A component mostly meets the same one row after row, so there is little left to sort.
+  std::vector<Overlap> overlaps;
+  std::vector<std::size_t> latest(later_components, SIZE_MAX);
+  for_each_overlap(earlier, 0, later, [&](std::size_t i, std::size_t j, std::int64_t cells) {
+    std::size_t& entry = latest[later[j].component];
+    if (entry == SIZE_MAX || overlaps[entry].earlier != earlier[i].component) {
+      entry = overlaps.size();
+      overlaps.push_back({earlier[i].component, later[j].component, 0});
+    }
+    overlaps[entry].cells += cells;
+  });
+  sum_overlaps(overlaps, later_components);
+  return overlaps;
+}
+
+Tracks::Tracks(std::span<const Component> regions,
+               const std::vector<std::vector<Overlap>>& overlaps, const Renumbering& before,
+               const Renumbering& now) {
+  std::vector<Overlap> pairs;
+  for (std::size_t block = 0; block < overlaps.size(); ++block) {
+    for (const auto& [earlier, later, cells] : overlaps[block]) {
+      const Overlap pair{before.of_part(block)[earlier], now.of_part(block)[later], cells};
+      if (pair.earlier != none && pair.later != none) pairs.push_back(pair);
+    }
+  }
+  sum_overlaps(pairs, regions.size());
+
+  // Each region meets its partners in the order of their ids, so a tie stays with the lowest.
+  std::vector<Overlap> best_of_earlier(before.numbers.size());
+  std::vector<Overlap> best_of_later(regions.size());
+  for (const Overlap& pair : pairs) {
+    for (Overlap* best : {&best_of_earlier[pair.earlier], &best_of_later[pair.later]}) {
+      if (pair.cells > best->cells) *best = pair;
+    }
+  }
+  entries_.reserve(regions.size());
+  for (std::size_t i = 0; i < regions.size(); ++i) {
+    const Overlap& best = best_of_later[i];
+    const bool is_mutual = best.cells > 0 && best_of_earlier[best.earlier].later == i;
+    entries_.push_back(is_mutual ? ~std::int64_t{best.earlier} : regions[i].id);
+  }
+}
+
+void Tracks::follow(const Tracks& ancestors) {
+  for (std::int64_t& entry : entries_) {
+    if (entry < 0) entry = ancestors.entries_.at(~entry);
+  }
+}
+
+std::vector<std::int64_t> Tracks::take_ids() {
+  if (std::ranges::any_of(entries_, [](std::int64_t entry) { return entry < 0; })) {
+    throw std::logic_error("a track was not followed to its start");
+  }
+  return std::exchange(entries_, {});
+}
+
+}  // namespace bw::components

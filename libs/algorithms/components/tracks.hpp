@@ -1,0 +1,44 @@
+#pragma once
+
+// Links the regions of consecutive snapshots, and gives each the id of the first of its track.
+
+#include "algorithms/components/join.hpp"
+#include "algorithms/components/runs.hpp"
+
+namespace bw::components {
+
+// How many cells a component or region has in common with one of the snapshot before.
+struct Overlap {
+  std::uint32_t earlier = 0;
+  std::uint32_t later = 0;
+  std::uint64_t cells = 0;
+};
+
+// One entry for each pair, ordered by `later` and then by `earlier`.
+std::vector<Overlap> overlaps_between(Runs earlier, Runs later, std::size_t later_components);
+
+// For each region of one snapshot: the id of its track, or else, until that is known, its ancestor
+// in an earlier snapshot. All the ancestors are in the same snapshot.
+class Tracks {
+ public:
+  Tracks() = default;
+
+  // Links each region to its ancestor in the snapshot before, if each is the other's largest
+  // overlap. `overlaps` has those of the components of each block, and `before` and `now` say which
+  // region each component became.
+  Tracks(std::span<const Component> regions, const std::vector<std::vector<Overlap>>& overlaps,
+         const Renumbering& before, const Renumbering& now);
+
+  // Takes over what the snapshot of the ancestors knows.
+  void follow(const Tracks& ancestors);
+
+  // Throws std::logic_error if any is not known yet.
+  std::vector<std::int64_t> take_ids();
+
+  void serialize(auto& archive) { archive(entries_); }
+
+ private:
+  std::vector<std::int64_t> entries_;  // an id, or the complement of an ancestor's index
+};
+
+}  // namespace bw::components

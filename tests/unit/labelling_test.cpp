@@ -1,0 +1,239 @@
+// The steps of labelling against a flood fill. tests/python/test_label.py checks whole jobs against
+// SciPy.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "labelling_rig.hpp"
+#include "layout/axis.hpp"
+
+namespace bw {
+namespace {
+
+// The cells, the track and the sum of the cells' indices, by id; and the label of each cell.
+struct Answer {
+  std::map<std::int64_t, std::array<std::int64_t, 3>> regions;
+  std::vector<std::int64_t> labels;
+};
+
+struct Problem {
+  Grid grid;
+  ComponentOptions options;
+  std::vector<int> kinds;  // of each cell
+
+  std::int64_t index_of(const Coords& cell) const {
+    std::int64_t index = 0;
+    for (int axis = 0; axis < cell.size(); ++axis) index = index * grid.cells[axis] + cell[axis];
+    return index;
+  }
+  void fill(const auto& kind_of) {
+    grid.periodic.resize(grid.cells.size());
+    for_each_index(grid.cells, [&](const Coords& cell) { kinds.push_back(kind_of(cell)); });
+  }
+};
+
+std::vector<Coords> neighbors_of(const Coords& cell, const Problem& problem) {
+  std::vector<Coords> neighbors;
+  for_each_index(Coords(std::vector<std::int64_t>(cell.size(), 3)), [&](Coords next) {
+    int changes = 0;
+    for (int axis = 0; axis < cell.size(); ++axis) {
+      if (next[axis] != 1 && axis == problem.options.track_axis) return;
+      changes += next[axis] != 1 ? 1 : 0;
+      const std::int64_t length = problem.grid.cells[axis];
+      next[axis] += cell[axis] - 1;
+      if (problem.grid.periodic[axis]) next[axis] = (next[axis] + length) % length;
+      if (next[axis] < 0 || next[axis] >= length) return;
+    }
+    if (changes <= problem.options.connectivity) neighbors.push_back(next);
+  });
+  return neighbors;
+}
+
+void link_tracks(const Problem& problem, int axis, Answer& answer) {
+  std::map<std::pair<std::int64_t, std::int64_t>, int> overlaps;
+  for_each_index(problem.grid.cells, [&](Coords cell) {
+    const std::int64_t a = problem.index_of(cell);
+    if (++cell[axis] == problem.grid.cells[axis]) return;
+    const std::int64_t b = problem.index_of(cell);
+    if (answer.labels[a] < 0 || answer.labels[b] < 0) return;
+    if (problem.kinds[a] == problem.kinds[b]) ++overlaps[{answer.labels[a], answer.labels[b]}];
+  });
+  std::map<std::int64_t, std::pair<int, std::int64_t>> next, previous;  // cells, and minus the id
+  for (const auto& [pair, cells] : overlaps) {
+    next[pair.first] = std::max(next[pair.first], {cells, -pair.second});
+    previous[pair.second] = std::max(previous[pair.second], {cells, -pair.first});
+  }
+  for (auto& [id, region] : answer.regions) {
+    std::int64_t first = id;
+    while (previous.contains(first) && -next[-previous[first].second].second == first) {
+      first = -previous[first].second;
+    }
+    region[1] = first;
+  }
+}
+
+Answer flood_fill(const Problem& problem) {
+  Answer answer{.labels = std::vector(problem.kinds.size(), no_label)};
+  std::vector<bool> seen(problem.kinds.size());
+  for_each_index(problem.grid.cells, [&](const Coords& first) {
+    const std::int64_t id = problem.index_of(first);
+    if (seen[id] || problem.kinds[id] == 0) return;
+    seen[id] = true;
+    std::vector<Coords> cells{first};
+    for (std::size_t i = 0; i < cells.size(); ++i) {
+      for (const Coords& next : neighbors_of(cells[i], problem)) {
+        const std::int64_t index = problem.index_of(next);
+        if (seen[index] || problem.kinds[index] != problem.kinds[id]) continue;
+        seen[index] = true;
+        cells.push_back(next);
+      }
+    }
+    if (std::ssize(cells) < problem.options.min_cells) return;
+    auto& region = answer.regions[id] = {std::ssize(cells), no_label, 0};
+    for (const Coords& cell : cells) {
+      answer.labels[problem.index_of(cell)] = id;
+      region[2] += problem.index_of(cell);
+    }
+  });
+  if (problem.options.track_axis) link_tracks(problem, *problem.options.track_axis, answer);
+  return answer;
+}
+
+void take_results(Labelling& labelling, const Problem& problem, Answer& answer) {
+  for (const auto& [id, cells, track, sum] : Regions<std::int64_t>::take(labelling)) {
+    if (problem.options.track_axis == 0 && !answer.regions.empty()) {
+      EXPECT_GT(id, answer.regions.rbegin()->first);
+    }
+    EXPECT_TRUE(answer.regions.insert({id, {cells, track, sum}}).second);
+  }
+  if (!problem.options.keep_labels) return;
+  const Array<std::int64_t> labels = labelling.take_labels().to_array();
+  if (labels.box().cells() == 0) return;
+  for_each_index(labels.box().shape(), [&](Coords cell) {
+    for (int axis = 0; axis < cell.size(); ++axis) cell[axis] += labels.box().lower[axis];
+    answer.labels[problem.index_of(cell)] = labels[cell];
+  });
+}
+
+struct Cost {
+  std::size_t rounds = 0;
+  std::size_t peak_bytes = 0;
+  std::size_t regions = 0;
+};
+
+Cost expect_flood_fills_answer(const Problem& problem) {
+  const Decomposition decomposition(problem.grid);
+  const Labeller labeller(decomposition, problem.options, regroup_by<std::int64_t>(std::plus()));
+  const std::vector<Labeller::Exchange> exchanges = labeller.exchanges();
+  const auto index_of = [&](const Coords& cell) { return problem.index_of(cell); };
+  const auto kind_of = [&](const Coords& cell) { return problem.kinds[index_of(cell)]; };
+  Answer answer{.labels = std::vector<std::int64_t>(problem.kinds.size(), -2)};
+  LabellingRig rig(decomposition);
+  for (std::int64_t window = 0; window < decomposition.window_count(); ++window) {
+    rig.enter_window(window);
+    rig.each([&](Labelling& labelling, const Block& block) {
+      for (const RunLayout& layout : labeller.snapshots_of(block)) {
+        const auto measure = [&](std::span<const LabelRun> runs, std::uint32_t) {
+          return detail::measure_cells<std::int64_t>(layout, runs, index_of, std::plus());
+        };
+        labeller.add_snapshot(labelling, block, detail::runs_of_cells(layout, kind_of), measure);
+      }
+    });
+    rig.run(exchanges);
+    rig.each([&](Labelling& labelling, const Block&) { take_results(labelling, problem, answer); });
+  }
+  rig.each([](Labelling& left, const Block&) { EXPECT_EQ(to_bytes(left), to_bytes(Labelling())); });
+  const Answer expected = flood_fill(problem);
+  EXPECT_EQ(answer.regions, expected.regions);
+  if (problem.options.keep_labels) {
+    EXPECT_EQ(answer.labels, expected.labels);
+  }
+  return {exchanges.size(), rig.peak_bytes(), expected.regions.size()};
+}
+
+Problem random_problem(std::uint32_t seed) {
+  std::mt19937 random(seed);
+  const auto up_to = [&](std::int64_t most) -> std::int64_t { return 1 + random() % most; };
+  const int axes = up_to(4);
+  Problem problem;
+  std::vector<std::int64_t> cells, blocks;
+  for (int axis = 0; axis < axes; ++axis) {
+    cells.push_back(up_to(std::array{150, 40, 11, 6}[axes - 1]));
+    blocks.push_back(up_to(up_to(cells.back())));
+    problem.grid.periodic.push_back(up_to(3) == 1);
+  }
+  problem.grid.cells = Coords(cells);
+  problem.grid.blocks = Coords(blocks);
+  problem.options = {.connectivity = static_cast<int>(up_to(axes)),
+                     .min_cells = up_to(up_to(6)),
+                     .keep_labels = up_to(3) > 1,
+                     .ways = static_cast<std::uint32_t>(1 + up_to(20))};
+  if (up_to(2) == 1) {
+    const int axis = up_to(axes) - 1;
+    problem.options.track_axis = axis;
+    problem.grid.periodic[axis] = false;
+    if (up_to(2) == 1) problem.grid.windows = {.axis = axis, .blocks = up_to(blocks[axis])};
+  }
+  const std::int64_t percent = up_to(up_to(100));
+  const std::int64_t kinds = up_to(up_to(3));
+  problem.fill([&](const Coords&) { return up_to(100) <= percent ? up_to(kinds) : 0; });
+  return problem;
+}
+
+TEST(Labelling, AgreesWithAFloodFillOnRandomGrids) {
+  for (std::uint32_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    expect_flood_fills_answer(random_problem(seed));
+  }
+}
+
+TEST(Labelling, ARegionThatWindsThroughEveryBlockTakesLogarithmicRounds) {
+  Problem problem{{.cells = {128, 128}, .blocks = {64, 64}}, {.keep_labels = true}};
+  problem.fill([](const Coords& at) { return at[0] % 2 == 0 || at[1] == at[0] % 4 / 2 * 127; });
+  const Cost cost = expect_flood_fills_answer(problem);
+  EXPECT_EQ(cost.regions, 1);
+  EXPECT_EQ(cost.rounds, 1 + 3 + 3);  // the borders, and up and down a tree of 16^3 blocks
+}
+
+TEST(Labelling, ATrackThroughEverySnapshotTakesRoundsByTheLogarithmOfTheBlocks) {
+  Problem problem{{.cells = {1000, 3}, .blocks = {500, 1}}, {.track_axis = 0}};
+  problem.fill([](const Coords& at) { return at[1] != 1; });
+  EXPECT_EQ(expect_flood_fills_answer(problem).rounds, 3 + 3);  // 500 is below 8^3
+}
+
+TEST(Labelling, NoBlockHoldsMuchOfTheAnswerOfACheckerboard) {
+  for (const std::optional<int> track_axis : {std::optional<int>(), std::optional(0)}) {
+    Problem problem{track_axis ? Grid{.cells = {64, 4096}, .blocks = {16, 16}}
+                               : Grid{.cells = {512, 512}, .blocks = {16, 16}},
+                    {.track_axis = track_axis}};
+    problem.fill([](const Coords& at) { return (at[0] + at[1]) % 2; });
+    const Cost cost = expect_flood_fills_answer(problem);
+    const std::size_t answer_bytes = cost.regions * (sizeof(Component) + sizeof(std::int64_t));
+    EXPECT_LT(cost.peak_bytes, answer_bytes / 20);
+  }
+}
+
+TEST(Labelling, RefusesOptionsThatMakeNoSense) {
+  const auto refusal = [](const Grid& grid, const ComponentOptions& options) -> std::string {
+    try {
+      Labeller(Decomposition(grid), options, nullptr);
+    } catch (const BadInput& error) {
+      return error.what();
+    }
+    return "accepted";
+  };
+  using testing::HasSubstr;
+  const Grid windows{.cells = {8, 8}, .blocks = {4, 1}, .windows = Windows{}};
+  EXPECT_THAT(refusal({.cells = 8}, {.connectivity = 0}), HasSubstr("connectivity"));
+  EXPECT_THAT(refusal({.cells = 8}, {.track_axis = 1}), HasSubstr("no axis 1"));
+  EXPECT_THAT(refusal({.cells = 8, .periodic = {true}}, {.track_axis = 0}), HasSubstr("periodic"));
+  EXPECT_THAT(refusal(windows, {}), HasSubstr("window"));
+  EXPECT_THAT(refusal(windows, {.track_axis = 1}), HasSubstr("window"));
+  EXPECT_THAT(refusal({.cells = {100'000, 100'000}}, {}), HasSubstr("more blocks"));
+}
+
+}  // namespace
+}  // namespace bw
