@@ -8,14 +8,9 @@
 
 namespace census {
 
-inline constexpr std::uint32_t no_eddy = UINT32_MAX;
-
-// An eddy as the collector of its snapshot knows it. Floats keep sixteen times the precision that
-// census.md asks for.
+// Floats keep sixteen times the precision that census.md asks for.
 struct Eddy {
-  std::int64_t first_cell = 0;  // in C order through its snapshot
   std::int64_t cells = 0;
-  std::uint32_t previous = no_eddy;  // on its track: an index into the snapshot before
   std::int32_t rotation = 0;
   std::uint32_t top_level = 0;
   std::uint32_t bottom_level = 0;

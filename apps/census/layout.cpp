@@ -12,7 +12,7 @@
 namespace census {
 namespace {
 
-// Runs count the cells of one snapshot of a block in 32 bits, and are shifted by up to as many.
+// Runs count the cells of one snapshot of a block, with some padding, in 32 bits.
 constexpr std::int64_t max_block_cells = INT32_MAX;
 
 // A block has rows that are short enough for the processor's cache, and enough of them that its

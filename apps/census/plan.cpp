@@ -1,7 +1,7 @@
 // The census as a plan over blocks. It goes through time in windows, and through the levels of each
 // window in batches, so that its memory depends on neither. Each step leaves less behind than the
-// one before: cells, candidates for cores, runs of cores, fragments, eddies. The number of rounds
-// does not depend on how large an eddy or how long a track is.
+// one before: cells, candidates for cores, runs of cores, eddies. The library's labelling turns
+// the runs into eddies and tracks, in a number of rounds that does not depend on their extent.
 
 #include "census/plan.hpp"
 
@@ -9,9 +9,7 @@
 #include <map>
 
 #include "census/analysis/eddies.hpp"
-#include "census/analysis/tracks.hpp"
 #include "census/output/labels.hpp"
-#include "census/routes.hpp"
 #include "census/weights.hpp"
 
 namespace census {
@@ -20,48 +18,16 @@ namespace {
 // The moments of a slice are small, so the 64 blocks of a usual cut merge them in one level.
 constexpr std::uint32_t ways_for_sigma = 64;
 
-// A snapshot, as its collector knows it.
-struct Snapshot {
-  Collected collected;
-  Tracks tracks;
-};
-
-// What the first snapshot of a window needs of the last one of the window before.
-struct Predecessor {
-  EddyLookup lookup;
-  Tracks tracks;
-};
-
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
   BoundaryCells boundary_cells;
   Batch batch;  // only where smoothing goes in stages
-  // These three have an entry for each of the block's snapshots.
+  // These two have an entry for each of the block's snapshots.
   std::vector<std::vector<Slice>> slices;  // of one batch
   std::vector<Cores> cores;
-  std::vector<Labelled> labelled;
-  std::map<std::int64_t, Snapshot> snapshots;  // of which it is the collector
-  // These two are only for --labels.
-  std::vector<std::vector<Run>> runs;  // of each snapshot
-  Labels labels;
-
-  // Only these are kept between windows, and only by blocks that begin one.
-  bw::Bytes runs_before;
-  std::optional<Predecessor> predecessor;
+  bw::Labelling labelling;  // the only one that keeps anything between windows
 
   std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
-};
-
-// The runs on one side of a block, for the block beyond it.
-struct Side {
-  std::int64_t snapshot = 0;  // the receiver's
-  Axis axis = time_axis;
-  bw::Bytes runs;
-};
-
-struct TracksFor {
-  std::int64_t snapshot = 0;  // the receiver's
-  Tracks tracks;
 };
 
 using Patches = std::vector<Patch>;
@@ -74,11 +40,6 @@ Patches joined(bw::Inbox<Patches>& inbox) {
 
 void send_boundary_cells(BoundaryCells boundary_cells, bw::Outbox<Patches>& outbox) {
   for (auto& [to, patches] : boundary_cells) outbox.send(to, std::exchange(patches, {}));
-}
-
-std::vector<Overlap> overlaps_with(const bw::Bytes& their_runs, const Labelled& ours, Axis axis) {
-  return overlaps_between(unpack_runs(their_runs), ours.outline.lower.at(axis),
-                          ours.findings.fragments.size());
 }
 
 class Plan {
@@ -96,11 +57,7 @@ class Plan {
         pick_cores();
       });
       label();
-      compare_sides();
-      collect();
       if (config_.labels) write_labels(*config_.labels);
-      link();
-      follow_tracks();
       list_eddies(catalog);
     });
     const bw::Merged<std::int64_t> count =
@@ -223,172 +180,34 @@ class Plan {
     tile.slices.clear();
   }
 
+  // Steps 4 and 5 of census.md.
   void label() {
-    job_.each([this](Tile& tile, const bw::Block& block) {
-      const bw::Box bounds = block.bounds();
-      std::int64_t snapshot = bounds.lower[time_axis];
-      for (Cores& cores : std::exchange(tile.cores, {})) {
-        tile.labelled.push_back(
-            label_cores(std::move(cores), bounds, geometry_, criteria_.min_cells));
-        tile.labelled.back().findings.snapshot = snapshot++;
+    const bw::Labeller labeller(
+        job_.decomposition(),
+        {.min_cells = criteria_.min_cells,
+         .track_axis = time_axis,
+         .keep_labels = config_.labels.has_value()},
+        bw::regroup_by<EddySums>([](EddySums& sums, const EddySums& more) { sums.add(more); }));
+    job_.each([this, labeller](Tile& tile, const bw::Block& block) {
+      std::vector<Cores> cores = std::exchange(tile.cores, {});
+      for (std::size_t t = 0; const bw::RunLayout& layout : labeller.snapshots_of(block)) {
+        label_cores(std::move(cores.at(t++)), layout, geometry_, labeller, tile.labelling, block);
       }
     });
+    labeller.declare_rounds(job_, &Tile::labelling);
   }
 
-  // Fragments that meet across a side in space are one eddy. Across time, they overlap.
-  void compare_sides() {
-    const auto send = [this](Tile& tile, bw::Outbox<Side>& outbox, const bw::Block& block) {
-      for (const auto& [findings, outline] : tile.labelled) {
-        for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
-          const auto to = routes_.block_after(block, findings.snapshot, axis);
-          const bool in_time = axis == time_axis;
-          const std::vector<Run>& runs = in_time ? outline.lower[axis] : outline.upper[axis];
-          if (!to || runs.empty()) continue;
-          outbox.send(*to, {findings.snapshot + (in_time ? 1 : 0), axis, pack_runs(runs)});
-        }
-      }
-    };
-    const auto receive = [this](Tile& tile, bw::Inbox<Side>& inbox, const bw::Block& block) {
-      if (const bw::Bytes runs = std::exchange(tile.runs_before, {}); !runs.empty()) {
-        Labelled& first = tile.labelled.at(0);
-        first.findings.overlaps = overlaps_with(runs, first, time_axis);
-      }
-      const std::int64_t next_window = block.decomposition().window_bounds().upper[time_axis];
-      for (const auto [from, side] : inbox) {
-        if (side.snapshot == next_window) {
-          tile.runs_before = bw::Bytes::copy_of(side.runs.text());  // not the whole batch of mail
-          continue;
-        }
-        Labelled& ours = tile.labelled.at(side.snapshot - block.bounds().lower[time_axis]);
-        std::vector<Overlap> overlaps = overlaps_with(side.runs, ours, side.axis);
-        if (side.axis == time_axis) {
-          ours.findings.overlaps = std::move(overlaps);
-          continue;
-        }
-        for (const Overlap& met : overlaps) {
-          ours.findings.joins.push_back({from, met.theirs, met.ours});
-        }
-      }
-      for (Labelled& snapshot : tile.labelled) {
-        if (config_.labels) tile.runs.push_back(std::move(snapshot.outline.lower[time_axis]));
-        snapshot.outline = {};
-      }
-    };
-    job_.exchange<Side>(routes_.to_blocks_after(), send, receive);
-  }
-
-  void collect() {
-    const auto send = [this](Tile& tile, bw::Outbox<BlockComponents>& outbox) {
-      for (const Labelled& snapshot : std::exchange(tile.labelled, {})) {
-        outbox.send(routes_.collector_of(snapshot.findings.snapshot), snapshot.findings);
-      }
-    };
-    const auto receive = [this](Tile& tile, bw::Inbox<BlockComponents>& inbox) {
-      std::map<std::int64_t, std::vector<BlockComponents>> snapshots;
-      for (auto [from, findings] : inbox) {
-        snapshots[findings.snapshot].push_back(std::move(findings));
-      }
-      for (auto& [t, blocks] : snapshots) {
-        tile.snapshots[t].collected = collect_eddies(std::move(blocks), routes_.first_block_of(t),
-                                                     geometry_, criteria_.min_cells);
-      }
-    };
-    job_.exchange<BlockComponents>(routes_.to_collectors(), send, receive);
-  }
-
-  // Each block learns which eddy each of its fragments became.
   void write_labels(const std::string& path) {
-    const auto send = [this](Tile& tile, bw::Outbox<FragmentLabels>& outbox) {
-      for (const auto& [t, snapshot] : tile.snapshots) {
-        const std::size_t blocks = snapshot.collected.lookup.block_starts.size() - 1;
-        for (std::uint32_t block = 0; block < blocks; ++block) {
-          outbox.send(routes_.first_block_of(t) + block,
-                      label_fragments(snapshot.collected, block, snapshot_cells_));
-        }
-      }
-    };
-    const auto receive = [](Tile& tile, bw::Inbox<FragmentLabels>& inbox, const bw::Block& block) {
-      const std::vector<std::vector<Run>> runs = std::exchange(tile.runs, {});
-      tile.labels = {block.bounds(), no_label};
-      for (const auto [from, fragments] : inbox) {
-        const std::int64_t index = fragments.snapshot - block.bounds().lower[time_axis];
-        add_labelled_runs(runs.at(index), fragments, tile.labels);
-      }
-    };
-    job_.exchange<FragmentLabels>(routes_.from_collectors(), send, receive);
     job_.write_field(declare_labels(path, job_.decomposition(), geometry_.axes),
-                     [](Tile& tile) { return std::exchange(tile.labels, {}); });
+                     [](Tile& tile) { return tile.labelling.take_labels(); });
   }
 
-  // Each eddy learns the one before it on its track.
-  void link() {
-    const auto send = [this](Tile& tile, bw::Outbox<EddyLookup>& outbox) {
-      for (const auto& [t, snapshot] : tile.snapshots) {
-        if (const auto next = routes_.later_in_window(t, 1)) {
-          outbox.send(routes_.collector_of(*next), snapshot.collected.lookup);
-        }
-      }
-    };
-    const auto receive = [this](Tile& tile, bw::Inbox<EddyLookup>& inbox) {
-      const auto link_after = [&](const EddyLookup& before) {
-        link_eddies(before, tile.snapshots.at(before.snapshot + 1).collected);
-      };
-      const std::optional<Predecessor> predecessor = std::exchange(tile.predecessor, {});
-      if (predecessor) link_after(predecessor->lookup);
-      for (const auto [from, lookup] : inbox) link_after(lookup);
-      for (auto& [t, snapshot] : tile.snapshots) {
-        snapshot.tracks = Tracks(snapshot.collected.eddies, t * snapshot_cells_);
-      }
-      if (!predecessor) return;
-      tile.snapshots.at(predecessor->lookup.snapshot + 1).tracks.follow(predecessor->tracks);
-    };
-    job_.exchange<EddyLookup>(routes_.to_later_collectors(1), send, receive);
-  }
-
-  void follow_tracks() {
-    for (std::int64_t distance = 1; distance < routes_.max_window_snapshots(); distance *= 2) {
-      const auto send = [this, distance](Tile& tile, bw::Outbox<TracksFor>& outbox) {
-        for (const auto& [t, snapshot] : tile.snapshots) {
-          if (const auto later = routes_.later_in_window(t, distance)) {
-            outbox.send(routes_.collector_of(*later), {*later, snapshot.tracks});
-          }
-        }
-      };
-      const auto receive = [](Tile& tile, bw::Inbox<TracksFor>& inbox) {
-        for (const auto [from, earlier] : inbox) {
-          tile.snapshots.at(earlier.snapshot).tracks.follow(earlier.tracks);
-        }
-      };
-      job_.exchange<TracksFor>(routes_.to_later_collectors(distance), send, receive);
-    }
-    if (job_.decomposition().window_count() > 1) pass_to_next_window();
-  }
-
-  void pass_to_next_window() {
-    const auto send = [this](Tile& tile, bw::Outbox<Predecessor>& outbox) {
-      for (const auto& [t, snapshot] : tile.snapshots) {
-        if (const auto next = routes_.start_of_next_window(t)) {
-          outbox.send(routes_.collector_of(*next), {snapshot.collected.lookup, snapshot.tracks});
-        }
-      }
-    };
-    const auto receive = [](Tile& tile, bw::Inbox<Predecessor>& inbox) {
-      for (auto [from, predecessor] : inbox) tile.predecessor = std::move(predecessor);
-    };
-    job_.exchange<Predecessor>(routes_.to_next_window(), send, receive);
-  }
-
-  // Collectors are in the order of their snapshots, and so the rows are in the order of their ids.
+  // Time is the first axis, so the blocks give their rows in the order of the ids.
   void list_eddies(const bw::TableOutput<Row>& catalog) {
     job_.write_table(catalog, [this](Tile& tile) {
       std::vector<Row> rows;
-      for (const auto& [t, snapshot] : std::exchange(tile.snapshots, {})) {
-        const std::vector<Eddy>& eddies = snapshot.collected.eddies;
-        if (rows.empty()) rows.reserve(eddies.size());
-        for (std::size_t i = 0; i < eddies.size(); ++i) {
-          const std::int64_t id = t * snapshot_cells_ + eddies[i].first_cell;
-          rows.push_back({id, snapshot.tracks.track_of(i), t, eddies[i]});
-        }
+      for (const bw::RegionTable& eddies : tile.labelling.take_regions()) {
+        add_rows(eddies, geometry_, rows);
       }
       tile.eddies += std::ssize(rows);
       return rows;
@@ -400,10 +219,8 @@ class Plan {
   const Criteria& criteria_ = config_.criteria;
   const Layout& layout_ = config_.layout;
   Geometry geometry_;
-  std::int64_t snapshot_cells_ = per_snapshot(geometry_.axes.shape());
   bw::Job<Tile> job_;
   bw::Links ghost_links_ = ghost_links(job_.decomposition());
-  Routes routes_{job_.decomposition()};
 };
 
 }  // namespace

@@ -4,9 +4,9 @@
 #include <fstream>
 
 #include "census/analysis/eddies.hpp"
-#include "census/analysis/tracks.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/output/catalog_table.hpp"
+#include "labelling_rig.hpp"
 #include "storage_rig.hpp"
 
 namespace census {
@@ -42,17 +42,28 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const Slice core{.mask = {1}, .candidates = {{.w = -2, .vorticity = 1}}};
   Cores cores;
   add_cores(cores, core, -1, corner, geometry);
-  const Labelled labelled = label_cores(cores, corner, geometry, 1);
-  const Collected collected = collect_eddies({labelled.findings}, bw::BlockId(0), geometry, 1);
-  const std::int64_t first_id = 1023 * per_snapshot(geometry.axes.shape());
-  const Eddy& eddy = collected.eddies.at(0);
-  const Row last{first_id + eddy.first_cell, Tracks(collected.eddies, first_id).track_of(0), 1023,
-                 eddy};
+  const bw::Coords shape = geometry.axes.shape();
+  const bw::Decomposition cut(
+      {.cells = shape, .blocks = {2, 2, 2, 2}, .boundaries = {{1023}, {41}, {2399}, {3599}}});
+  const auto add = [](EddySums& sums, const EddySums& more) { sums.add(more); };
+  const bw::Labeller labeller(cut, {.track_axis = time_axis}, bw::regroup_by<EddySums>(add));
+  bw::LabellingRig rig(cut);
+  rig.each([&](bw::Labelling& labelling, const bw::Block& block) {
+    for (const bw::RunLayout& layout : labeller.snapshots_of(block)) {
+      label_cores(block.bounds() == corner ? cores : Cores(), layout, geometry, labeller, labelling,
+                  block);
+    }
+  });
+  rig.run(labeller.exchanges());
+  std::vector<Row> rows;
+  rig.each([&](bw::Labelling& labelling, const bw::Block&) {
+    for (const bw::RegionTable& eddies : labelling.take_regions()) add_rows(eddies, geometry, rows);
+  });
 
   const bw::storage_rig::Scratch scratch;
   std::string header;
   std::string row;
-  written(scratch / "catalog.csv", geometry.axes, {&last, 1}) >> header >> row;
+  written(scratch / "catalog.csv", geometry.axes, rows) >> header >> row;
   EXPECT_THAT(row, testing::StartsWith("371589119999,371589119999,1023,1,cyclonic,1,359.95"));
 }
 

@@ -11,7 +11,6 @@
 #include <random>
 #include <set>
 
-#include "census/analysis/runs.hpp"
 #include "census/analysis/stages.hpp"
 #include "census/analysis/stencils.hpp"
 #include "census/input/input.hpp"
@@ -35,15 +34,6 @@ TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
   }
   EXPECT_EQ(moments.count, 50'000);
   EXPECT_NEAR(moments.squares / moments.count, 0.25, 1e-12);
-}
-
-TEST(CensusRuns, OverlapsCountCellsOfTheSameRotationOnly) {
-  const std::vector<census::Run> theirs{
-      {0, 10, 2}, {10, 12, 5}, {20, 30, 2}, {4'000'000'000, 4'000'000'009, 5}};
-  const std::vector<census::Run> ours{
-      {5, 12, 0}, {19, 22, 0}, {25, 26, 3}, {4'000'000'008, 4'000'000'020, 3}};
-  const std::vector<Overlap> overlaps = overlaps_between(unpack_runs(pack_runs(theirs)), ours, 2);
-  EXPECT_EQ(bw::to_bytes(overlaps), bw::to_bytes(std::vector<Overlap>{{1, 0, 7}, {2, 1, 1}}));
 }
 
 // Only has a shape.

@@ -1,34 +1,44 @@
 #pragma once
 
-// The work of a snapshot's collector: its cost follows the number of eddies, not of cells.
+// What the census measures of an eddy. The library finds the eddies and their tracks, and adds up
+// these measures across blocks.
+
+#include <blockwork/algorithms/connected_components.hpp>
 
 #include "census/analysis/fragments.hpp"
 #include "census/catalog.hpp"
 
 namespace census {
 
-// Which eddy each fragment of a snapshot became, or `no_eddy`.
-struct EddyLookup {
-  std::int64_t snapshot = 0;
-  std::vector<std::uint32_t> block_starts;
-  std::vector<std::uint32_t> eddy_of;
+// Sums over the cells of an eddy, or of a part of one.
+struct EddySums {
+  // The sum of the cells' weights, and weighted sums. Those of the position are of x, nothing and y
+  // on a plane; of the sine and cosine of longitude, and latitude, on 1-D axes in degrees; and of
+  // P1, P0 and P2 of grids.md on 2-D ones.
+  struct Weighted {
+    double weight = 0;
+    double x = 0;
+    double cos = 0;
+    double y = 0;
+    double vorticity = 0;
 
-  std::uint32_t eddy(std::size_t block, std::uint32_t fragment) const {
-    return eddy_of[block_starts[block] + fragment];
-  }
+    void add(const Weighted& other);
+  };
+
+  Weighted weighted;
+  float min_w = 0;
+  std::int32_t rotation = 0;
+  std::int32_t first_level = 0;
+  std::vector<double> areas;  // at each level from that one on
+
+  void add(const EddySums& other);
 };
 
-struct Collected {
-  EddyLookup lookup;
-  std::vector<Eddy> eddies;                    // sorted by first cell
-  std::vector<std::vector<Overlap>> overlaps;  // as each block found them
-};
+// Step 4 of census.md within one snapshot of a block, once it has the cores of all its levels.
+void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geometry,
+                 const bw::Labeller& labeller, bw::Labelling& labelling, const bw::Block& block);
 
-// Joins the fragments of one snapshot, found by consecutive blocks from `first_block` on.
-Collected collect_eddies(std::vector<BlockComponents> blocks, bw::BlockId first_block,
-                         const Geometry& geometry, std::int64_t min_cells);
-
-// Step 5 of census.md: sets each eddy's `previous`, given the lookup of the snapshot before.
-void link_eddies(const EddyLookup& before, Collected& now);
+// The catalog's rows for the eddies of one snapshot.
+void add_rows(const bw::RegionTable& eddies, const Geometry& geometry, std::vector<Row>& rows);
 
 }  // namespace census

@@ -1,5 +1,6 @@
 #include "census/output/labels.hpp"
 
+#include <blockwork/algorithms/connected_components.hpp>
 #include <future>
 #include <numeric>
 
@@ -64,7 +65,7 @@ bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition&
                         as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}}));
   field.variable<std::int64_t>(
       "eddy", {{"long_name", bw::text_attribute("id of the cell's eddy in the catalog")},
-               {"_FillValue", bw::number_attribute<std::int64_t>({no_label})}});
+               {"_FillValue", bw::number_attribute<std::int64_t>({bw::no_label})}});
   if (!axes.time.values.empty()) {
     field.coordinate("time", {"time"}, axes.time.values, as_text(time_attributes(axes)));
   }
@@ -76,28 +77,6 @@ bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition&
                    as_text({{"long_name", "column of the input's arrays"}}));
   add_horizontal_coordinates(field, axes);
   return field;
-}
-
-FragmentLabels label_fragments(const Collected& collected, std::size_t block,
-                               std::int64_t snapshot_cells) {
-  const EddyLookup& lookup = collected.lookup;
-  FragmentLabels result{lookup.snapshot};
-  for (std::uint32_t i = lookup.block_starts[block]; i < lookup.block_starts[block + 1]; ++i) {
-    const std::uint32_t eddy = lookup.eddy_of[i];
-    result.labels.push_back(eddy == no_eddy ? no_label
-                                            : lookup.snapshot * snapshot_cells +
-                                                  collected.eddies[eddy].first_cell);
-  }
-  return result;
-}
-
-void add_labelled_runs(std::span<const Run> runs, const FragmentLabels& fragments, Labels& labels) {
-  const std::int64_t before =
-      (fragments.snapshot - labels.box.lower[time_axis]) * per_snapshot(labels.box.shape());
-  for (const Run& run : runs) {
-    const std::int64_t label = fragments.labels.at(run.fragment());
-    if (label != no_label) labels.add({before + run.begin, before + run.end}, label);
-  }
 }
 
 }  // namespace census
