@@ -7,9 +7,9 @@ from shim import FOR_EVER, Shim
 
 CUT = "--smooth 3 --blocks 4,1,4,4"
 LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
-# The ghost swap, two rounds for sigma, three exchanges, three more for the tracks, the catalog's
+# The ghost swap, two rounds for sigma, three exchanges, one more for the tracks, the catalog's
 # rows, and the last merge with its three levels.
-ROUNDS = 14
+ROUNDS = 12
 
 
 @pytest.fixture
@@ -77,9 +77,9 @@ def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
 
 
 @pytest.mark.parametrize("option, is_replayed", [("", True), ("--replay-log 0", False)])
-@pytest.mark.parametrize("round, division", [(3, ""), (27, "--window 3 --batch 2 --commit 100000")])
+@pytest.mark.parametrize("round, division", [(3, ""), (23, "--window 3 --batch 2 --commit 100000")])
 def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, division, option, is_replayed):
-    """Round 27 is the first ghost swap of the third window, so two windows of snapshots must be read again."""
+    """Round 23 is the first ghost swap of the third window, so two windows of snapshots must be read again."""
     ocean = "--synthetic 7,4,1024,1024 --smooth 3"
     expected, catalog = jobs.folder / "expected.csv", jobs.folder / "catalog.csv"
     jobs.start("census", ocean, "--blocks 7,1,3,1 --processes 2 -o", expected).outcome()

@@ -8,8 +8,8 @@ from oceans import census, check, swirls
 CUT = "--smooth 3 --blocks 7,1,3,2"
 WINDOWS = "--window 3 --batch 2"
 # For each of two batches the ghost swap and sigma's two rounds. Then the sides, the collecting, the
-# links, two rounds for the tracks, one to the next window, and the catalog's rows.
-ROUNDS_IN_WINDOW = 13
+# links, one round for the tracks, and the catalog's rows.
+ROUNDS_IN_WINDOW = 11
 
 
 @pytest.fixture
