@@ -43,6 +43,7 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
     alarm(longest_seed_seconds);
     const RunResult outcome = Run(draw_scenario(batch.next), false).finish();
     ++result.seeds_run;
+    result.digest += outcome.digest;
     if (outcome.violation) result.failures[batch.next] = *outcome.violation;
     for (const auto& [event, count] : outcome.events) ++result.seeds_reaching[event];
 
@@ -56,11 +57,12 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
 
 void add(CampaignResult& total, const Batch& batch) {
   if (batch.result_bytes == 0) return;
-  auto shard =
+  auto more =
       from_bytes<CampaignResult>(Bytes::copy_of({batch.result.data(), batch.result_bytes}));
-  total.seeds_run += shard.seeds_run;
-  total.failures.merge(shard.failures);
-  for (const auto& [event, count] : shard.seeds_reaching) total.seeds_reaching[event] += count;
+  total.seeds_run += more.seeds_run;
+  total.digest += more.digest;
+  total.failures.merge(more.failures);
+  for (const auto& [event, count] : more.seeds_reaching) total.seeds_reaching[event] += count;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ namespace bw::sim {
 
 struct CampaignResult {
   std::uint64_t seeds_run = 0;
+  std::uint64_t digest = 0;  // the sum of the runs' digests, so their order does not matter
   std::map<std::uint64_t, Violation> failures;
   EventCounts seeds_reaching;  // for each event, how many seeds reached it
 };

@@ -52,7 +52,8 @@ void print(const CampaignResult& result) {
   for (const auto& [seed, violation] : result.failures) {
     fmt::print("FAILED seed {}: [{}] {}\n", seed, violation.checker, violation.text);
   }
-  fmt::print("{} seeds, {} failed\n", result.seeds_run, result.failures.size());
+  fmt::print("{} seeds, {} failed (digest {:016x})\n", result.seeds_run, result.failures.size(),
+             result.digest);
   if (!result.failures.empty()) fmt::print("To see one: simulate --trace SEED\n");
 }
 
