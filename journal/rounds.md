@@ -27,7 +27,7 @@ slow one gets d rounds ahead.
 
 Later steps may read a merge's result, so every worker needs it. Sending it down the merge tree
 block by block would have needed no new code, but a worker with many runs of blocks would get the
-same value many times. So values go down a tree of workers instead (`ValueTree`: one relay on each
+same value many times. So values go down a tree of workers instead (`BroadcastTree`: one relay on each
 machine, a fan-out from the cost model, large values in chunks), and each worker *asks* the one
 above it. Pushing would save one small message, but after a failure somebody would have to work out
 who had missed what; with asking, everyone simply asks again. The request goes out while the merge

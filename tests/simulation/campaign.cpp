@@ -57,8 +57,7 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
 
 void add(CampaignResult& total, const Batch& batch) {
   if (batch.result_bytes == 0) return;
-  auto more =
-      from_bytes<CampaignResult>(Bytes::copy_of({batch.result.data(), batch.result_bytes}));
+  auto more = from_bytes<CampaignResult>(Bytes::copy_of({batch.result.data(), batch.result_bytes}));
   total.seeds_run += more.seeds_run;
   total.digest += more.digest;
   total.failures.merge(more.failures);

@@ -1,8 +1,10 @@
 #pragma once
 
-// Passes what a worker's callbacks emit on to its node, with each piece's place in the output's
-// log. The worker keeps nothing: a piece that is lost is made again with the block that made it.
+// Passes the pieces of output that a worker's callbacks emit on to its node, each with its place in
+// the output log. The worker keeps no copy: if a piece is lost, its block is restored and emits it
+// again.
 
+#include "core/require.hpp"
 #include "protocol/block_order.hpp"
 #include "protocol/host.hpp"
 
@@ -14,7 +16,7 @@ class Emitter final : public detail::PieceSink {
 
   void on_epoch(Epoch epoch) { epoch_ = epoch; }
 
-  // Says which callback is about to run: the chore with this index, or else the round's own.
+  // Says which callback is about to run: the local step with this index, or else the round's own.
   static constexpr std::uint32_t after_local_steps = UINT32_MAX;
   void begin_call(std::uint32_t call) { call_ = call; }
 
@@ -25,12 +27,13 @@ class Emitter final : public detail::PieceSink {
     host_.tell_node(Emitted{epoch_, block, description, std::move(piece)});
   }
 
-  // While the node's disk is this far behind, no block begins a round.
+  // While the node's disk is this far behind, no block may begin a round.
   bool is_full() const { return unstored_bytes_ > max_unstored_bytes; }
 
-  // True if blocks that were waiting may go on.
+  // The node has stored this much. Returns whether blocks that were waiting may go on.
   bool on_stored(std::uint64_t bytes) {
     const bool was_full = is_full();
+    BW_REQUIRE(bytes <= unstored_bytes_);
     unstored_bytes_ -= bytes;
     return was_full && !is_full();
   }

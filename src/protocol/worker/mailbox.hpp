@@ -4,16 +4,16 @@
 
 namespace bw {
 
-// Envelopes for one block, kept apart by round, in the order of their coming.
+// The envelopes that have arrived for one block, kept apart by round.
 class Mailbox {
  public:
-  // `now` is the round that the block is in, and the envelope's is not before it.
+  // `now` is the round that the block is in. The envelope must not be for an earlier one.
   void put(Envelope&& envelope, Round now) {
     if (envelope.round > now + 1) return put_aside(std::move(envelope));
     (envelope.round == now ? current_ : next_).push_back(std::move(envelope));
   }
 
-  // Where such an envelope would go, to prefetch.
+  // The address at which an envelope for `round` would be put, for prefetching.
   const Envelope* room_for(Round round, Round now) const {
     return std::to_address((round == now ? current_ : next_).end());
   }
@@ -21,7 +21,7 @@ class Mailbox {
   std::vector<Envelope>& current() { return current_; }
   const std::vector<Envelope>& current() const { return current_; }
 
-  // Drops the current envelopes; the block has gone on to `now`.
+  // Drops the current envelopes, because the block has gone on to round `now`.
   void turn_to(Round now) {
     current_.clear();
     current_.swap(next_);
@@ -34,7 +34,8 @@ class Mailbox {
 
   std::vector<Envelope> current_;
   std::vector<Envelope> next_;
-  std::vector<Envelope> later_;  // a heap, the earliest first. Long only in a replay
+  // A heap with the earliest round on top. It grows long only in a replay.
+  std::vector<Envelope> later_;
 };
 
 }  // namespace bw

@@ -7,14 +7,15 @@ namespace {
 
 using Phase = LocalBlock::Phase;
 
-// When there is nothing to spill, looking for it takes no more than this share of the time.
+// After a search that found nothing to spill, wait this many times as long as the search took.
 constexpr int rest_per_futile_try = 30;
 
-// Blocks run in cycles, so the one that ran last is the one that is needed last. The best victim is
-// at the back: finished, else waiting for others, else the furthest ahead and last in its round.
+// Blocks take turns, so the one that ran last is the one that is needed last. The best victims are
+// at the back of the list: finished blocks, then those that wait for others, then those that are
+// furthest ahead.
 std::vector<LocalBlock*> choose_victims(std::span<LocalBlock> blocks) {
   std::vector<LocalBlock*> victims;
-  // A lone block would be read back at once, which takes twice the memory of keeping it.
+  // A worker's only block would be read back at once, which takes twice the memory of keeping it.
   if (blocks.size() < 2) return victims;
   for (LocalBlock& block : blocks) {
     if (block.data.state.if_in_memory() != nullptr || !block.saved.empty())
@@ -69,12 +70,12 @@ std::uint64_t Spiller::spill_some(std::vector<LocalBlock*>& victims, std::uint64
   for (; bytes < wanted_bytes && !victims.empty() && !has_thrown; victims.pop_back()) {
     bytes += spill(*victims.back(), until_it_throws);
   }
-  if (has_thrown) victims.clear();  // the worker has halted
+  if (has_thrown) victims.clear();  // The worker has halted.
   return bytes;
 }
 
-// Returns how many bytes it wrote. The write is inside the guard too, so that a disk which hangs is
-// found out as a callback that hangs would be.
+// Returns how many bytes it wrote. The write is inside the guard too, so that a disk that hangs is
+// detected in the same way as a callback that hangs.
 std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
   std::uint64_t written_bytes = 0;
   std::optional<std::string> error;
@@ -91,12 +92,12 @@ std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
       }
       written_bytes = bytes.size();
     } catch (const SpillFailed& failure) {
-      error = failure.what();  // no fault of the block's, and nothing is lost
+      error = failure.what();  // This is not the block's fault, and its state is intact.
     }
   });
   if (error) throw SpillFailed(*error);
   if (largest_state_bytes_ == 0 && written_bytes > 0)
-    host_.note("spill", "memory is short, so blocks wait on the disk");
+    host_.note("spill", "memory is short, so blocks' states are spilled to the disk");
   largest_state_bytes_ = std::max(largest_state_bytes_, written_bytes);
   return written_bytes;
 }

@@ -5,27 +5,27 @@
 // when memory is short, and by how much. See journal/memory.md.
 
 #include "protocol/settings.hpp"
-#include "protocol/worker/local_blocks.hpp"
+#include "protocol/worker/local_block.hpp"
 
 namespace bw {
 
 class Spiller {
  public:
-  // Runs the job's own code for a block. False if that threw.
+  // Runs the job's own code for a block. Returns false if that threw.
   using Guard = std::function<bool(const LocalBlock&, const std::function<void()>&)>;
 
   // Without a SpillHost, memory is never short.
   Spiller(const detail::Plan& plan, const Settings& settings, Host& host, SpillHost* spill_host)
       : plan_(plan), min_bytes_(settings.min_spill_bytes), host_(host), spill_host_(spill_host) {}
 
-  // Whether to call make_room(). Called very often.
+  // Whether to call make_room(). This is called very often, and must be cheap.
   bool is_short_of_memory();
   // Spills until memory is no longer short, nothing is left to spill, or the disk fails.
   void make_room(std::span<LocalBlock> blocks, const Guard& guard);
 
-  // While the disk takes no more, no block may run. This is when to try again.
+  // While the disk is full or failing, no block may run. This returns when to try it again.
   std::optional<Time> blocked_until() const;
-  // What is wrong with the disk, once that has lasted. Otherwise empty.
+  // What is wrong with the disk, once that has lasted for a while. Otherwise it is empty.
   std::string lasting_error() const;
 
  private:
@@ -44,7 +44,7 @@ class Spiller {
   Host& host_;
   SpillHost* spill_host_;
   std::uint64_t largest_state_bytes_ = 0;  // of those that were spilled
-  Time rests_until_{};                     // after a try that achieved nothing
+  Time rests_until_{};                     // set after a try that achieved nothing
   std::optional<Blockage> blockage_;
 };
 

@@ -1,0 +1,92 @@
+#pragma once
+
+// Unrolls the plan into rounds. The sequence depends only on the schedules of merges and on the
+// values that the root broadcasts. So every worker arrives at the same sequence, and a round number
+// is enough to say where in the plan a block is.
+
+#include <deque>
+
+#include "protocol/plan/pattern.hpp"
+#include "protocol/plan_state.hpp"
+
+namespace bw {
+
+// What a block does in one round: it runs some local steps, and then waits for envelopes or for a
+// broadcast value.
+struct RoundSpec {
+  enum class Kind : std::uint8_t {
+    envelopes,  // The blocks exchange envelopes as `pattern` says.
+    broadcast,  // The root broadcasts the result of `merge`, and every block waits for it.
+    decision,   // The root broadcasts the value of a condition, and every block waits for it.
+    idle,       // Nothing is sent. It ends a window, or an iteration that has no other round.
+    end,        // The plan ends here. If there is a `merge`, its result stays with the root.
+  };
+  struct LocalStep {
+    const detail::Work* work;
+    std::int64_t iteration;
+    std::optional<std::int64_t> window;
+    std::uint64_t place;
+    std::uint32_t step;
+  };
+
+  // The place in the plan, and the merged values, before the local steps.
+  PlanState start;
+  std::vector<LocalStep> local_steps;
+  Cursor cursor;                  // the place in the plan after the local steps
+  std::uint64_t place = 0;        // caches cursor.place()
+  bool begins_iteration = false;  // whether an iteration of some loop begins in this round
+  bool follows_window = false;    // whether a window ended with the previous round
+  Kind kind = Kind::end;
+  const detail::Merge* merge = nullptr;
+  const Pattern* pattern = nullptr;  // null in a round of envelopes until `merge` has a schedule
+  bool ends_step = true;             // false if the next round belongs to the same step
+
+  bool starts_inside_window() const { return start.cursor.window && !follows_window; }
+  bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
+  bool is_broadcast() const { return kind == Kind::broadcast || kind == Kind::decision; }
+  bool awaits_schedule() const { return kind == Kind::envelopes && pattern == nullptr; }
+};
+
+class RoundSequence {
+ public:
+  // `plan_state` is the place in the plan after round `done`. The three references must outlive
+  // this.
+  RoundSequence(const detail::Plan& plan, const BlockOrder& order, const Schedules& schedules,
+                Round done, PlanState plan_state);
+
+  const RoundSpec& at(Round round) const { return specs_[round.value - first_.value]; }
+  Round last() const { return first_ + (specs_.size() - 1); }
+
+  // Adds the round after the last. If the last is a broadcast, `value` is what it gave out.
+  void extend(const Bytes* value);
+
+  // Runs the job's condition for a round of Kind::decision, which may throw. Returns what the root
+  // is to broadcast.
+  Bytes decide(const RoundSpec& spec) const;
+
+  // Call this when a merge has been given its schedule.
+  void on_schedules();
+
+  void forget_before(Round round);
+  std::size_t bytes() const { return specs_.size() * 2 * sizeof(RoundSpec); }
+
+  // An estimate of the fraction of the plan that comes before `round`.
+  float fraction(Round round) const;
+  // An estimate of how many iterations are still to come in the loops that `round` is in.
+  double iterations_left(Round round) const;
+
+ private:
+  void add_round(PlanState start);
+  bool walk(RoundSpec& spec, int& fresh_loops) const;
+  void classify(RoundSpec& spec);
+  const Patterns* rounds_at(std::uint32_t step);
+
+  const detail::Plan& plan_;
+  const BlockOrder& order_;
+  const Schedules& schedules_;
+  std::map<std::uint32_t, Patterns> rounds_;  // by step
+  Round first_;
+  std::deque<RoundSpec> specs_;
+};
+
+}  // namespace bw

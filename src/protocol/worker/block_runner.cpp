@@ -1,0 +1,191 @@
+#include "protocol/worker/block_runner.hpp"
+
+#include <algorithm>
+
+namespace bw {
+namespace {
+
+using Phase = LocalBlock::Phase;
+
+// Blocks make merge values of this size in the declared order, so that each can be folded at once,
+// while it is in the cache.
+constexpr std::uint64_t min_ordered_bytes = 16 << 10;
+
+}  // namespace
+
+bool BlockRunner::run_for(Duration slice) {
+  if (!make_room()) return false;
+  // The clock is read only once for each turn, since a small block takes less than a microsecond.
+  Time now = env_.host.now();
+  const Time end = now + slice;
+  do {
+    if (!can_run(execution_)) return false;
+    LocalBlock* block = scheduler_.next();
+    if (block == nullptr) return false;
+    execution_->executor.guard(*block, block->round, [this, block] { take_turn(*block); });
+    const Time start = std::exchange(now, env_.host.now());
+    LoadMeter::charge(*block, now - start);
+    if (now - start >= pace::slow_callback && block->load.iteration_seconds) {
+      scheduler_.keep_in_step(block->round);
+    }
+  } while (now < end && !reporter_.is_urgent());
+  return true;
+}
+
+bool BlockRunner::make_room() {
+  const bool was_blocked = spiller_.blocked_until().has_value();
+  if (spiller_.is_short_of_memory() && !is_halted(execution_)) {
+    router_.send_batches();
+    execution_->trim_history(blocks_.slowest());  // Dropping the log costs less than spilling.
+    spiller_.make_room(blocks_.all(), [this](const LocalBlock& block, const auto& code) {
+      execution_->executor.guard(block, block.round, code);
+      return !execution_->is_halted();
+    });
+  }
+  if (spiller_.blocked_until() && !is_halted(execution_)) return false;
+  if (was_blocked) receiver_.acknowledge();
+  return true;
+}
+
+// A turn does the real work of at most one round, so that other blocks and the network are served.
+void BlockRunner::take_turn(LocalBlock& block) {
+  if (block.phase == Phase::absent || block.phase == Phase::finished) return;
+  if (block.phase == Phase::unloaded) load(block);
+  for (bool has_worked = false; !execution_->is_halted();) {
+    const RoundSpec& spec = execution_->sequence->at(block.round);
+    if (block.phase == Phase::ready) {
+      if (!prepare(block, spec)) return;
+      has_worked = has_worked || !spec.local_steps.empty() || spec.merge == nullptr;
+    } else {
+      env_.host.enter_step(spec.cursor.step);
+    }
+    if (block.phase == Phase::prepared && !send(block, spec)) return;
+    if (has_worked && block.has_its_envelopes()) return scheduler_.resume(block);
+    const Round slowest = blocks_.slowest();
+    if (!receive(block, spec)) return;
+    if (blocks_.slowest() == slowest) continue;
+    reporter_.on_round_finished();
+    if (reporter_.is_urgent()) return scheduler_.wake_urgently(block);
+  }
+}
+
+void BlockRunner::load(LocalBlock& block) {
+  execution_->executor.load(block);
+  if (!env_.commit && blocks_.unloaded_count() == 1) env_.host.check_input();
+  blocks_.mark_loaded(block);
+}
+
+bool BlockRunner::prepare(LocalBlock& block, const RoundSpec& spec) {
+  if (!may_begin_round(block, spec)) return false;
+  execution_->furthest = std::max(execution_->furthest, block.round);
+  if (spec.begins_iteration) load_meter_.begin_iteration(block);
+  execution_->executor.prepare(block, spec);
+  if (spec.opens_merge() && spec.awaits_schedule()) merge_sampler_.on_value_made(block);
+  block.phase = Phase::prepared;
+  return true;
+}
+
+bool BlockRunner::may_begin_round(LocalBlock& block, const RoundSpec& spec) {
+  const CheckpointWriter::Gate gate = checkpoints_.before_round(block, spec);
+  if (gate == CheckpointWriter::Gate::yield) {
+    reporter_.make_urgent();
+    scheduler_.resume(block);
+    return false;
+  }
+  if (gate == CheckpointWriter::Gate::wait || emitter_.is_full()) return park(block);
+  if (!spec.opens_merge()) return true;
+  if (spec.awaits_schedule()) return merge_sampler_.needs_value_of(block) || park(block);
+  return env_.schedules.at(spec.merge->index).value_bytes < min_ordered_bytes ||
+         scheduler_.take_turn(block, env_.order.position_of(block.id));
+}
+
+bool BlockRunner::send(LocalBlock& block, const RoundSpec& spec) {
+  if (spec.awaits_schedule()) return park(block);
+  if (spec.opens_merge()) merge_sampler_.on_entered(block);
+  block.expected = 0;
+  if (spec.kind == RoundSpec::Kind::envelopes) {
+    router_.post(execution_->executor.send(block, spec));
+    block.expected = spec.pattern->expects(block.id);
+  } else if (spec.is_broadcast()) {
+    broadcast(block, spec);
+  } else if (spec.kind == RoundSpec::Kind::end) {
+    finish(block, spec);
+    return false;
+  }
+  block.phase = Phase::sent;
+  return true;
+}
+
+// The root block makes the value, and every block asks for it.
+void BlockRunner::broadcast(LocalBlock& block, const RoundSpec& spec) {
+  const bool is_root = block.id == env_.order.root();
+  if (spec.kind == RoundSpec::Kind::decision) {
+    if (is_root) router_.broadcast(block.round, execution_->sequence->decide(spec));
+    execution_->broadcasts.need({block.round, BroadcastTree::fan_out_for_small_values});
+  } else {
+    const Bytes merged = execution_->executor.conclude_merge(block, spec);
+    if (is_root) router_.broadcast(block.round, merged);
+    execution_->broadcasts.need({block.round, env_.schedules.at(spec.merge->index).fan_out});
+  }
+}
+
+void BlockRunner::finish(LocalBlock& block, const RoundSpec& spec) {
+  RoundExecutor& executor = execution_->executor;
+  const Bytes merged = spec.merge != nullptr ? executor.conclude_merge(block, spec) : Bytes();
+  if (block.id == env_.order.root()) {
+    PlanState last{spec.cursor, spec.start.values};
+    if (spec.merge != nullptr) {
+      merge_sampler_.on_result(block, spec);
+      last.values.set(spec.merge->index, merged);
+    }
+    execution_->result = to_bytes(last);
+    checkpoints_.save_result();
+  }
+  if (env_.plan.gather) {
+    executor.gather(block, spec);
+    checkpoints_.save_result_chunk(block);
+  }
+  const bool is_last = blocks_.finished_count() + 1 == blocks_.size();
+  if (is_last && env_.plan.reads_after_loading()) env_.host.check_input();
+  blocks_.mark_finished(block);
+}
+
+bool BlockRunner::receive(LocalBlock& block, const RoundSpec& spec) {
+  std::vector<Envelope>& envelopes = block.mailbox.current();
+  if (envelopes.size() < block.expected) return false;
+  check_envelopes(envelopes.size() == block.expected);
+  check_envelopes(std::ranges::count(envelopes, spec.cursor.step, &Envelope::step) ==
+                  std::ssize(envelopes));
+
+  const Bytes* value = nullptr;
+  if (spec.kind == RoundSpec::Kind::envelopes) {
+    take_envelopes(block, spec, envelopes);
+  } else if (spec.is_broadcast()) {
+    value = execution_->broadcasts.find(block.round);
+    if (value == nullptr) return park(block);
+    if (spec.merge != nullptr) {
+      merge_sampler_.on_result(block, spec);
+      execution_->broadcasts.on_all_reached(block.round);
+    }
+  }
+  if (block.round == execution_->sequence->last()) execution_->sequence->extend(value);
+  blocks_.advance(block);
+  return true;
+}
+
+void BlockRunner::take_envelopes(LocalBlock& block, const RoundSpec& spec,
+                                 std::span<Envelope> envelopes) {
+  const bool is_timed =
+      spec.merge != nullptr && !envelopes.empty() && merge_sampler_.wants_fold_time(block, spec);
+  const Time start = is_timed ? env_.host.now() : Time();
+  execution_->executor.receive(block, spec, envelopes);
+  if (is_timed) merge_sampler_.on_folded(env_.host.now() - start);
+}
+
+// Always returns false, which is the caller's answer too.
+bool BlockRunner::park(LocalBlock& block) {
+  scheduler_.park(block);
+  return false;
+}
+
+}  // namespace bw

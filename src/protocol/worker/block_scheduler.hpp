@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "protocol/worker/block_table.hpp"
+#include "protocol/worker/rank_queue.hpp"
+
+namespace bw {
+
+// Decides which of a worker's blocks runs next. A block that may be able to make progress is in one
+// of five queues, which are served in this order:
+//
+// 1. Urgent blocks. These mostly hold partial values of a merge, which would pile up in memory
+//    unless they are folded at once.
+// 2. Blocks that are catching up and are not loaded yet. Other workers wait for their replay, and
+//    the blocks that were here before can fill its gaps.
+// 3. Loaded blocks, since others may be waiting for them. The lowest in Morton order goes first.
+//    That takes a corner of the grid through several rounds while it is in the cache, and takes
+//    neighboring workers through the same corner together. See journal/worker-speed.md.
+// 4. The other blocks that are not loaded yet.
+// 5. Blocks that wait in take_turn().
+class BlockScheduler {
+ public:
+  explicit BlockScheduler(BlockTable& blocks) : blocks_(blocks) {}
+
+  // Starts over with the table's new blocks, and wakes them all.
+  void on_epoch(const Decomposition& decomposition);
+
+  // These queue a block, unless it is queued already.
+  void wake(LocalBlock& block) { enqueue(block, /*is_urgent=*/false); }
+  void wake_urgently(LocalBlock& block) { enqueue(block, /*is_urgent=*/true); }
+  // For a block that is part of the way through a round. It is urgent if it holds partial values.
+  void resume(LocalBlock& block) { enqueue(block, !block.data.partial_values.empty()); }
+
+  // Takes the next block out of the queues. Null if they are all empty.
+  LocalBlock* next();
+  bool idle() const {
+    return urgent_.empty() && catching_up_.empty() && loaded_.empty() && unloaded_.empty() &&
+           waiting_for_turn_.empty();
+  }
+
+  // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
+  // and queue 4 is served before it.
+  void keep_in_step(Round round);
+
+  // Queues a block behind all other work, and by `position` among the blocks that wait in this way.
+  // Returns true, and does not queue it, if next() has just given it its turn.
+  bool take_turn(LocalBlock& block, std::uint32_t position);
+
+  // Sets aside a block that waits for something other than its envelopes, until wake_parked().
+  void park(LocalBlock& block);
+  void wake_parked();
+
+ private:
+  void enqueue(LocalBlock& block, bool is_urgent);
+
+  BlockTable& blocks_;
+  std::vector<LocalBlock*> by_rank_;
+  std::vector<LocalBlock*> urgent_;
+  std::deque<LocalBlock*> catching_up_;
+  RankQueue loaded_;
+  std::deque<LocalBlock*> unloaded_;
+  std::set<std::pair<std::uint32_t, LocalBlock*>> waiting_for_turn_;
+  const LocalBlock* has_turn_ = nullptr;
+  std::vector<LocalBlock*> parked_;
+  Round in_step_until_;
+};
+
+}  // namespace bw

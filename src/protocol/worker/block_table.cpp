@@ -1,0 +1,97 @@
+#include "protocol/worker/block_table.hpp"
+
+#include "core/prefetch.hpp"
+#include "core/require.hpp"
+
+namespace bw {
+
+using Phase = LocalBlock::Phase;
+
+void BlockTable::on_epoch(const Placement& placement, WorkerId self, Epoch known, Round next,
+                          Phase phase) {
+  std::vector<LocalBlock> blocks;
+  for (const Placement::Range& range : placement.ranges) {
+    if (range.worker != self) continue;
+    for (BlockId id = range.blocks.first; id < range.blocks.end; id = id + 1) {
+      if (range.since > known) {
+        blocks.push_back({.round = next, .phase = phase, .id = id});
+      } else {
+        BW_REQUIRE(find(id) != nullptr);
+        blocks.push_back(std::move(*find(id)));
+      }
+    }
+  }
+  blocks_ = std::move(blocks);
+  index_blocks(next);
+
+  if (unloaded_count_ == blocks_.size()) return;
+  for (LocalBlock& block : blocks_) block.is_catching_up |= placement.find(block.id).since > known;
+}
+
+void BlockTable::index_blocks(Round next) {
+  unloaded_count_ = std::ranges::count(blocks_, false, &LocalBlock::loaded);
+  finished_count_ = std::ranges::count(blocks_, Phase::finished, &LocalBlock::phase);
+  by_id_.clear();
+  count_by_round_.clear();
+  slowest_ = next;
+  if (blocks_.empty()) return;
+
+  first_ = blocks_.front().id;
+  by_id_.resize(blocks_.back().id.value - first_.value + 1);
+  slowest_ = std::ranges::min_element(blocks_, {}, &LocalBlock::round)->round;
+  for (LocalBlock& block : blocks_) {
+    by_id_[block.id.value - first_.value] = &block;
+    const std::size_t lead = block.round.value - slowest_.value;
+    if (lead >= count_by_round_.size()) count_by_round_.resize(lead + 1);
+    ++count_by_round_[lead];
+  }
+}
+
+void BlockTable::mark_loaded(LocalBlock& block) {
+  BW_REQUIRE(block.phase == Phase::unloaded);
+  block.phase = Phase::ready;
+  --unloaded_count_;
+}
+
+void BlockTable::advance(LocalBlock& block) {
+  BW_REQUIRE(block.phase == Phase::sent);
+  const std::size_t lead = block.round.value - slowest_.value;
+  if (lead + 1 == count_by_round_.size()) count_by_round_.push_back(0);
+  --count_by_round_[lead];
+  ++count_by_round_[lead + 1];
+  if (count_by_round_.front() == 0) {
+    count_by_round_.pop_front();
+    slowest_ = slowest_ + 1;
+  }
+  block.round = block.round + 1;
+  // The block is likely to send to those that it has just heard from.
+  for (const Envelope& envelope : block.envelopes_to_prefetch()) {
+    if (const LocalBlock* partner = find(envelope.from)) {
+      prefetch(partner->mailbox.room_for(block.round, partner->round), sizeof envelope);
+    }
+  }
+  block.phase = Phase::ready;
+  block.mailbox.turn_to(block.round);
+}
+
+void BlockTable::mark_finished(LocalBlock& block) {
+  BW_REQUIRE(block.phase == Phase::prepared);
+  block.phase = Phase::finished;
+  ++finished_count_;
+}
+
+Bytes BlockTable::encode(const LocalBlock& block,
+                         const std::function<Bytes(std::size_t)>& allocate) const {
+  BW_REQUIRE(block.phase == Phase::ready);
+  const SpilledBytes* spilled = block.data.state.if_spilled();
+  if (spilled != nullptr && block.data.partial_values.empty()) return spilled->read();
+  return encode_block(plan_, block.data.partial_values, block.data.state.get(), allocate);
+}
+
+std::size_t BlockTable::encoded_size(const LocalBlock& block) const {
+  const SpilledBytes* spilled = block.data.state.if_spilled();
+  if (spilled != nullptr) return spilled->size() + serialized_size(block.data.partial_values);
+  return write_block(plan_, block.data.partial_values, block.data.state.get(), nullptr);
+}
+
+}  // namespace bw

@@ -1,0 +1,91 @@
+#include "protocol/worker.hpp"
+
+#include <algorithm>
+
+#include "core/require.hpp"
+
+namespace bw {
+
+Worker::Worker(const detail::Plan& plan, const Settings& settings, IncarnationId incarnation,
+               std::uint16_t slot, WorkerHost& host)
+    : incarnation_(incarnation), env_{plan, settings, host, BlockOrder(plan), {{}, slot}} {}
+
+void Worker::on_node_message(ToWorker message) {
+  if (auto* config = std::get_if<WorkerConfig>(&message)) {
+    on_config(std::move(*config));
+  } else if (auto* restored = std::get_if<Restored>(&message)) {
+    receiver_.on_restored(std::move(*restored));
+    if (runner_.make_room()) receiver_.acknowledge();
+  } else if (const auto* stored = std::get_if<EmittedStored>(&message)) {
+    if (emitter_.on_stored(stored->bytes)) scheduler_.wake_parked();
+  } else if (checkpoints_.on_written(std::get<Written>(message).bytes)) {
+    scheduler_.wake_parked();
+  }
+}
+
+void Worker::on_config(WorkerConfig config) {
+  router_.send_batches();  // under the epoch in which they were addressed
+  BW_REQUIRE(config.generation >= env_.generation);
+  // Only a restart takes a commit back, and that begins an epoch.
+  BW_REQUIRE(config.view || (config.commit ? config.commit->round : Round()) >= env_.committed());
+  const bool is_new_generation = config.generation != env_.generation;
+  env_.generation = config.generation;
+  env_.commit = config.commit;
+  env_.schedules = std::move(config.schedules);
+
+  if (execution_ && is_new_generation) execution_->forget_through(env_.committed());
+  if (config.view) on_epoch(std::move(config.view));
+  if (execution_ && execution_->sequence) execution_->sequence->on_schedules();
+  if (is_new_generation) checkpoints_.on_generation();
+  checkpoints_.on_request(config.checkpoint);
+  scheduler_.wake_parked();
+  router_.deliver_early_messages();
+}
+
+// Starting, resuming, moving blocks, replay and rollback all look the same to a worker: it gets a
+// placement in which some blocks have been restored since the last epoch that it knew.
+void Worker::on_epoch(std::shared_ptr<const View> view) {
+  const Epoch known = env_.view ? env_.view->epoch : Epoch();
+  const std::optional<MachineId> machine = view->find_alive(incarnation_);
+  BW_REQUIRE(view->epoch > known && machine);
+  router_.disconnect_evicted(*view);
+  env_.view = std::move(view);
+  env_.self.machine = *machine;
+  emitter_.on_epoch(env_.view->epoch);
+
+  const Placement& placement = env_.view->placement;
+  const bool keeps_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
+    return range.worker == env_.self && range.since <= known;
+  });
+  blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
+                   env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
+  scheduler_.on_epoch(env_.plan.decomposition);
+  load_meter_.on_epoch();
+  merge_sampler_.on_epoch();
+
+  if (!keeps_a_block) execution_.reset();
+  if (blocks_.size() == 0) return;
+  if (keeps_a_block) {
+    router_.begin_replay(known);
+  } else {
+    execution_.emplace(env_, emitter_, load_meter_,
+                       [this](WorkerId to, auto body) { router_.send(to, std::move(body)); });
+    if (!env_.commit) execution_->begin_sequence(blocks_.all().front(), nullptr);
+  }
+  if (is_halted(execution_)) return;
+  const BlockId root = env_.order.root();
+  execution_->broadcasts.on_epoch(placement, env_.self, root, placement.find(root).since > known);
+  receiver_.request_missing_states();
+}
+
+std::optional<Time> Worker::flush() {
+  if (!env_.view) return std::nullopt;
+  router_.send_batches();
+  if (!is_halted(execution_)) execution_->trim_history(blocks_.slowest());
+  const std::optional<Time> next_report = reporter_.report();
+  const std::optional<Time> next_spill = spiller_.blocked_until();
+  if (!next_spill || is_halted(execution_)) return next_report;
+  return std::min(*next_spill, next_report.value_or(Time::max()));
+}
+
+}  // namespace bw
