@@ -23,6 +23,7 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | --- | --- |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
 | [quarantine](quarantine.md) | A failure is first taken for its machine's, and the ledger remembers it; a hang is judged against its peers. |
+| [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 | [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
 | [conditions](conditions.md) | The root block evaluates each condition once for all, and broadcasts the answer in a round. |
 | [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |

@@ -171,6 +171,9 @@ class NodeHost : public Host {
   virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
   // That worker's mark, if it is inside a callback.
   virtual std::optional<CallbackMark> callback_mark(std::uint16_t slot) = 0;
+  // A number that changes every few seconds at least, unless that worker is blocked. It also
+  // changes for a worker that is idle, busy, or waiting for a processor.
+  virtual std::uint64_t worker_activity(std::uint16_t slot) = 0;
 
   // This machine is to write the output files, and may begin with the log that has this head. Its
   // blobs may still be on their way to the store, and the job may yet end with another log.

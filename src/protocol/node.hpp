@@ -8,6 +8,7 @@
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
+#include "protocol/node/worker_watchdog.hpp"
 
 namespace bw {
 
@@ -45,6 +46,7 @@ class Node {
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void gauge_congestion();
+  void watch_workers();
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -67,6 +69,7 @@ class Node {
   std::vector<Crash> crashes_;
   std::optional<Time> workers_split_at_;  // when one of them lost its connection to another
   CallbackTimer callback_timer_;
+  WorkerWatchdog watchdog_;
 
   std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // its version and serial
   std::optional<HeartbeatReply> early_reply_;           // it has overtaken its record

@@ -41,6 +41,9 @@ inline constexpr Duration long_callback = 2s;
 inline constexpr Duration announce_callback_after = 10s;
 inline constexpr Duration min_hang = 30s;
 
+// While one turn of a worker's loop lasts, its node asks the kernel this often what it is doing.
+inline constexpr Duration long_worker_turn = 1s;
+
 // A machine's first quarantine is several times as long as its failure takes to repair.
 inline constexpr Duration quarantine_after_losses = 10s;
 inline constexpr Duration quarantine_after_error = 30s;
@@ -133,6 +136,10 @@ struct Timeouts {
   // At the start, and after everything has stopped.
   constexpr Duration wait_for_members() const {
     return std::max<Duration>(std::chrono::seconds(10), failure);
+  }
+  // A worker that is outside any callback and shows no activity for this long is replaced.
+  constexpr Duration blocked_worker() const {
+    return std::max<Duration>(std::chrono::seconds(30), 2 * failure);
   }
   // A connection breaks if the peer's kernel answers none of its packets for this long.
   constexpr Duration node_connect() const { return scaled_ms(1250); }

@@ -134,10 +134,27 @@ pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) 
   _exit(status);
 }
 
-char thread_state(pid_t process, pid_t thread) {
+// The fields of /proc/PID/task/TID/stat from the third on, or nothing if there is no such thread.
+static std::string thread_stat(pid_t process, pid_t thread) {
   const auto stat = read_file(fmt::format("/proc/{}/task/{}/stat", process, thread)).value_or("");
   const std::size_t name_end = stat.rfind(") ");
-  return name_end == std::string::npos ? 'X' : stat[name_end + 2];
+  return name_end == std::string::npos ? "" : stat.substr(name_end + 2);
+}
+
+char thread_state(pid_t process, pid_t thread) {
+  const std::string stat = thread_stat(process, thread);
+  return stat.empty() ? 'X' : stat.front();
+}
+
+std::uint64_t thread_clock_ticks(pid_t process, pid_t thread) {
+  constexpr int user_time_field = 14;  // the system time follows it
+  std::istringstream fields(thread_stat(process, thread));
+  std::string skipped;
+  for (int field = 3; field < user_time_field; ++field) fields >> skipped;
+  std::uint64_t user = 0;
+  std::uint64_t system = 0;
+  fields >> user >> system;
+  return user + system;
 }
 
 std::optional<std::string> read_file(const fs::path& path) {

@@ -62,8 +62,10 @@ void flush_standard_output();  // throws JobFailed if anything that was printed 
 // again, under the same descriptor, each of the program's files that is open only for reading.
 void unshare_file_offsets();
 
-// The letter that /proc gives for a thread: R, S, D, T, Z and so on. X if it is gone.
+// The envelope that /proc gives for a thread: R, S, D, T, Z and so on. X if it is gone.
 char thread_state(pid_t process, pid_t thread);
+// The processor time that the thread has used, in clock ticks. 0 if there is no such thread.
+std::uint64_t thread_clock_ticks(pid_t process, pid_t thread);
 
 std::optional<std::string> read_file(const fs::path& path);
 

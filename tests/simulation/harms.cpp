@@ -141,6 +141,11 @@ Action worker_pause(World& world, Machine& victim) {
   return worker != nullptr ? worker->pause() : nothing;
 }
 
+Action worker_deadlock(World& world, Machine& victim) {
+  if (WorkerProcess* worker = any_worker(world, victim)) worker->deadlock();
+  return nothing;
+}
+
 Action clock_jump(World& world, Machine& victim) {
   victim.jump_clock(world.random.pick<Duration>({1s, 5s, 1h}));
   return nothing;
@@ -277,6 +282,7 @@ constexpr std::array harms{
     Harm{"machine-pause", 3, true, machine_pause},
     Harm{"node-pause", 1, true, node_pause},
     Harm{"worker-pause", 2, true, worker_pause},
+    Harm{"worker-deadlock", 0, false, worker_deadlock},
     Harm{"clock-jump", 1, false, clock_jump},
     Harm{"two-way-cut", 2, true, two_way_partition},
     Harm{"one-way-cut", 2, true, one_way_partition},

@@ -105,6 +105,16 @@ void aim_at_the_output(Random& random, FaultPlan& faults) {
   }
 }
 
+// In half of the runs it strikes as the job starts, perhaps before the worker has heard anything.
+void add_deadlock(Random& random, Scenario& scenario) {
+  const bool at_start = random.one_in(2);
+  const Fault fault{.kind = "worker-deadlock",
+                    .wait = random.between(0s, at_start ? 40ms : scenario.job_time / 2),
+                    .aim = random.pick({Aim::anyone, Aim::coordinator}),
+                    .lasts = 0s};
+  scenario.faults.insert(at_start ? scenario.faults.begin() : scenario.faults.end(), fault);
+}
+
 void add_spilling(Random& random, Scenario& scenario) {
   scenario.hardware.memory_short_one_in = random.pick({1, 2, 5, 20});
   scenario.settings.min_spill_bytes = 0;
@@ -145,6 +155,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   }
   if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
   if (seed % 500'000'000 >= first_seed_with_spilling) add_spilling(random, scenario);
+  if (seed % 50 == 13) add_deadlock(random, scenario);
   return scenario;
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/node.hpp"
 
+#include <fmt/format.h>
+
 #include "protocol/relay.hpp"
 
 namespace bw {
@@ -56,9 +58,7 @@ void Node::tick() {
   // Most often one of them has died, and it is worth waiting to hear where.
   if (workers_split_at_ && context_.now - *workers_split_at_ >= context_.timeouts().after_break())
     on_worker_lost(std::nullopt);
-  for (std::size_t slot = 0; slot < progress_.size(); ++slot) {
-    callback_timer_.observe(slot, context_.host.callback_mark(slot), context_.now);
-  }
+  watch_workers();
   election_.tick();
   replica_manager_.tick();
   output_.tick();
@@ -69,6 +69,20 @@ void Node::tick() {
   });
   if (coordinator_) coordinator_->tick();
   heartbeat();
+}
+
+void Node::watch_workers() {
+  for (std::size_t slot = 0; slot < progress_.size(); ++slot) {
+    const std::optional<CallbackMark> mark = context_.host.callback_mark(slot);
+    callback_timer_.observe(slot, mark, context_.now);
+    watchdog_.observe(slot, {context_.host.worker_activity(slot), mark.has_value()}, context_.now);
+  }
+  const Duration timeout = context_.timeouts().blocked_worker();
+  if (const auto slot = watchdog_.find_blocked(context_.now, timeout)) {
+    context_.host.note("worker-blocked",
+                       fmt::format("worker {} is blocked outside any callback", *slot));
+    on_worker_lost(std::nullopt);
+  }
 }
 
 // A lag is remembered for as long as the job had run, since a recovery may take that long to come
@@ -249,6 +263,7 @@ void Node::begin_incarnation() {
   workers_epoch_ = {};
   progress_.assign(worker_group_->ports.size(), {});
   callback_timer_.restart(worker_group_->ports.size());
+  watchdog_.restart(worker_group_->ports.size(), context_.now);
   saver_.begin(record(), *worker_group_);
   restorer_.forget_workers();
   pieces_.on_new_workers(worker_group_->incarnation);

@@ -80,6 +80,7 @@ class NodeProcess final : public NodeHost {
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
     return workers_.callback_mark(slot);
   }
+  std::uint64_t worker_activity(std::uint16_t slot) override { return workers_.activity(slot); }
   void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 
   void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }

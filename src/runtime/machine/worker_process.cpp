@@ -65,7 +65,8 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void run() {
-    while (!io_.stopped()) {
+    for (std::uint64_t turn = 1; !io_.stopped(); ++turn) {
+      liveness_.loop_turns.store(turn, std::memory_order_relaxed);
       const Clock::time_point start = Clock::now();
       const bool more = input_.run_blocks([this] { return worker_.step(slice); });
       const bool had_long_callback = Clock::now() - start > 2 * slice;

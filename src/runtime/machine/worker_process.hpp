@@ -14,6 +14,7 @@ struct alignas(64) WorkerLiveness {
 
   std::atomic<std::uint64_t> beats;  // bumped by a thread that does nothing else
   std::atomic<pid_t> beating_thread;
+  std::atomic<std::uint64_t> loop_turns;  // of the main thread, which wakes up even when idle
   std::atomic<bool> in_callback;
   std::atomic<BlockId> block;
   std::atomic<Round> round;

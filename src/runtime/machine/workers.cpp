@@ -109,7 +109,30 @@ void Workers::tick() {
   std::erase_if(dying_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
   for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
     if (processes_[slot].hung_up ? check_exit(slot) : check_stop(slot)) return;
+    look_for_activity(slot);
   }
+}
+
+// One turn of a worker's loop can be long, as when it spills much state or is starved. Only then is
+// it worth asking the kernel whether its main thread has run, or is ready to.
+void Workers::look_for_activity(std::uint16_t slot) {
+  Process& process = processes_[slot];
+  const WorkerLiveness& liveness = liveness_[slot];
+  const std::uint64_t turns = liveness.loop_turns;
+  if (std::exchange(process.loop_turns, turns) == turns && !liveness.in_callback) {
+    process.in_one_turn += pace::tick;
+    if (process.in_one_turn < pace::long_worker_turn) return;
+    const std::uint64_t ticks = thread_clock_ticks(process.pid, process.pid);
+    const bool has_run = std::exchange(process.clock_ticks, ticks) != ticks;
+    if (has_run || thread_state(process.pid, process.pid) == 'R') ++process.activity;
+  } else {
+    ++process.activity;
+  }
+  process.in_one_turn = {};
+}
+
+std::uint64_t Workers::activity(std::uint16_t slot) const {
+  return slot < processes_.size() ? processes_[slot].activity : 0;
 }
 
 bool Workers::check_exit(std::uint16_t slot) {

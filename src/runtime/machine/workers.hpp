@@ -23,6 +23,8 @@ class Workers {
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) const {
     return liveness_[slot].callback_mark();
   }
+  // As NodeHost::worker_activity.
+  std::uint64_t activity(std::uint16_t slot) const;
   void tick();  // every pace::tick
 
  private:
@@ -32,12 +34,17 @@ class Workers {
     bool hung_up = false;
     std::uint64_t beats = 0;
     Duration still{};  // in the node's own ticks, so that a pause of the whole machine adds nothing
+    std::uint64_t loop_turns = 0;
+    Duration in_one_turn{};
+    std::uint64_t clock_ticks = 0;  // that its main thread had used at the last look
+    std::uint64_t activity = 0;
   };
 
   std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory);
   void kill_all();
   bool check_exit(std::uint16_t slot);
   bool check_stop(std::uint16_t slot);
+  void look_for_activity(std::uint16_t slot);
   void lose_for_lack_of_memory(std::uint16_t slot);
   void lose(const std::string& what, std::optional<Crash> crash);
 

@@ -34,6 +34,9 @@ Acceptor::Acceptor(asio::io_context& io, const Secret& secret, std::string name,
   acceptor_.assign(protocol, listening.release());
   accept();
   await_opened();
+  // A preloaded library may set itself up during the first poll. If that happened on the new thread
+  // while this one forks a worker, the worker would inherit a lock that nobody releases.
+  own_io_.poll();
   thread_ = std::thread([this] { own_io_.run(); });
 }
 

@@ -57,6 +57,16 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
 }
 
+// journal/blocked-worker.md
+TEST(Story, AWorkerDeadlocksAsTheJobResumesAfterEveryMachineWasKilled) {
+  Scenario scenario = job_with_one_commit(3, 12);
+  scenario.faults = {{.kind = "loud-death", .wait = 1s, .machine = 1, .lasts = 100ms},
+                     {.kind = "loud-death", .machine = 2, .lasts = 100ms},
+                     {.kind = "empty-disk", .machine = 0, .lasts = 150ms},
+                     {.kind = "worker-deadlock", .wait = 101ms, .machine = 1, .lasts = 0s}};
+  EXPECT_EQ(run_seeds(scenario, 20)["worker-blocked"], 20);
+}
+
 TEST(Story, TwoDamagedCopiesMendEachOther) {
   Scenario scenario = job_with_one_commit(2, 8);
   scenario.hardware.fixed_ports = false;

@@ -57,6 +57,7 @@ struct Surroundings : NodeHost, Store {
   WorkerGroup start_workers(IncarnationId /*incarnation*/) override { std::abort(); }
   void tell_worker(std::uint16_t /*slot*/, ToWorker /*message*/) override { std::abort(); }
   std::optional<CallbackMark> callback_mark(std::uint16_t /*slot*/) override { std::abort(); }
+  std::uint64_t worker_activity(std::uint16_t) override { return 0; }
   void ended(const Record& /*record*/) override { std::abort(); }
   void refuse(Failure /*why*/) override { std::abort(); }
 

@@ -42,6 +42,9 @@ class NodeProcess final : public Process, private NodeHost {
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
     return worker_group_.at(slot)->callback_mark();
   }
+  std::uint64_t worker_activity(std::uint16_t slot) override {
+    return worker_group_.at(slot)->activity();
+  }
   void output_grew(Hash head) override;
   void ended(const Record& record) override;
   void refuse(Failure why) override;

@@ -176,6 +176,13 @@ Action WorkerProcess::hang() {
   };
 }
 
+void WorkerProcess::deadlock() {
+  is_deadlocked_ = true;
+  hold();
+}
+
+std::uint64_t WorkerProcess::activity() const { return is_deadlocked_ ? 0 : world_.now().count(); }
+
 Action WorkerProcess::pause() {
   hold();
   const auto woken = std::make_shared<bool>(false);

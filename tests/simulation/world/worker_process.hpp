@@ -30,6 +30,9 @@ class WorkerProcess final : public Process, private WorkerHost {
   Action hang();
   // Returns what wakes it. Its node gives it up if that takes long.
   Action pause();
+  // It never runs again, but its connections stay open and its node is not told.
+  void deadlock();
+  std::uint64_t activity() const;
 
  private:
   Time now() override;
@@ -63,6 +66,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   // ends.
   std::vector<std::pair<Time, CallbackMark>> turn_;
   std::optional<CallbackMark> hangs_in_;
+  bool is_deadlocked_ = false;
   Duration spent_{};  // in this turn
 
   Duration processor_time_{};
