@@ -1,24 +1,31 @@
 # The journal
 
-Why Blockwork is as it is. Each page gives the problem, the options with what was measured, the choice, and what
-failed. A page tells what was so when it was written; [docs/](../docs/architecture.md) says what is so now.
+The journal says why Blockwork is as it is. Each page records one design decision, or a few that belong together: its date, the
+problem and how we knew of it, the options with their figures and commits, the choice, and our wrong guesses. A page tells what was
+true when it was written, and [docs/](../docs/architecture.md) says what is true now. Records of [reviews](#reviews) are kept apart.
 
-Start with [results](results.md): each target, met or missed, and the gain since the first working version.
+Start with [replay](replay.md), which is the central decision, and with [results](results.md), which lists each target as met or missed.
 
 ## How to read the figures
-- They belong to the commit and the machine that the page names. `git show HASH` shows a commit,
-  also one whose code lost and was removed. Machines differed by a factor of two or more, so compare
-  within a table only.
-- A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is
-  Linux's load average.
-- A *target* or an *allowance* is a goal that was set before the work began; [results](results.md)
-  and [scale](scale.md) list them. *The design* or *the first plan* is the sketch that we started
-  from. A *reviewer* is someone who had not written that code.
+- Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
+  removed. Our machines differed in speed by a factor of two or more, so compare only within a table.
+- The pages use today's words and names. Older commits use others, which the [glossary](../docs/glossary.md#former-names) translates.
+- A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is Linux's load average.
+- A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is someone
+  who had not written the code in question. A *floor* is the least that the hardware could do, such as the time just to read the input.
 - In a table of options, the one in bold was chosen. Beside a target, bold marks a miss or the worst run.
-- The [glossary](../docs/glossary.md) has our words, and [bench/](../bench/README.md#the-drills) the
-  loads that are named HEAVY, FINE, PLAIN, hot fixed and hot moving.
+- The census's *standard input* has 16 snapshots of 16 x 1024 x 2048 cells, or 4.3 GB. A decomposition such as `--blocks 16,1,8,8` counts the
+  blocks along time, depth, y and x. [bench/](../bench/README.md#the-drills) describes the drills named HEAVY, FINE, PLAIN, hot fixed and hot moving.
+- Pages dated 2027-01-05 link to their raw figures in `bench/`, or say that those were not kept. Of the pages dated 2027-01-04, only
+  [scale](scale.md), [merge-cost-model](merge-cost-model.md) and [radix-k](radix-k.md) have raw figures there.
 
-## The protocol
+## Measurements of the whole system
+| page | what it has |
+| --- | --- |
+| [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
+| [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and an estimate for the full run. |
+
+## Surviving failures
 | page | decision |
 | --- | --- |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
@@ -33,66 +40,100 @@ Start with [results](results.md): each target, met or missed, and the gain since
 | [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
+| [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
+| [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
+| [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
+| [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
+| [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 
-## Bytes, disks and processes
+## Checkpoints and storage
 | page | decision |
 | --- | --- |
-| [serialization](serialization.md) | A serializer of our own, so that equal values give equal bytes and large ones are not copied. |
-| [transport](transport.md) | One thread for callbacks and sockets; the peer's kernel tells a cut from a busy peer. |
-| [encryption](encryption.md) | TLS 1.3 under a pre-shared key that names both ends; connections are accepted on a thread of their own. |
-| [private-files](private-files.md) | Files are private by default, a directory that others can write is refused, and a folder's mode says whether it is shared. |
-| [crowded-links](crowded-links.md) | Every wait grows with the measured lag, so that a full link is not taken for a dead machine. |
-| [store](store.md) | Copies go in pack files with no index, not in a file each. |
-| [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Why a huge block got machines evicted. |
+| [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if that costs at most a tenth of the run, and at Young's interval once machines keep failing. |
+| [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Also, why a huge block got machines evicted. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
-| [ledger](ledger.md) | Compare-and-swap without a lock, by `link` in a directory or by a transaction in etcd. |
-| [processes](processes.md) | One launcher for stand-in and real machines; everything is forked, and dies with its parent. |
-| [threads](threads.md) | Workers are still forked; the launcher stops OpenMP's pool first, and shares out the cores. |
-| [operators](operators.md) | `--from-start` acts only on a job that has stood still, and a resume refuses a ledger older than it has seen. |
-| [slurm](slurm.md) | One step for each node, with stores on the shared file system by default. |
+| [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
+| [ledger](ledger.md) | The compare-and-swap takes no lock. It is a `link` in a directory, or a transaction in etcd. |
+| [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
+| [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
+
+## Rounds and merges
+| page | decision |
+| --- | --- |
+| [rounds](rounds.md) | There is one kind of round for everything. Linked blocks always send in both directions, which bounds memory without credits. |
+| [conditions](conditions.md) | The root block evaluates each condition for the whole job, and broadcasts the answer in a round. |
+| [windows](windows.md) | A long axis is taken in windows, so that memory does not grow with the input and checkpoints are cheap. |
+| [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
+| [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
+| [worker-speed](worker-speed.md) | A worker runs its blocks in Morton order, several rounds deep. Envelopes are packed once and never sorted. |
+
+## Balancing the load
+| page | decision |
+| --- | --- |
+| [placement](placement.md) | Each machine gets one stretch of blocks, which goes to its workers round-robin, in as many short ranges as the links allow. |
+| [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the imbalance lasts, and as part of a commit. |
+| [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
+
+## Processes, the network and security
+| page | decision |
+| --- | --- |
+| [processes](processes.md) | One launcher serves local and real machines. Every process is forked, and dies with its parent. |
+| [threads](threads.md) | Workers are still forked. The launcher stops OpenMP's threads first, and divides the cores among the workers. |
+| [transport](transport.md) | One thread runs callbacks and sockets. The peer's kernel tells a partition from a busy peer. |
+| [encryption](encryption.md) | Traffic uses TLS 1.3 with a pre-shared key that names both ends. Connections are accepted on a thread of their own. |
+| [private-files](private-files.md) | Files are private by default, a directory that others can write to is refused, and a folder's mode says whether it is shared. |
+| [operators](operators.md) | `--from-start` acts only on a job that has stopped, and a machine refuses a ledger that is older than one it has seen. |
+| [slurm](slurm.md) | Each node has a Slurm step of its own, and stores are on the shared file system by default. |
 
 ## Reading input
 | page | decision |
 | --- | --- |
-| [datasets](datasets.md) | Every variable is a grid of chunks that any thread can find and decode; we walk HDF5's B-tree ourselves, and libdeflate beat ISA-L. |
-| [inspecting-once](inspecting-once.md) | Machines share out the headers, and agree on their resources, through write-once registers beside the ledger. |
-| [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output; a machine's own copy, after every read. |
-| [xarray-variables](xarray-variables.md) | A lazy variable is translated into a view of our reader, and xarray's own functions decode it. |
+| [datasets](datasets.md) | Every variable is a grid of chunks that any thread can find and decode. We walk HDF5's B-tree ourselves, and libdeflate beat ISA-L. |
+| [chunk-cache](chunk-cache.md) | Each chunk is inflated once. A machine's workers share it in memory, and other machines fetch its cells as long as that pays. |
+| [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
+| [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
+| [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
+
+## Writing output
+| page | decision |
+| --- | --- |
+| [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
+| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. |
 
 ## What the analyst sees
 | page | decision |
 | --- | --- |
-| [python](python.md) | State stays a live object, pickled only for a commit, and the interpreter is forked. |
+| [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
-| [report](report.md) | Costs and times reach the launcher through shared memory. |
-| [first-users](first-users.md) | What tripped someone who had read only the documents, and what changed. |
-| [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0, and how each is now refused or made right. |
+| [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
+| [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
 
 ## The census
 | page | decision |
 | --- | --- |
-| [windows](windows.md) | A long axis goes by in windows, so memory does not grow with the input and checkpoints are cheap. Merges go along axes. |
 | [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
-| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. The catalog no longer does: see the next. |
-| [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
-| [chunk-cache](chunk-cache.md) | Each chunk is inflated once: shared in a machine's memory, and fetched as cells by other machines while that pays. |
-| [census-memory](census-memory.md) | Cells are used where they lie, with no copy of the input. |
-| [census-speed](census-speed.md) | What made the sweep fast, step by step, and where the time goes now. |
+| [census-memory](census-memory.md) | Cells are used where they lie in the page cache, with no copy of the input. |
+| [census-speed](census-speed.md) | All passes of the smoothing advance together, and test for land only along the coasts. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
-| [census-death](census-death.md) | Lost blocks replay first, the log grows with spare memory, and blocks are weighed by their sea. |
-| [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities. What it takes to read 32 bytes of geometry for each cell. |
-| [census-labels](census-labels.md) | Labels stay runs until they are compressed, and matplotlib draws the map from the finished catalog. |
-| [census-input](census-input.md) | What random files showed against the reference, and which are now refused. |
+| [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
+| [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
+| [census-labels](census-labels.md) | Labels stay runs of cells until they are compressed, and matplotlib draws the map from the finished catalog. |
 
 ## Testing
 | page | decision |
 | --- | --- |
-| [simulator](simulator.md) | Judge by a serial model and by the disks, never by the protocol's own account of itself. |
-| [fault-campaigns](fault-campaigns.md) | Faults on real processes in namespaces, and the defects that only they found. |
-| [memory](memory.md) | Measure what the processes use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
-| [flaky-tests](flaky-tests.md) | Crowd the tests onto two cores, and bring about a suspected cause before curing it. |
-| [changed-tests](changed-tests.md) | Each change to a fault test is checked by someone else, and several had to be made strict again. |
-| [second-reading](second-reading.md) | One reviewer reads the whole and others a folder each. The wrong answers lay around the protocol, not in it. |
-| [audit](audit.md) | Judge a record of what blocks saw by walking back from the answer, with no model of the job. |
-| [interim-audit](interim-audit.md) | The new data path on 16 separate machines: three defects, one of them a wrong table, and slower short jobs. |
-| [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and an estimate for the full run. |
+| [simulator](simulator.md) | Checkers compare with a serial model and with the disks, and never with the protocol's own account of itself. |
+| [fault-campaigns](fault-campaigns.md) | Faults are injected into real processes in namespaces, which found defects that the simulator could not. |
+| [audit](audit.md) | The audit checks what blocks sent and received by tracing back from the answer, with no model of the job. |
+| [flaky-tests](flaky-tests.md) | We run many tests at once on two cores, and reproduce a suspected cause before we fix it. |
+
+## Reviews
+These pages record what reviewers found. They are not decisions.
+
+| page | what was reviewed |
+| --- | --- |
+| [first-users](reviews/first-users.md) | What tripped someone who had read only the documents, and what changed. |
+| [census-input](reviews/census-input.md) | What thousands of random files showed against the reference, and which files are now refused. |
+| [second-reading](reviews/second-reading.md) | A reading of the whole tree. The wrong answers lay around the protocol, and not in it. |
+| [interim-audit](reviews/interim-audit.md) | The new data path on 16 separate machines. It had three defects, one of them a wrong table, and short jobs were slower. |
+| [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |

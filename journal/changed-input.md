@@ -4,8 +4,9 @@
 
 ## The problem
 
-No cell of a file that changed during the run may reach the answer. Each worker used to stat every file of the job once it had loaded, and the census stat'ed a file
-again after each read. The aim was two requests, in all, for each file that a worker reads.
+No cell of a file that changed during the run may reach the answer. We notice a change by a file's *stamp*, which is its size and modification time. Each worker used to
+`stat` every file of the job once it had loaded its blocks, and the census checked a file again after each read. That would overload a shared file system at the full size
+([the counts](inspecting-once.md)). The aim was two requests to the file system, in all, for each file that a worker reads.
 
 ## The options
 
@@ -17,13 +18,17 @@ again after each read. The aim was two requests, in all, for each file that a wo
 
 In the last two, the machine that writes the output first checks every file once more, with a `statx` that bypasses the client's cache of attributes.
 
-The second was built first, and we took it for safe because the job would fail in the end. It stopped being so on the same day, when a failure on one machine came to mean
+## A wrong guess
+
+We built the second option first, and took it to be safe because the job would fail in the end. It stopped being safe on the same day, when a failure on one machine came to mean
 [quarantine](quarantine.md), and [chunks began to travel between machines](chunk-cache.md). If one machine's copy of a file changes, what it read may by then be in a commit or in another machine's
 blocks. The job would drop that machine and go on, and the last check would look at a good copy. We found this by reasoning while writing the documents, and did not reproduce it on that commit,
 where the test's worker happened to check at the end of loading. With the check after each read taken out, the test
 `test_what_was_read_from_one_machines_changed_copy_is_never_used` gets a wrong sum with status 0, three times of three.
 
-Where all machines see one file, the last check is enough, since a stamp that has changed stays changed. Where each has a copy, it is on a local disk, and there an `fstat` burdens no server.
+## The choice
+
+We chose the third option. Where all machines see one file, the last check is enough, since a stamp that has changed stays changed. Where each has a copy, it is on a local disk, and there an `fstat` burdens no server.
 `statfs` tells the two apart, and any file system that we do not know counts as local.
 
 ## What it costs, and what is left

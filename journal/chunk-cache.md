@@ -3,32 +3,32 @@
 2027-01-05
 
 ## The problem
-A compressed chunk can only be inflated whole. Each worker used to inflate every chunk that its blocks touched, so a cut across
-the chunks inflated them four to eight times or more, and took up to 18 times the *floor*: the time to read and inflate each
+A compressed chunk can only be inflated whole. Each worker used to inflate every chunk that its blocks touched, so a decomposition whose blocks
+split the chunks inflated them four to eight times or more, and took up to 18 times the *floor*: the time to read and inflate each
 chunk once, on 16 threads ([`read_floor.cpp`](../bench/input/read_floor.cpp)). Mapping and unmapping pages took 43 to 70% of the
 processor. After a death, every survivor read the whole of the lost snapshot.
 
 The raw figures are in [`bench/input/`](../bench/input). Unless a table says otherwise it has the median of three runs, and the
 worst in brackets, of `census --smooth 8` with 16 workers on an idle AMD EPYC of 32 cores, with the input in the page cache.
-*Wide* is 4 x 21 x 2400 x 3600 cells (5.8 GB), and *long* is 228 x 6 x 536 x 800 (4.7 GB). The rivals are in dac4a30 and 39b72f2,
-chosen by `BLOCKWORK_TRIAL`; they were timed just before those commits were rebased.
+*Wide* is 4 x 21 x 2400 x 3600 cells (5.8 GB), and *long* is 228 x 6 x 536 x 800 (4.7 GB). The options that lost are in dac4a30 and 39b72f2,
+where `BLOCKWORK_TRIAL` selects them. They were timed just before those commits were rebased.
 
 ## Inside a machine
 The workers share one table of chunks and one arena of buffers (f1830e2). They live and die together, so the lock needs no
-recovery, and each new set of workers gets new memory. Whoever wants a chunk first claims it. The others do not wait, but claim
-other chunks of their box, and then prefetched ones.
+recovery, and each new set of workers gets new memory. Whoever wants a chunk first claims it. The others do not wait for it. They claim
+other chunks of the box of cells that they are reading, and then chunks that have been prefetched.
 
 **When is a chunk free?** Plain LRU would touch the whole budget before it reused a page. Counting pins is not enough either,
 since an analyst's blocks read one after another and nobody holds the chunk in between. So we count cells: the placement says
-how many cells of a chunk this machine's blocks will read, and once that many have been released the chunk is the first to give
-way. Blocks that read ghosts are allowed for by a margin that is learned from the boxes they ask for. We had first meant to
+how many cells of a chunk this machine's blocks will read, and once that many have been released the chunk is the first to be
+evicted. Blocks that read ghosts are allowed for by a margin that is learned from the boxes they ask for. We had first meant to
 use the grid's declared ghost width, but most jobs swap their ghosts and do not read them, and would have kept each chunk until its
 neighbors were loaded. After a recovery the count may never be reached, so chunks also expire two windows later.
 
-Every cut and chunk shape now inflates exactly the input's bytes, and `test_chunk_sharing.py` holds that.
+With every decomposition and shape of chunks we now inflate exactly the input's bytes, and `test_chunk_sharing.py` checks that.
 
 **Pages.** Reusing buffers was not enough, because each worker sooner or later writes to each page of the arena, and pays for a
-fault of its own. Seconds, and then seconds of system time:
+page fault of its own. Each cell of the table gives the seconds, and after the semicolon the seconds of system time:
 
 | | wide, a chunk for each slice | wide, NetCDF's default chunks | long, chunks of 57 snapshots |
 | --- | --- | --- | --- |
@@ -40,12 +40,12 @@ fault of its own. Seconds, and then seconds of system time:
 | **huge pages for the arena and the scratch** | 1.82 (1.95); 2.0 | 1.71 (1.83); 2.2 | 1.51 (1.53); 2.7 |
 
 Most systems give shared memory no huge pages by themselves, so we ask for each with `MADV_COLLAPSE`. That needs Linux 6.1; an
-older one gets the row for scratch only. The gain is also lost on a virtual machine that hands its free memory back to its host. On a
+older kernel behaves like the row with huge pages only for the scratch buffer. The gain is also lost on a virtual machine that hands its free memory back to its host. On a
 busy shared host of that kind, after 4 s of rest, 2.2 GB of slices took 5.9 to 6.4 s of system time with huge pages and 3.5 to 5.7 without.
 
 ## Between machines
-When the blocks of several machines need a chunk, those with a large share of it take turns, by the chunk's number.
-Four machines of four workers; seconds, and then processor seconds:
+When the blocks of several machines need a chunk, one of the machines that need a large share of it reads it, chosen by the chunk's number.
+These runs had four machines of four workers. Each cell gives the seconds, and after the semicolon the processor seconds:
 
 | | wide slices, `--blocks 1,1,8,8` | long, `--blocks 228,1,8,8` | 2.2 GB of slices on 500 MB/s each (busy host) | the same on a network of 47 MB/s each (busy host) |
 | --- | --- | --- | --- | --- |
@@ -55,19 +55,19 @@ Four machines of four workers; seconds, and then processor seconds:
 | **the same, while that pays** | 2.73 (2.76); 33 | 3.25 (3.59); 42 | 1.61 (1.65) | 3.77 (3.90) |
 
 The rival that sends stored bytes was built roughly: it read each chunk twice, and its workers polled the network too seldom, so
-its wall times are unfair to it. It cannot win even so, since it inflates as much as reading alone does, and on four machines
+its wall times are unfair to it. It cannot win even so, since it inflates as much as when each machine reads for itself, and on four machines
 it sends twice the bytes that sending cells does.
 
 The last column showed that the first design was wrong for slow networks: a core inflates 600 MB/s. So each answer says what its chunk
-cost to read and inflate, and a worker that has waited for twice what it was spared reads for itself (7c7d04b). Finding that out
-cost about 2 s, and then a twentieth of the time may go on trying again.
+cost to read and inflate, and once a worker has waited twice as long as fetching saved it, it reads for itself (7c7d04b). Finding that out
+cost about 2 s, and afterwards a worker may spend a twentieth of its time on trying the network again.
 
-That rule blamed the network for slow storage. The first answers came after 0.6 s and were too small to show a saving, so long
-with `--blocks 228,1,8,8` inflated 1.07 to 1.24 times its input. Forgiving any wait that ended with the reader's "still reading" cured
+That rule blamed the network for slow storage. The first answers came after 0.6 s and were too small to show a saving, so the long input
+with `--blocks 228,1,8,8` inflated 1.07 to 1.24 times its input. Not counting any wait that ended with the reader's "still reading" cured
 that, but seemed to hide a slow network too, and was not kept. Now each answer says how long the reader held the request, only the rest
-counts, and the factor of two is gone (e3420d6). Those runs inflate exactly the input. The slow network is still not handled well:
+of the wait counts against the network, and the factor of two is gone (e3420d6). Those runs inflate exactly the input. The slow network is still not handled well:
 at a load of 75 the same census took 8.0 and 8.5 s (8.8 and 11.2 s under the old rule), since two batches are asked for before
-anything is known, and what has been asked for is not called off.
+anything is known, and a request is never cancelled.
 
 Requests travel on the workers' ordinary connections, so they are encrypted and need no further port or thread. A callback that
 waits for a chunk runs the worker's event loop, and the protocol's events are put off until it returns. The price is that a
@@ -84,13 +84,13 @@ Up to four threads of each worker read stored bytes, and join neighboring chunks
   busy shared host. The floor is 5.9 s.
 
 ## Uncompressed input
-It is not sent between machines. Each reads only the rows that its own blocks need (5390a27), which took the cut `1,1,8,8` on four
+It is not sent between machines. Each reads only the rows that its own blocks need (5390a27), which took the bytes read with `--blocks 1,1,8,8` on four
 machines from 4.0 to 1.4 times the input. The rest comes from machines whose blocks end in the middle of a row.
 
-If it is in the page cache already, copying it made the census slower than it had been with mapped files. Processor seconds for
-wide, twice each, on a busy shared host:
+If it is in the page cache already, copying it made the census slower than it had been with mapped files. These are processor seconds for
+the wide input, in two runs each, on a busy shared host. They were not kept in `bench/`, nor were the figures in the rest of this section.
 
-| | default cut | `4,1,8,8` | `1,1,8,8` |
+| | default decomposition | `4,1,8,8` | `1,1,8,8` |
 | --- | --- | --- | --- |
 | before this work (1139c38) | 7.3, 7.7 | 10.7, 10.9 | 11.0, 11.1 |
 | copied into the cache just in time | 8.8, 8.8 | 8.9, 9.7 | 9.0, 9.5 |
@@ -99,7 +99,7 @@ wide, twice each, on a busy shared host:
 That host hid a cost. On the idle one, a reviewer found that mapping took `--blocks 16,1,8,8` of 4.3 GB from 2.4 s of system time to 5.6,
 since the workers of a row each map all of it, and each block went over the pages again. So blocks that are narrower than a fifth of a
 row share a copy after all. On the busy host that costs 2.7 s of system time against 2.1. They must also still read ahead:
-without that, all workers waited for the one that copied a chunk, and long with `1,1,8,8` took 2.8 s (3.0) against 1.6 (1.6).
+without that, all workers waited for the one that copied a chunk, and the long input with `1,1,8,8` took 2.8 s (3.0) against 1.6 (1.6).
 
 A worker used to stop asking the page cache after one miss. On a cold file it then copied chunks that had arrived meanwhile, and that
 its neighbor had mapped. A test that counts those bytes failed about once in 24 runs on two cores. We first asked again only for
@@ -108,19 +108,19 @@ that the copies are decided when reading ahead. A worker now keeps asking within
 At 500 MB/s and 2 ms a read, the census of `64,6,536,800` takes 2.88 to 2.96 s both before and after, contiguous or in slices, on one
 machine or four, three runs each. Two workers can still disagree about a single chunk, which costs one copy.
 
-Giving each worker whole rows of blocks, so that a band has one user, changed nothing that we could measure (ac4ae5b). Private buffers
+Giving each worker whole rows of blocks, so that each band of rows is read by one worker, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 
 A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
-stamp with the usual line. So a file is mapped only in a job that checks its stamps, and [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory
+stamp with the usual message. So a file is mapped only in a job that checks its stamps, and [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory
 a moment before, the worker does die of the signal, and that is handled like any crash.
 
 ## Where it stands
 From [`reading.py`](../bench/reading.py), at c50c22e, on a busy shared host at a load of 15 to 30. Every compressed input is read
-and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed**: 1.5 floors with the default cut, and 2
-across the chunks. These are the worst runs over the floor, on one machine of 16 workers and on four of four:
+and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed.** They are 1.5 times the floor with the default decomposition, and 2
+times with one that splits the chunks. Each cell has the worst run divided by the floor, first on one machine of 16 workers and then on four machines of four:
 
-| | floor | default cut | `T,1,8,8` | `1,1,8,8` |
+| | floor | default decomposition | `T,1,8,8` | `1,1,8,8` |
 | --- | --- | --- | --- | --- |
 | wide, slices | 0.75 | 3.0; 2.7 | 3.0; 2.7 | 2.7; 3.3 |
 | wide, default chunks | 0.67 | 2.6; 2.4 | 2.3; 2.5 | 2.8; 2.9 |
@@ -131,13 +131,13 @@ across the chunks. These are the worst runs over the floor, on one machine of 16
 | long, contiguous: the same | | 11; 11 | 33; 25 | 35; 32 |
 
 The floor leaves out unshuffling and the census itself, which takes 0.6 to 0.7 s on contiguous input. So floor and census together are
-already about 2 floors, and no reader can reach 1.5 until the analysis costs less. In long, a slice of an 8 x 8 block has only 6,700
+already about 2 times the floor, and no reader can reach 1.5 until the analysis costs less. In the long input, a slice of an 8 x 8 block has only 6,700
 cells, and the cost of each block dominates.
 
-On slow storage (500 MB/s, 2 ms for a request), at 2dfc2fb, on a busy shared host at a load of 45
+The next table is for slow storage (500 MB/s, 2 ms for a request), at 2dfc2fb, on a busy shared host at a load of 45
 to 60. The target is 1.15 times the floor. Across the chunks means `--blocks T,1,8,8` on four machines.
 
-| | floor | default cut | across the chunks |
+| | floor | default decomposition | across the chunks |
 | --- | --- | --- | --- |
 | wide, contiguous | 11.62 | 12.39 (13.01) | 12.21 (12.66) |
 | wide, slices | 5.64 | 5.88 (6.05) | 5.93 (6.17) |
@@ -148,5 +148,5 @@ to 60. The target is 1.15 times the floor. Across the chunks means `--blocks T,1
 
 Where chunks are deep, a batch is a large part of the input, so the computing of the last one is not hidden.
 
-A machine that stops silently at 80% of the run, with 125 MB/s for each machine, adds 3.5 s (5.5 at worst; 4.7 allowed) to wide,
-which is one window, and 1.7 s (2.2 at worst; 2.04 allowed) to long. They read 22% and 12% of the input again.
+A machine that hangs at 80% of the run, with 125 MB/s for each machine, adds 3.5 s (5.5 at worst; 4.7 allowed) to the wide input,
+which is one window, and 1.7 s (2.2 at worst; 2.04 allowed) to the long one. They read 22% and 12% of the input again.

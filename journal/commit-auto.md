@@ -11,28 +11,28 @@ spent 2% of the run on checkpoints, and took one at least every ten minutes. Unt
   that, but the job could learn so only from a checkpoint.
 - Each rollback reset the timer, and so did each new coordinator. A machine whose worker died every 8 s kept the job near its start for ever.
 
-## The rules now (3f9aa84)
-They are in `CheckpointPolicy`, which has no clock and knows nothing of the protocol. With a checkpoint that costs c:
+## The choice (3f9aa84)
+The rules were chosen by argument, and only the result was measured. They are in `CheckpointPolicy`, which has no clock and knows nothing of the protocol. In the table, c is the estimated cost of one checkpoint, in seconds.
 
-| rule | the next is asked for | why |
+| rule | when the next checkpoint is asked for | why |
 | --- | --- | --- |
-| cheap | after 50 c | It is 2% of the run, as before. |
-| once a minute | early enough to be committed within 60 s, but not before 9 c | Up to a tenth of the run may go on it. |
+| whenever it is cheap | after 50 c | Checkpoints then take 2% of the run, as before. |
+| once a minute | early enough to be committed within 60 s, but not before 9 c | To commit once a minute, a job may spend up to a tenth of its time. |
 | at the latest | after ten minutes | As before. |
 | after one rollback | by the same rules, but the lost work counts as time that has passed | One failure says nothing about the next. |
 | after two failures | after sqrt(2 c M) of unsaved work, where M is the mean time between the last four | It is Young's optimum (1974). M grows again once failures stop. |
 | after three with no commit between | half as long for each further one | A wrong guess at c must not keep a checkpoint from ever fitting between two failures. |
 
-**The price** is twice the time that the second replica took, for each byte that was really saved, and the better of the last two
+**The estimate of c** is twice the time that the second replica took, for each byte that was really saved, and the better of the last two
 timings counts. A checkpoint under 4 MB is not timed: it spends its time waiting for disks while the blocks run on. Until one has been timed,
-the minute's rule takes the speed to be 200 MB/s. So any job with up to about a gigabyte on each machine gets a checkpoint in its first
-minute, and with it a real price. With 12 GB it still waits nine minutes.
+the once-a-minute rule takes the speed to be 200 MB/s. So any job with up to about a gigabyte on each machine gets a checkpoint in its first
+minute, and with it a measured cost. With 12 GB it still waits nine minutes.
 
-**What the policy has learned travels in the pulse.** A new coordinator reads the pulse before it takes over, and a resumed job finds it in
-the ledger. The record would have been the wrong place, since it is written too seldom to hold a running time. Status reads the unsaved work there too.
+**What the policy has learned is kept in the coordinator's status, in the ledger.** A new coordinator reads that before it takes over, and a resumed job finds it in
+the ledger. The record would have been the wrong place, since it is written too seldom to hold a running time. `blockwork status` reads the unsaved work there too.
 
 ## Measured
-Three `blockwork node` processes on a busy shared host, one run each. The counts matter more than the times.
+We ran three `blockwork node` processes on a busy shared host, once for each cell. The counts matter more than the times. The runs' logs were not kept.
 
 | job | 19c4ca3 | 3f9aa84 |
 | --- | --- | --- |
@@ -50,7 +50,7 @@ These were set aside by argument, and not measured.
 - **Only not resetting the timer.** The flapping job would commit once a minute, and save at most 8 s of work each time.
 - **Pricing by the slowdown of the rounds.** That is the true cost, but the rounds of a real plan are too unlike each other to compare.
 
-## What failed
-The first version asked for the minute's checkpoint early by twice the last one's latency. With rounds of 6 s, the simulator showed gaps from
-25 to 62 s, because the latency depends on how far apart the blocks happen to be. It now allows for two rounds, or for the longest recent
-latency if that is more. A round that takes longer than a minute still cannot be committed sooner than it ends.
+## Wrong guesses
+The first version asked for the once-a-minute checkpoint early by twice the time that the last one had taken to commit. With rounds of 6 s, the simulator showed gaps from
+25 to 62 s, because that time depends on how far apart the blocks happen to be. It now allows for two rounds, or for the longest recent
+time to commit, if that is more. A round that takes longer than a minute still cannot be committed sooner than it ends.

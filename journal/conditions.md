@@ -2,11 +2,12 @@
 
 2027-01-05
 
-**Problem.** Every worker evaluated the conditions of `when` and `repeat_while` for itself, on the assumption that they
+## The problem
+Every worker evaluated the conditions of `when` and `repeat_while` for itself, on the assumption that they
 depend only on merged values. In outside trials a `when` that looked for a file ran on 8 of 12 blocks, with exit status 0,
-and a loop until a deadline failed with a message about letters. Both are reasonable things to write.
+and a loop until a deadline failed with an error about unexpected messages. Both are reasonable things to write.
 
-## Options
+## The options
 Only the last was built. The others were set aside by argument, so there are no figures for them.
 
 | option | for | against |
@@ -15,11 +16,13 @@ Only the last was built. The others were set aside by argument, so there are no 
 | Send the decision along with the merged value before it | It takes no round in `repeat_while`. | A `when` need not follow a merge, so it would need a second mechanism. |
 | **The root block decides, and broadcasts the answer in a round of its own** (c181cec) | Blocks cannot disagree. It uses the tree that broadcasts merged values, which already checks a replayed root against what it said before. | One more round for each decision. |
 
-If the root's machine dies and the new root decides otherwise, a survivor that holds the first answer raises a doubt, and all blocks
+## The choice
+The root block, which is the first in the order of merges, decides for all. If the root's machine dies and the replayed root decides
+otherwise, a survivor that holds the first answer declares the replay invalid, and all blocks
 roll back to the last commit. A commit holds any decision that has been broadcast and not yet acted on.
 
 ## What it costs
-Microseconds for each iteration of a Python job of 8 blocks on 4 local machines, in three runs on a busy shared host, at a262ea8.
+The table gives microseconds for each iteration of a Python job of 8 blocks on 4 local machines, in three runs on a busy shared host, at a262ea8.
 [costs.py](../bench/api/costs.py) is the job, and [figures.txt](../bench/api/figures.txt) has the raw figures.
 
 | the loop holds | with no decision | with one |
@@ -31,7 +34,7 @@ Between separate machines we expect one round trip for each level of the tree; t
 asks for each nth iteration, so `every(n)` was added, which takes no round. The drill and the quiet loop use it, and their rounds
 are as before.
 
-## What nearly went wrong
+## Wrong guesses
 A worker that keeps no replay log used to forget every broadcast value but the latest. That was safe because a merge is a barrier.
 A decision is not: the root can be hundreds of decisions ahead of another worker, which then asks for one that is gone. Workers now
 forget only what came before the last *merged* value. With the old rule, `test_decisions_are_kept_for_a_worker_that_is_far_behind`

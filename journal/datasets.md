@@ -41,19 +41,19 @@ This is about 150 lines of our own parsing, which have a fuzz target. The NetCDF
 ISA-L took a fifth to a third longer on every input, so libdeflate stays. ISA-L is still linked, for its CRC-32C.
 Unshuffling is a plain loop that the compiler vectorizes. It adds about 4% where a chunk fits in the processor's cache, and 14% where it does not.
 
-## The rest of the design
+## The rest of the design, which was decided by argument
 
-- **One kind of storage.** Every variable is a regular grid of chunks. Uncompressed ones are cut into bands of whole rows of up to 2 MB, so the cache has one case.
+- **One kind of storage.** Every variable is a regular grid of chunks. Uncompressed ones are divided into bands of whole rows of up to 2 MB, so the cache has one case.
 - **A `Variable` is only a map** from its cells to those of stored arrays, so joining, slicing and adding axes copy nothing, and each file keeps its own packing.
 - **Headers are read in child processes, always.** HDF5 may crash on a damaged file, and a crash there becomes one line that names the file.
 - **The classic header is parsed by us alone.** We already walked it for the offsets, which the library does not give, and now keep its attributes too.
 - **1-D coordinates come with the header**, and equal ones are kept once, so that comparing the grids of a thousand files opens none of them again.
 
-## What failed, and wrong guesses
+## Wrong guesses
 
 - We expected ISA-L to be the faster, from its reputation.
 - A Zarr array's identity in the caches was first its path and the stamp of its metadata. A notebook that wrote new chunks and opened the store again
   could then be given the old ones. Each opening now has its own identity.
-- Sampling 128 rows to weigh the blocks would have read a 2 MB band for each. `Variable::sample` reads just the row.
+- Sampling 128 rows to weigh the blocks would have read a 2 MB band for each row. `Variable::sample` reads just the row.
 - Four fuzz targets (the classic header, HDF5's index, Zarr with its shards, and the codecs) ran for 500 s each under the sanitizers and found nothing.
   That is 2.6 million, 333,000, 229,000 and 8.4 million inputs; the middle two are slow, and deserve longer. The codecs' own libraries are not instrumented.

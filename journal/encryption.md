@@ -8,24 +8,24 @@ an ordinary account took the port of a dead node, waited for that node to come b
 never saw the secret, but he now held an accepted connection, and failed the job with a forged record. He also got a healthy machine evicted:
 a worker accepted no connections during a callback, so he filled its kernel's queue, and the job's own connections went unanswered.
 
-## The protocol
-| option | |
+## The options for the protocol
+| option | verdict |
 | --- | --- |
 | **TLS 1.3 from OpenSSL, with a pre-shared key** | chosen, in 5b0cc58. We already link OpenSSL for etcd, and the job already has a secret |
 | TLS with certificates | not built: every machine would need the authority's private key, which is only the secret in another form |
 | OpenSSL's handshake, then records of our own or the kernel's | not built. The bare cipher shows what it could gain on large frames: a third. The record layer would no longer be a vetted one, and our test machines have no TLS in the kernel |
-| `asio::ssl` | not built: it keeps buffers for each connection, and the tests pace a job at `sendmsg`. `TlsSession` does no I/O, so that the unit tests and a fuzzer can stand on the path |
+| `asio::ssl` | not built: it keeps buffers for each connection, and our tests hold a job back by intercepting `sendmsg`. `TlsSession` does no I/O, so that the unit tests and a fuzzer can sit between its two ends |
 
 The pre-shared key is derived from the secret, the listener's name and the dialer's identity. A handshake that is passed to any other
 listener fails, and so does one that is reflected to its sender. Passed to the right listener it succeeds, but the relay has no keys. He can
-still stall that connection, as a cut would. We did not bind the two TCP addresses, which would stop that too, because `--advertise` exists for
-networks that rewrite them. A dialer now begins a handshake again if it is not answered in 2 s, so a squatter has little time to wait for the real listener.
+still stall that connection, as a partition would. We did not bind the two TCP addresses, which would stop that too, because `--advertise` exists for
+networks that rewrite them. A dialer now begins a handshake again if it is not answered in 2 s, so someone who has taken the port has little time to wait for the real listener.
 
 In TLS 1.3 the client finishes first, and could send frames into a connection that the listener has just dropped. So the listener sends one
 byte, and frames wait for it. Opening takes two round trips after TCP's, where it took one and a half.
 
 ## Cipher, key exchange and buffers
-`tls_bench` at 5b0cc58, which has a switch for each. Processor time on a busy shared host (Xeon, OpenSSL 3.0), median of three alternating
+We ran `tls_bench` at 5b0cc58, which has a switch for each option. The figures are processor time on a busy shared host (Xeon, OpenSSL 3.0), as the median of three alternating
 runs. Times for frames cover both ends, without sockets. [Raw figures](../bench/transport/tls_bench.txt).
 
 | | handshake, dialer + listener | memory of an idle end | a frame of 256 bytes | 1 GB in frames of 1 MiB |
@@ -44,15 +44,15 @@ runs. Times for frames cover both ends, without sockets. [Raw figures](../bench/
 37fce0f removed the switches.
 
 ## What it costs whole jobs
-5b0cc58 against the commit before it, 2c59a21, by turns on an idle host of 32 cores (EPYC), with 4 stand-in machines of 4 workers unless said.
-Seconds, median (worst). Every answer and catalog was the same under both commits. The change also drops the checksums of frames, so this is its net cost.
+We ran 5b0cc58 alternately with the commit before it, 2c59a21, on an idle host of 32 cores (EPYC), with 4 local machines of 4 workers unless said.
+The figures are seconds, as the median (and the worst). Every answer and catalog was the same under both commits. The change also drops the checksums of frames, so this is its net cost.
 [The jobs](../bench/transport/jobs.sh), and [raw figures](../bench/transport/jobs.csv).
 
 | job | runs | before | under TLS | cost |
 | --- | --- | --- | --- | --- |
-| census of 4.3 GB, cut along time | 8 | 0.82 (0.88) | 0.84 (0.89) | 1% |
-| the same, cut so that ghosts cross machines | 4 | 2.33 (2.39) | 2.24 (2.51) | none seen |
-| cut along time, with a machine killed | 4 | 1.08 (1.21) | 1.18 (1.27) | 10%, with ranges that overlap |
+| census of 4.3 GB, divided along time | 8 | 0.82 (0.88) | 0.84 (0.89) | 1% |
+| the same, divided so that ghosts cross machines | 4 | 2.33 (2.39) | 2.24 (2.51) | none seen |
+| divided along time, with a machine killed | 4 | 1.08 (1.21) | 1.18 (1.27) | 10%, with ranges that overlap |
 | the same again, on new data, since four runs did not settle it | 16 | 1.00 (1.07) | 1.04 (1.11) | 4% |
 | FINE | 4 | 5.74 (5.83) | 6.03 (6.07) | 5% |
 | HEAVY | 4 | 7.73 (8.02) | 8.01 (8.35) | 4% |
@@ -70,7 +70,7 @@ samples while most of the rest is spinning, which is far more than the figure fr
 worker wakes, but have not shown it. Between real machines, a round trip of the network is added to both columns. That was not measured.
 
 ## Accepting while a callback runs
-| option | |
+| option | verdict |
 | --- | --- |
 | a longer queue | the stranger just makes more connections |
 | the node accepts, and passes sockets to its workers | not built: a TLS session cannot move between processes, so the node could not tell a stranger from a peer |

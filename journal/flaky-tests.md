@@ -1,22 +1,25 @@
 # Tests that failed now and then
 
-**The problem.** `make test` failed once in CI with no fault of the change. A test that fails one time in fifty is not found by running it again.
+2027-01-04
 
-**What finds them.** The first six whole passes on a busy 32-core host found nothing. Eight tests at a time pinned to two cores did, at the first try:
+## The problem
+`make test` failed once in CI, through no fault of the change that was being tested. A test that fails one time in fifty cannot be found by running it again.
+
+## The options and the choice
+We first ran the whole suite six times on a busy host of 32 cores, which found nothing. Then we ran eight tests at a time, pinned to two cores, which found failures at the first try:
 
     taskset -c 0,1 /usr/bin/python3 -m pytest -n 8 tests
 
-Each suspected cause was then made to happen on purpose, before anything was changed.
+That is now how we look for them. Before changing anything, we made each suspected cause happen on purpose.
 
-| what failed | the cause | how we know | the cure |
+| what failed | the cause | how we know | the fix |
 | --- | --- | --- | --- |
-| The test of Slurm's time limit | The test read the state twice, and took `SIGNALING` for an end | Polled without a break, 6 of 8 jobs showed it between two `RUNNING` | Wait for a final state, and return that one |
-| The test that bad copies do not end a pause | Two machines were cut off, killed, and the cut healed. Their kernels then delivered the heartbeats that had queued behind it. The coordinator heard of copies, went on, and paused again 0.2 s later | With 0.6 to 1.5 s between the cut and the kill, 16 of 48 runs failed; with the cure, none of 48 | Those packets are lost before the cut heals, as they are when a machine loses power |
-| Reading a job's log | A worker was killed in the middle of one `write`, which Linux ends at a page. The node's next note followed on the same line, and the report lost it | The line was cut at byte 8,192 exactly | Every reader takes a line's last note. A file for each worker would not do: a full disk cuts notes too |
-| nothing yet | Pids come round quickly where there are 32,768, so an ended job's session could be another test's | By reading | The harness notices a reused pid |
+| The test of Slurm's time limit | The test read the job's state twice, and took `SIGNALING` for a final state. | When we polled without a break, 6 of 8 jobs showed that state between two readings of `RUNNING`. | The test waits for a final state, and returns that one. |
+| The test that damaged replicas do not end a pause | Two machines were partitioned and killed, and then the partition healed. Their kernels delivered the heartbeats that had been queued behind it. The coordinator learned of their replicas, let the job go on, and paused it again 0.2 s later. | With 0.6 to 1.5 s between the partition and the kill, 16 of 48 runs failed. With the fix, none of 48 did. | The test discards those packets before the partition heals, as a loss of power would. |
+| Reading a job's log | A worker was killed in the middle of a `write`, which Linux ends at a page boundary. The node's next entry followed on the same line, and the report lost it. | The line ended at exactly byte 8,192. | Every reader takes the last entry on a line. A file for each worker would not be enough, since a full disk truncates entries too. |
+| Nothing yet | Pids are reused quickly on a host that has only 32,768, so the session id of an ended job could belong to another test. | We saw it by reading the code. | The harness notices a reused pid. |
 
-**A wrong guess.** Our first guess for the second row was that longer waits on a crowded link had revived the dead. The logs had
-no note of any lag.
+One thing was left as it is. A late heartbeat cannot be told from that of a live machine whose partition has healed, so it may end a pause for a moment. Nothing is restored from the dead machine, and the job pauses again.
 
-**Left as it is.** A late heartbeat cannot be told from that of a live machine whose cut has healed, so it may lift a pause for a moment. Nothing
-is restored from the dead machine, and the job pauses again.
+## Wrong guesses
+Our first guess for the second row was that the [longer timeouts under congestion](congestion.md) had made dead machines count as alive. But the logs had no entry about congestion.

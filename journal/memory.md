@@ -1,8 +1,9 @@
 # Staying within `--memory`
 
 2027-01-05. All figures are from a busy shared host, so peaks and counts mean more than times. A peak is the largest sum of
-the proportional set sizes (PSS) of one machine's processes, sampled from outside. The runs are in
-[`bench/memory_runs.txt`](../bench/memory_runs.txt), and [docs/memory.md](../docs/memory.md) says what users see.
+the proportional set sizes (PSS) of one machine's processes, sampled from outside. The raw figures are in
+[`bench/memory_runs.txt`](../bench/memory_runs.txt), except for the first table and the column "before" of the second, whose runs were not kept.
+[docs/memory.md](../docs/memory.md) says what users see.
 
 ## The problem
 
@@ -20,11 +21,11 @@ it. These choices were made by argument, and only the result was measured:
   resident size counts each inherited or shared page once for every process, which for a Python job is most of it. PSS is
   right, but reading it walks every page. So a process reads its resident size, the more often the nearer the limit is, and
   corrects that by PSS in at most 2.5% of its time. A job that is far from its limit reads one small file every 25 ms.
-- **The block that ran last goes first.** Blocks run in cycles, for which the least recently used is the worst victim.
+- **The block that ran most recently is spilled first.** Blocks run in cycles, so the least recently used block is the one that will be needed soonest.
 - **Read back on use**, inside `BlockState::get`. The later levels of a merge do not touch the state, and so cost no I/O.
 - **Spill in the middle of a round.** Blocks wait between sending and receiving, and hardly ever where a checkpoint is
   taken. `--check` already saves and restores the state before every callback, so this asks nothing new of a job.
-- **Give up a large log before spilling.** That costs time only if a machine dies, where spilling always does.
+- **Drop a large replay log before spilling.** That costs time only if a machine dies, where spilling always does.
 - **A full disk makes a worker wait, and not fail.** Nothing is lost, and freeing the disk is enough for it to go on.
 
 | job | limit | peak | written to the disk |
@@ -33,7 +34,7 @@ it. These choices were made by argument, and only the result was measured:
 | the same | 96M | 72 MB | 516 MB |
 | 4,000 blocks of 64 KB | 96M | 83 MB | 180 MB |
 | 240 blocks of 2 MB on 3 machines, with commits and a death | 112M | 91 MB | 1,144 MB |
-| the census with `--smooth 200 --blocks 1,1,8,8 --machines 4` | 64M | 49 MB | nothing; its logs were given up 12 times |
+| the census with `--smooth 200 --blocks 1,1,8,8 --machines 4` | 64M | 49 MB | nothing; its replay logs were dropped 12 times |
 | the audit's job (its own measure: resident anonymous memory) | 500M | 382 MB | not recorded; no kill, and the right answer |
 
 A job that fits pays little. FINE on one worker took 9.0, 11.7, 10.0 and 8.5 s of user time before (166509b), and 9.1, 11.2,
@@ -77,16 +78,16 @@ The same synthetic census, by the windows that it chooses, and as one window of 
 | 192 (32 GB) | 10.0 and 17.8 s, 138 MB | refused. With 1000M: 9.7 and 10.2 s, 393 MB, nothing spilled |
 
 We had expected spilling to be much slower, and on the short series it is not: the census's states are small. But one
-window has the ghosts of every snapshot on their way at once, and messages cannot be spilled, so its memory grows with the
+window has the ghosts of every snapshot in flight at once, and messages cannot be spilled, so its memory grows with the
 series. It also has no cheap place to commit. **The census keeps its windows.** Spilling is there for an ocean with more
 eddies than the estimate allows for, and for jobs that have no long axis.
 
-## What went wrong, and what is left
+## Wrong guesses, and what is left
 
 - The first new estimate divided a batch's chunks among the machines. With `--blocks 1,1,8,8` on 4 machines, each needed
   all of them, and read the file 60 times. It now allows for machines that share chunks, and that run reads it once.
 - The estimate for one large window is about twice the peak (715M asked for, 393 MB used), because it takes all ghosts to be
-  on their way at once. A `--batch` that is given by hand can still outgrow the cache: one such run read its file six times,
+  in flight at once. A `--batch` that is given by hand can still outgrow the cache: one such run read its file six times,
   with no warning, and peaked at 201 MB in 197M.
 - Two of the simulator's new seeds found a fault that has nothing to do with memory: with one disk full, a flapping machine
   was admitted for ever to be the result's second holder (f036251).

@@ -11,26 +11,26 @@ until the end, so both memory and checkpoints grew with them.
 We wanted one design for tables and fields that writes while the job runs, with or without a shared file system, and that keeps the promises: the
 file is complete or absent, an evicted writer cannot spoil it, and what a checkpoint covers survives the loss of a machine.
 
-## Where emitted rows are kept
+## The options for keeping emitted rows
 | option | verdict |
 | --- | --- |
 | Workers write into the file at offsets, fenced by epoch | Not built. It needs a shared path, so a second design would be needed beside it. A process that was paused keeps its descriptor, and can write after the rename; no epoch reaches into the file system, so safety would rest on its bytes being the same, which fails if a callback is not deterministic. |
 | Each checkpoint lists the pieces so far, as it lists blocks | Not built. The record or its manifest grows with the output, each commit reads it all again to check it, and nothing moves in a job too short to commit. |
 | **Pieces form a hash-chained log, which two machines replicate as it grows** | Chosen (5b2ef54). |
 
-A piece is a blob in its maker's store. The pieces of a round are listed by a segment, which names the segment before it, so one hash names the whole
+A *piece* is some bytes of output that one block has emitted. It is kept as a blob in the store of the machine that made it. The pieces of a round are listed by a segment, which names the segment before it, so one hash names the whole
 log and every replica computes the same one. The coordinator only says how far the log is complete and who has made pieces; the replicas ask the
 makers for their lists. A commit holds that hash and its holders, about 30 bytes however long the output is.
 
-Recovery needed no new rule. A piece, like a letter, outlives its epoch but not the restoring of its block. The launcher of the first replica writes a
-private draft from the log, begins again if the log comes out differently, and renames the draft only if it holds exactly the log that the ending
+Recovery needed no new rule. A piece, like a message, stays valid in later epochs unless its block has been restored since. The launcher of the first replica writes a
+temporary file from the log, begins again if the log comes out differently, and renames the file only if it holds exactly the log that the job's outcome
 names. So no fencing is needed at all: no process ever writes to a file that another publishes.
 
 What still grows is the index on the replicas, about 200 bytes of memory for a piece (a piece is up to 16,384 rows), and their stores.
 
 ## Three trade-offs
 `bench/output.py` runs a census of noise that gives 30.1 million rows: 3.58 GB of CSV, or 0.6 GB of Zarr. "8 machines" are separate nodes with two cores
-each, which share one host's disk. The rivals are switches in add8794, and "before" is 5135180.
+each, which share one host's disk. The options that lost are switches in add8794, and "before" is 5135180.
 
 | seconds: median (worst) of three, on an idle host | machines | analysis | from then to the catalog | both | the disk alone | to the last exit |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -57,7 +57,7 @@ Sixteen processes took 1.35 to 1.43 s to write 3.58 GB at their offsets, and one
 file system there may be, and there Zarr does it.
 
 **The blocks make a Zarr table's chunks.** Chunks are all of one length, and a block does not know where its rows begin. In the first design (one writer) the launcher
-cut the rows into chunks and compressed them again. In the second, a scan numbers the rows, and a redistribution brings each chunk's rows to one block;
+divided the rows into chunks and compressed them again. In the second, a scan numbers the rows, and a redistribution brings each chunk's rows to one block;
 only the chunks at the two ends of a step are left to the launcher. One writer is a second quicker on one large machine, since no block waits for a scan. But with
 two cores it takes 2.5 times as long in all, and its work does not shrink as machines are added. We chose the second. NetCDF, which has one writer anyway and is
 not compressed, keeps the first, and so takes no round.
@@ -68,22 +68,22 @@ takes no round. Otherwise one exchange brings each shared chunk to the block tha
 writer only calls `H5Dwrite_chunk`.
 
 For Zarr, workers write their chunks to a staging folder, each under a name that is never used again, and emit only the names; the writer links them into
-its draft. An evicted worker can thus add only files that no log names. Each launcher leaves a marker in that folder, and a worker stages only if it sees
+its temporary store. An evicted worker can thus add only files that no log names. Each launcher leaves a marker in that folder, and a worker stages only if it sees
 them all, so that sharing is detected without a message. If it is wrong about that, the writer misses a file and the job fails; it never gives a wrong answer.
 
 ## How it was tested
 Simulated jobs from seed 5,000,000,000 on emit in random steps. Every commit's log and the final one are compared with the serial model, also when callbacks
-roll dice, and four planted bugs show that this can fail. One story has 1,024 emitting blocks among 65,536, on 1,000 machines, through a death. The simulator has no
+use random numbers, and four planted bugs show that this can fail. One story has 1,024 emitting blocks among 65,536, on 1,000 machines, through a death. The simulator has no
 launcher, so files are tested on real processes: `tests/cluster/test_output.py`, and `tests/soak/faults_output.sh`, whose first run put 424 faults into 33 jobs and
 found no wrong or partial file.
 
-## What failed, and what we had guessed wrongly
+## Wrong guesses
 - **A replica trusted a blob because it had just put it.** The store leaves a blob that is already there as it is, and an earlier process may have left it
   damaged. The simulator found this in 3 of the first 4,000 seeds. The blob is now checked before it is put.
 - **We first ruled out bringing a chunk's rows together,** reckoning six hops for three gigabytes. Those bytes are spread over all machines, and the one
   writer's are not.
 - **Chunks went to the block at their first row's share of the step,** which left the last machine of three with none. It is now their middle row.
-- **Three empty fields in every block's saved state** changed the price of commits, and with it what a pinned seed did. A job that numbers no rows now saves
+- **Three empty fields in every block's saved state** changed the estimated cost of commits, and with it what a story with a fixed seed did. A job that numbers no rows now saves
   the same bytes as before.
 - **A limit on file size killed the launcher** with `SIGXFSZ`, in the middle of the job, where it should have been a full disk.
 - Faster settings of Zstandard were tried on 2.2 MB of a real catalog, on a busy host, and not committed. Level 1 gave 2.8 times at 330 MB/s; entropy

@@ -1,18 +1,21 @@
-# Where blocks go first, and where lost ones go
+# Where blocks go at first, and where lost blocks go
+
+2027-01-04
 
 ## The problem
-A placement says which worker holds each block, as a list of *runs*: ranges of consecutive block
-ids. It has to keep links inside workers, spread a hot (costly) region that nobody announced, and be
-small, since it is in every ledger record. These pull against each other through one number: the
-runs that each worker gets. Machines always get one range each, by weight, whose runs are dealt to
-their workers in turn; one pass through all of them is a *deal*. HEAVY, FINE and the hot loads are
-[drills](../bench/README.md#the-drills).
+A placement says which worker holds each block, as a list of *ranges* of consecutive block ids. It has three aims. It should keep
+linked blocks on the same worker. It should spread a hot (costly) region over many workers, even if the job did not announce that
+region. And it should be small, because it is part of every record in the ledger.
 
-## Runs for each worker
-Counted from the placement, not timed. The first two columns are the drill's 16x16x16 blocks on 4
-machines of 4 workers; the sizes are for 65,536 blocks on 128 machines of 32.
+Each machine always gets one stretch of block ids, sized by the blocks' weights. That stretch is divided into ranges, which go to the
+machine's workers round-robin. The three aims conflict through a single number, which is how many ranges each worker gets. HEAVY,
+FINE and the hot loads below are [drills](../bench/README.md#the-drills).
 
-| runs | links that leave a worker | busiest worker's bytes over the mean, `--hot fixed` | record, plain structs | record, packed |
+## The options
+These figures were counted from the placement, and not timed. The second and third columns are for the drill's 16x16x16 blocks on 4
+machines of 4 workers. The record's sizes are for 65,536 blocks on 128 machines of 32 workers.
+
+| ranges for each worker | links that leave a worker | busiest worker's bytes over the mean, `--hot fixed` | record, plain structs | record, packed |
 | --- | --- | --- | --- | --- |
 | 1 | 33% | 6.28 | 66 KB | 8 KB |
 | 2 | 36% | 6.28 | 131 KB | 17 KB |
@@ -20,58 +23,59 @@ machines of 4 workers; the sizes are for 65,536 blocks on 128 machines of 32.
 | 8 | 22% | 3.75 | 524 KB | 66 KB |
 | 16 | 40% | 2.25 | 1,049 KB | 131 KB |
 
-At first we gave each worker up to 4 runs, of at least 4 blocks. Two guesses were wrong:
+Then we timed it, on the idle machines of [worker-speed](worker-speed.md). These are seconds, from single runs of cb5cb32, d38e0e9 and
+4876249, on several hosts.
 
-- We expected more runs always to cut more links. Here 4 runs cut fewer than 1, because a deal to
-  the workers is exactly one plane, so a block's neighbors above and below land on its own worker.
-  That is luck of this shape: `place` did not know the links.
-- We expected 4 runs to spread the drill's hot blocks. They do not: its 64 hot blocks are exactly
-  one run. A job that knows its heat gives `weights` or `stripe`; otherwise only moving blocks helps.
-
-Then we timed it, on idle machines (see [worker-speed](worker-speed.md)). These are single runs of
-cb5cb32, d38e0e9 and 4876249, in seconds, on several hosts.
-
-| runs | 1 | 2 | 4 | 8 | 16 |
+| ranges for each worker | 1 | 2 | 4 | 8 | 16 |
 | --- | --- | --- | --- | --- | --- |
 | `--hot fixed` | | | 6.3, 6.3, with a move | 4.7, 5.3, 6.3 | 5.4 |
 | `--hot moving` | | | 4.4, 4.5 | 4.4, 4.6, 5.4 | 6.0 |
 | HEAVY | | | 8.8, 9.7 | 8.8, 9.0 | |
 | FINE, 150 rounds | 1.79, 1.79 | 1.93, 1.93 | | | |
 
-![Seconds against runs for each worker](placement.png)
+![Seconds against ranges for each worker](placement.png)
 
-**The choice.** No one number suits all, so `place` now counts the links of the plan's exchanges
-that would leave a worker with 1, 2, 4 and 8 runs. It takes the most runs that cut at most a quarter
-of the links and 512 for each worker, or else at most 1.25 times the fewest. That gave 8 for
-16x16x16 blocks and 1 for FINE. The limits were fitted to these drills, and we have no other timed
-load to confirm them by, except that the synthetic census also likes few runs: 0.63 s and 950 MB
-with 1, 0.64 s and 1,055 MB with 4, 0.69 s and 1,190 MB with 8. A plan with no exchange keeps 4.
+## The choice
+No one number suits all jobs. So `place` counts how many links of the plan's exchanges would leave a worker with 1, 2, 4 and 8 ranges.
+It takes the largest number of ranges at which at most a quarter of the links, and at most 512 for each worker, leave their worker.
+Failing that, it takes the largest at which at most 1.25 times the fewest do. That gave 8 ranges for 16x16x16 blocks, and 1 for FINE.
+A plan with no exchange gets 4.
 
-As plain structs a run takes 16 bytes, and etcd takes 1.5 MiB at most. Packed it takes 2: a size and
-a slot, with the machine and epoch only where they change. Gaps and overlaps cannot be expressed.
+These limits were fitted to the drills, and we have timed no other load that could confirm them, except that the synthetic census also
+prefers few ranges. It took 0.63 s and 950 MB with 1, 0.64 s and 1,055 MB with 4, and 0.69 s and 1,190 MB with 8.
 
-## Runs that fit the grid
-With 8 runs, two workers held all of the drill's fixed hot blocks, and used 4.5 times the processor
-time of most others. With 64, a deal is one row of 16 blocks: each worker has a column of its machine's
-planes, only 13% of the links leave a worker, and any hot stretch of ids falls on all of a machine's
-workers alike. So a job that can afford 8 runs now gets 16, 32 or 64 if that cuts fewer links.
-Seconds, in turn on one idle host:
+The placement is stored packed. As a plain struct a range takes 16 bytes, and etcd accepts 1.5 MiB at most. Packed, it takes 2 bytes: its
+size and its worker's slot, with the machine and the epoch written only where they change. That form cannot express a gap or an overlap.
 
-| | 8 runs | 64 | MPI |
+### Ranges that fit the grid
+With 8 ranges, two workers still held all of the drill's fixed hot blocks, and used 4.5 times the processor time of most others. With 64
+ranges, one round-robin cycle covers one row of 16 blocks, so each worker holds a column through its machine's planes. Only 13% of the links
+then leave a worker, and any hot stretch of ids falls evenly on all of a machine's workers. So a job that can afford 8 ranges now gets 16, 32
+or 64 if fewer links then leave a worker. These are seconds, from alternating runs on one idle host:
+
+| | 8 ranges | 64 ranges | MPI |
 | --- | --- | --- | --- |
 | `--hot fixed` | 7.17, 5.55 | 4.36, 3.74 | 9.84 |
 | `--hot moving` | 5.49, 5.10 | 4.01, 4.35 | |
 | HEAVY | 10.09 | 8.79 | 8.50 |
 
-A wrong guess: 16 runs cut 40% fewer of FINE's links than 1 does, but took 7.45 and 6.70 s against
-6.62 and 5.86. We suspect that neighbors no longer go through their shared face at the same time.
-So a job that cannot afford 8 runs is left as it was.
+### Lost blocks
+This part was decided by argument, and not measured. Suppose that one of M machines restarts with no blocks. Giving it all of its blocks
+back would even out the load, but the replay, which everyone waits for, would take M times as long as if the blocks were spread evenly.
+Spreading them leaves each of the others only 1/M more to do. So every worker takes one lost block before any takes two, the least loaded
+first, and an idle worker takes at most 1.5 times as many as the busiest. (Later, lost blocks were confined to 32 machines: see
+[scale](scale.md#what-was-in-the-way).)
 
-## Lost blocks
-This was reasoned, not measured. When one of M machines restarts empty, giving it all of its blocks
-back evens the loads but makes the replay, which everyone waits for, M times as long as an even
-spread does. An even spread leaves the others only 1/M more to do. So every worker takes one block
-before any takes two, the least loaded first, and an idle one takes at most 1.5 times as many as the
-busiest. (Later, lost blocks were confined to 32 machines: see [scale](scale.md#what-was-in-the-way).)
+For 65,536 blocks on 4,096 workers, on a busy shared host, the first placement took 0.8 ms and reassigning lost blocks took 2.1 ms.
 
-At 65,536 blocks on 4,096 workers, on a busy shared host, `place` took 0.8 ms and `spread` 2.1 ms.
+## Wrong guesses
+At first we gave each worker up to 4 ranges, of at least 4 blocks each. Two guesses behind that were wrong, and so was a later one.
+
+- We expected that more ranges would always put more links between workers. In the first table, 4 ranges do better than 1. One round-robin
+  cycle is then exactly one plane, so a block's neighbors above and below land on its own worker. That was luck with this shape, since `place`
+  did not yet know the links.
+- We expected 4 ranges to spread the drill's hot blocks. They do not, because its 64 hot blocks are exactly one range. A job that knows where
+  its cost lies can give `weights` or `stripe`. Otherwise only moving blocks helps.
+- With 16 ranges, 40% fewer of FINE's links leave a worker than with 1, so we expected it to be faster. It took 7.45 and 6.70 s against 6.62 and
+  5.86 s. We suspect that neighboring workers no longer work on their shared face at the same time. So the placement of a job that cannot afford
+  8 ranges was left as it was.

@@ -8,7 +8,7 @@ write what Python would unpickle. He could open the job's lock, and block a resu
 he had `blockwork resume` run his command as the victim. All four are fixed in 370d710. Nothing here was timed; the choices rest on argument.
 
 ## Making files private
-| option | |
+| option | verdict |
 | --- | --- |
 | set the umask in the launcher | the output and the files that callbacks write would become private too |
 | make only the top directory private | `--dir .` would close someone's home, and `--ledger` and `--logs` lie elsewhere |
@@ -27,11 +27,12 @@ reads, so the file cannot be swapped after the check.
 
 ## Sharing status with a group
 Every process that writes a log or a record must know whether the job is shared, `blockwork restart` included. We considered a setting that is passed to each, and chose to
-let the folder say it: a shared one has mode 3750, which nobody sets by accident, and a file that status needs takes after its folder. So sharing is decided when a job first starts.
+let the folder say it: a shared one has mode 3750, which nobody sets by accident, and a file that status needs gets its permissions from its folder. So sharing is decided when a job first starts.
 
 Status tells that a launcher is running by its lock, but whoever can open a file can lock it. So the lock stays private, and the launcher of a shared job also holds a *read* lock on a second file.
 A colleague can take that lock too, which blocks nobody, and can mislead only the group's own status.
 
-**What failed.** The ledger's directory was at first checked only when the job was launched. But a program reads and writes the ledger's registers before that,
+## Wrong guesses
+The ledger's directory was at first checked only when the job was launched. But a program reads and writes the ledger's registers before that,
 so `blockwork node` now checks it before it starts the program. The first version reserved the name of that second file, and then refused every shared job for finding it there. The group also
 cannot be given the key to etcd, which would let it write, so there its status is only the launcher's last copy of the record.

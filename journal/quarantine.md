@@ -2,7 +2,8 @@
 
 2027-01-05
 
-**Problem.** Trials from outside showed three ways in which one machine of several ruined a job at 19c4ca3.
+## The problem
+Trials from outside showed three ways in which one machine of several ruined a job at 19c4ca3.
 
 | the machine | what happened |
 | --- | --- |
@@ -13,13 +14,13 @@
 The cause was the same: the protocol knew of machines that are dead and of jobs that are wrong, and of nothing between. A
 machine that came back was evicted and admitted in one epoch, and as the emptiest machine it was then given its own blocks.
 
-## Choices
+## The options and the choices
 
 These were settled by the simulator's counterexamples and by argument. No rival was timed, since they differ in whether a
 job ends and not in how fast it runs. [The rules](../docs/bad-machines.md) are in the documents.
 
-**The ledger remembers the failures, and not the coordinator.** The coordinator's machine may be the one that flaps, and a job
-of 100 ms is over before a launcher has seen a pulse. The record holds no times, so a new coordinator begins each quarantine
+**The ledger remembers the failures, and not the coordinator.** The coordinator's machine may be the one that flaps (fails and returns again and again), and a job
+of 100 ms is over before a launcher has read the coordinator's status. The record holds no times, so a new coordinator begins each quarantine
 again. Broken links are still remembered by the coordinator alone: they are facts about pairs, as seen from one side of a partition.
 
 **An exception evicts the machine.** The alternative is to move just the one block. That needs a replay log inside each
@@ -30,16 +31,16 @@ The price is that a real bug is reported one recovery later.
 microsecond, which leaves no room for more clocks. The worker already left its block and round in shared memory, for crashes. It
 now adds the step and a counter, and the node looks 40 times a second.
 
-**A hang is judged against peers on other machines.** A fixed limit would have to be set for each job. Workers of one machine
+**A callback counts as hung by comparison with its peers on other machines.** A fixed limit would have to be set for each job. Workers of one machine
 wait for each other's reads, so they hang together and are no evidence for each other. A block that is slow everywhere must finish,
 so its limit grows eightfold with each move.
 
 **Quarantine alone does not stop a machine that flaps fast.** Even without blocks, each eviction and admission begins a new
-generation and drops the open checkpoint. So its new workers must first last through a probation.
+generation and drops the open checkpoint. So its new workers must first last through a probation, a time in which they are running but not yet admitted.
 
 ## The same trials afterwards
 
-At 166509b, once each, side by side on a busy shared host. Every answer was right.
+We ran each once at 166509b, side by side on a busy shared host. Every answer was right. The runs' logs were not kept.
 
 | the machine | now |
 | --- | --- |
@@ -50,18 +51,18 @@ At 166509b, once each, side by side on a busy shared host. Every answer was righ
 
 The simulator passed 105,000 seeds at that commit, 65,000 of them with a bad machine.
 
-## What failed
+## Wrong guesses
 
 The simulator now has a range of seeds with a machine that flaps, crashes, throws or hangs, mostly for good, and the job must end in
 the usual time. It and the tests on real processes found these in the first version:
 
 | wrong guess | what happened | now |
 | --- | --- | --- |
-| Block, round and step identify a run of a callback | A callback of 25 s was rolled back and run again at once, and was taken for one of 50 s | A counter in the mark |
-| A machine's report says whether it has blocks | A worker in its first load has made no report, so a load that was slow everywhere had no peers, and machines were evicted in turn | The placement says |
-| Only the block that hung needs a longer limit | Its neighbors, just as slow, would each cost another machine | So does any call of that round which begins after the eviction |
-| Any machine's slow run clears the first suspect | With all machines in quarantine, one that hung was given the block again, and cleared itself | Only another machine's counts |
-| A job fails once its block has failed on every other machine | The only other machine flapped every 50 ms and never reached the block, so a job with a real bug never ended | A machine that has failed four times, or hangs, has had its tries |
+| Block, round and step identify a run of a callback | A callback of 25 s was rolled back and run again at once, and was taken for one of 50 s | The worker's mark in shared memory includes a counter |
+| A machine's heartbeat says whether it has blocks | A worker in its first load has made no report, so a load that was slow everywhere had no peers, and machines were evicted in turn | The placement says which machines have blocks |
+| Only the block that hung needs a longer limit | Its neighbors, just as slow, would each cost another machine | Any call of that round which begins after the eviction gets the longer limit too |
+| Any machine's slow run clears the first suspect | With all machines in quarantine, one that hung was given the block again, and cleared itself | Only a slow run on another machine clears it |
+| A job fails once its block has failed on every other machine | The only other machine flapped every 50 ms and never reached the block, so a job with a real bug never ended | A machine that has failed four times, or hangs, is no longer waited for |
 
 A longer run, of 60,000 seeds, found three more. A node that restarted more often than the 10 s for which a new coordinator waits
 for the members kept taking the role, and no epoch ever recorded its failures; such a takeover now counts as one. Probation was waived

@@ -1,59 +1,65 @@
-# Rounds: one shape for everything, and no byte credits
+# One kind of round for everything
 
-**Problem.** Exchanges, merge levels and loops all have to be committed, replayed and moved. If each
-had its own protocol, each would need its own recovery, and the rare combinations (a death in level
-3 of a merge during a commit) would be the ones that break.
+2027-01-04
 
-**Choice.** The protocol knows one kind of round: local work, then send, then wait for a known
-number of letters, then receive. A `Pattern` says who writes to whom. A worker's `Itinerary` unrolls
-the plan into these rounds, so a block's whole position is one number. Commits and replay never ask
-what a round is for. The one special case is handing a merged value back, below.
+## The problem
+Exchanges, the levels of a merge and loops all have to be checkpointed, replayed and moved between machines. If each had its
+own protocol, each would need its own recovery, and the rare combinations would be the ones that break, such as a death in
+level 3 of a merge during a checkpoint. We saw this while designing the protocol. Every choice on this page was made by
+argument, and none of the rivals was built or measured.
 
-## Bounding memory
+## The choice
+The protocol knows one kind of round. A block does its local work, sends, waits for a known number of envelopes, and then
+receives them. (An envelope holds all of one block's messages to another in that round.) A `Pattern` says who sends to whom.
+Each worker's `RoundSequence` unrolls the plan into such rounds, so a block's whole position is one number. The code for
+checkpoints and replay never asks what a round is for. The only special case is the broadcast of a merged value.
 
-With no barrier, a fast block could send many rounds ahead of a slow one, whose worker would have to
-keep it all.
+Four smaller decisions follow from this one.
+
+### Bounding memory
+There is no barrier between rounds, so a fast block could send many rounds ahead of a slow one, whose worker would have to
+keep all of those messages.
 
 | option | for | against |
 | --- | --- | --- |
-| byte credits between workers, with an exception for the receiver's oldest round (the first plan) | a source in a one-way graph can run far ahead | a second protocol, with its own state to rebuild in every epoch, and a deadlock argument to keep true |
-| **close every link in both directions in every round**: partners always send each other a letter, if only an empty one | no protocol at all: a block cannot be more than one round ahead of a partner, so a link holds at most two letters | a one-way link costs an empty letter back |
+| Workers grant each other credits in bytes, with an exception for the receiver's oldest round. This was the first design. | In a graph of one-way links, a source can run far ahead. | It is a second protocol. Its state must be rebuilt in every epoch, and we would have to keep proving that it cannot deadlock. |
+| **Linked blocks send each other an envelope in both directions in every round, even an empty one.** | It needs no protocol. A block cannot get more than one round ahead of a partner, so a link holds at most two envelopes. | A one-way link costs an empty envelope in the other direction. |
 
-We took the second, on argument and without building the first. Grids have two-way links anyway, so
-the main job pays nothing. It also gives exactly the slack that we wanted: a block d links from a
-slow one gets d rounds ahead.
+We took the second. The links of a grid go both ways anyway, so the main job pays nothing for it. It also gives exactly the
+slack that we wanted: a block that is d links away from a slow block can get d rounds ahead of it.
 
-## Handing a value back
+### Broadcasting a merged value
+Later steps may read the result of a merge, so every worker needs it. Sending it down the merge's own tree, block by block,
+would have needed no new code, but a worker with many ranges of blocks would receive the same value many times. So values go
+down a tree of workers instead (`BroadcastTree`). It has one relay on each machine, takes its fan-out from the cost model, and
+sends large values in chunks.
 
-Later steps may read a merge's result, so every worker needs it. Sending it down the merge tree
-block by block would have needed no new code, but a worker with many runs of blocks would get the
-same value many times. So values go down a tree of workers instead (`BroadcastTree`: one relay on each
-machine, a fan-out from the cost model, large values in chunks), and each worker *asks* the one
-above it. Pushing would save one small message, but after a failure somebody would have to work out
-who had missed what; with asking, everyone simply asks again. The request goes out while the merge
-is still climbing, so it adds no latency. A merge that is the last step is not handed back at all,
-which kept the census's catalog off the network while that was [still a merge](gather.md).
+Each worker *asks* the worker above it for the value. Pushing the value would save one small message, but after a failure
+somebody would have to work out who had missed what. With requests, every worker simply asks again. The request is sent while
+the merge is still going up its tree, so it adds no latency. If a merge is the plan's last step, its value is not broadcast
+at all. That kept the census's catalog off the network while the catalog was [still a merge](gather.md).
 
-## Quiet loops
+### Loops that run until they are quiet
+`exchange_until_quiet` exchanges until no block has anything to send, and all blocks must leave the loop in the same
+iteration. In the first design, counts of messages climbed a tree while the blocks ran on, and each iteration waited for the
+decision about the iteration a fixed number before it. That would have been a third kind of traffic, which checkpoints and
+replay would have to capture in flight.
 
-A quiet loop exchanges until no block has anything to send, and all blocks must leave it in the same
-iteration. The first plan had counts of messages climb a tree while blocks run on, with each
-iteration waiting for the verdict on the one a fixed number before it. That is a third kind of
-traffic that commits and replay must capture in flight. Instead `exchange_until_quiet` is written on
-the public steps: four exchanges, then an ordinary merge of "was anyone woken". The price is a
-barrier in every fifth round and up to three empty rounds at the end. Blocks that received nothing
-are not called in either design.
+Instead the loop is built from the public steps: four exchanges, and then an ordinary merge that asks whether any block
+received a message. The price is a barrier in every fifth round, and up to three empty rounds at the end. In both designs, a
+block that received nothing is not called.
 
-The four exchanges were at first an inner loop, so callbacks saw the iterations 0, 1, 2, 3 over and over,
-which a reviewer noticed. Now there is one loop, and the merge is under a condition. A counter in each
-block's state would also have served, but then every commit would send the sleeping blocks again.
+### Agreeing on an `auto` schedule
+The number of rounds in a merge depends on its schedule (its group sizes), and the schedule depends on measurements that differ
+from run to run. If the choice were sent along with a merged value, that value would differ in a replay, which would look like
+a callback that is not deterministic.
 
-## Agreeing on an `auto` schedule
+So the first worker to reach a merge reports a sample of its values, the coordinator chooses by [a cost
+model](merge-cost-model.md), and the choice is recorded in the ledger for the rest of the job. This puts the coordinator on the
+critical path of one round for each merge in the plan, but not each time that the merge runs. The cost is one compare-and-swap
+of the ledger, which overlaps with the wait for slower workers.
 
-The number of rounds in a merge depends on its schedule (its group sizes), and the schedule on
-measurements, which differ from run to run. Sending the choice along with a merged value would make
-that value differ in a replay, and look like a callback that is not deterministic. So the first
-worker to reach a merge reports a sample, the coordinator chooses by [a cost
-model](merge-cost-model.md), and the choice goes into the ledger for good. This puts the coordinator
-on the path of one round for each merge in the plan (not each time that it runs): one swap of the
-ledger, overlapped with the wait for slower workers.
+## Wrong guesses
+The four exchanges of a quiet loop were at first an inner loop, so callbacks saw the iteration numbers 0, 1, 2, 3 over and
+over. A reviewer noticed this. Now there is a single loop, and the merge is under a condition. A counter in each block's state
+would also have worked, but the state of idle blocks would then change in every round, and every checkpoint would send it again.

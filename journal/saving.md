@@ -7,7 +7,7 @@ Slurm sends SIGTERM shortly before a job's time limit, and the job then has 18 s
 callbacks of 1 s it saved nothing. A worker has one thread. It queued a block's state for its node and went on to the next callback, so the
 state left one socket buffer at a time, 5 to 8 MB for each callback. Looking into it, we found three more delays:
 
-- The word that all blocks were saved also waited for the next callback, however small the states were.
+- The message that all blocks were saved also waited for the next callback, however small the states were.
 - Blocks that had been saved ran on, in front of those that had yet to reach the checkpoint.
 - A worker takes a block up to 16 rounds ahead of the others, to keep it in the processor's cache. A checkpoint is at the furthest round, so
   with callbacks of 2 s it could be minutes away.
@@ -26,7 +26,7 @@ We did not build a sending thread in the worker, which would have spared no copy
 disk that hangs would then hang the callbacks, and unchanged states would be written again.
 
 ## Measured
-SIGTERM to three `blockwork node` processes of one worker each, on a busy shared host, one run each:
+We sent SIGTERM to three `blockwork node` processes of one worker each, on a busy shared host, once for each cell. The raw figures of this table and the next were not kept.
 
 | on each machine | 19c4ca3 | e6f4afb |
 | --- | --- | --- |
@@ -34,7 +34,7 @@ SIGTERM to three `blockwork node` processes of one worker each, on a busy shared
 | four blocks of 62 MB, callbacks of 2 s | no commit in 18 s | stopped after 10 s, with a commit |
 | one block of 128 MB, callbacks of 30 s, signal at 65 s | no commit | round 2 had been committed by `auto`, and the job says so |
 
-Processor seconds of the whole job for each GiB in each round, with `--commit every` less without commits. The drill ran on 2 machines of
+The next table gives what saving costs, in processor seconds of the whole job for each GiB in each round. That is the time with `--commit every` minus the time without commits. The drill ran on 2 machines of
 2 workers, with TLS, three times each in turn, on a busy shared host (load 70). The merge's two or three commits are charged to the rounds too.
 
 | state of a block | through the socket | through shared memory |
@@ -63,7 +63,7 @@ itself more often, 24 times each: the medians were 2.18 s off and 2.21 s on, and
 back, hashed twice, encrypted and sent. Writing packs with `O_DIRECT` is the next thing to try.
 
 **What remains.** A checkpoint is one round for all blocks, so the round that has begun must end first. A worker with ten blocks of 2 s each
-may need longer than the notice. The job then says which round is saved and how much work is lost.
+may need longer than Slurm's notice. The job then says which round is saved and how much work is lost.
 
 ## Why a block of 4.3 GB got live machines evicted
 We suspected the disk, or a hash of the whole blob. It was neither. Sampling the node's threads showed its main thread running for up to 2.2 s

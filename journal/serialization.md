@@ -1,26 +1,31 @@
-# Our own serializer
+# A serializer of our own
 
-**Problem.** State, messages, merged values and the protocol's own messages all become bytes. The
-first plan was to use cereal, a C++ library for that.
+2027-01-04
 
-**Why not cereal.** Four needs, each of which would have meant working around it:
+## The problem
+Blocks' states, their messages, merged values and the protocol's own messages all have to be turned into bytes. We have four requirements.
 
-- Lengths must be checked before anything is allocated. Cereal resizes a container to whatever
-  length it reads.
-- Equal values must give equal bytes, or replay takes a deterministic callback for one that is not,
-  and commits send unchanged state again. So padding must never be written, and yet an array of
-  structs without padding should be one `memcpy`.
-- A large buffer should go to the socket, and come back from it, without a copy. Cereal's archives
-  go through streams.
-- No private library may show through the public headers, and an analyst's types are serialized in
-  the analyst's own translation unit.
+- A length must be checked before anything is allocated for it.
+- Equal values must give equal bytes. Otherwise replay would take a deterministic callback for one that is not, and checkpoints would send
+  unchanged states again. So padding must never be written, and yet an array of structs without padding should be copied with one `memcpy`.
+- A large buffer should go to the socket, and come back from it, without being copied.
+- No library that we use privately may show in the public headers. That matters here, because an analyst's types are serialized in the analyst's
+  own translation unit.
 
-**Choice.** One header of our own, `include/blockwork/serialize.hpp`. Plain structs are taken apart
-with structured bindings, so they need no code at all; other classes need one line,
-`void serialize(auto& archive)`, as with cereal. We did not measure the two against each other: the
-reasons are not about speed.
+## The options
+The first design was to use cereal, a C++ library for serialization. Each requirement would have meant working around it. For example, cereal
+resizes a container to whatever length it reads, and its archives go through streams, which copy. The other option was to write our own. We did
+not measure the two against each other, because the reasons are not about speed.
 
-**Limits.** The format is the machine's own byte order, so a job's machines must agree in it. A
-struct with a base class, a C array or more than 24 fields needs the one line. An `unordered_map`
-may come back in another order; if a callback's output depends on that order, replay notices and
-rolls back.
+## The choice
+We wrote one header, `include/blockwork/serialize.hpp`. It takes plain structs apart with structured bindings, so they need no code at all.
+Other classes need one line, `void serialize(auto& archive)`, as they would with cereal.
+
+It had these limits when it was written:
+
+- The format uses the machine's own byte order, so all of a job's machines must have the same one.
+- A struct with a base class, a C array or more than 24 fields needs that one line.
+- An `unordered_map` may come back in another order. If a callback's output depends on that order, replay notices the difference and rolls back.
+
+## Wrong guesses
+None was recorded, other than the first design's choice of cereal.

@@ -2,22 +2,23 @@
 
 2027-01-05
 
-**Problem.** One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a
-job of ten seconds. Sharing by speed would cost 1.10, and doing without the machine 1.14. Each second before the blocks leave costs
+## The problem
+One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a
+job of ten seconds. Sharing out the blocks by speed would take 1.10 times as long, and doing without the machine 1.14 times. Each second before the blocks leave costs
 another 0.75 s, so there are about two seconds to find the machine and act.
 
 [Moves](moving-blocks.md) existed, but were too late and too small. On a busy shared host, in a census of 48 snapshots, the first came after 5.4 s:
 
-- It took six laps and then two seconds to believe an imbalance.
+- It took six iterations and then two seconds to believe an imbalance.
 - A routine checkpoint between windows is nearly always open, and the move could be asked for only after its commit.
-- A block's cost was taken to be its own, though it had been timed on the slow machine. So the level to fill workers to was too high,
+- A block's cost was taken to be its own, though it had been timed on the slow machine. So the target load for each worker was too high,
   the slow machine kept too much, and a second move followed at 9.2 s.
 
-## Options
+## The options
 
-1. *Move at a commit, sooner and by speed.* A machine is slow if even its fastest worker is, which tells it from a few hot blocks and
-   from the fresh pages of the first laps, so three laps are enough. An open checkpoint is dropped for one at which blocks wait.
-2. ***That, and evict a starved machine and replay its blocks.*** The trial of the first option showed its limit. A checkpoint is at the
+1. *Move at a commit, sooner and by speed.* A machine is slow if even its fastest worker is, which distinguishes it from a few hot blocks and
+   from the cost of fresh pages in the first iterations, so three iterations are enough. An open checkpoint is abandoned in favor of one at which the blocks wait.
+2. ***That, and evict a machine that is starved of processor time, and replay its blocks.*** The trial of the first option showed its limit. A checkpoint is at the
    furthest round, and the fast machines have by then reached the end of the window, so the slow one must finish the window
    at its own pace. A replay needs nothing of it, and is cheap just because it has done so little. Since nobody knows how long the
    checkpoint will take, the machine is awaited for as long as the replay would take, and no longer.
@@ -25,11 +26,11 @@ another 0.75 s, so there are about two seconds to find the machine and act.
    second copy would need every message twice and a rule for whose messages count. The second option is the same idea with the first
    copy stopped, and needed no new protocol.
 
-## Figures
+## The choice, and its figures
 
-`bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
+We chose the second option. `bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
 log, which leaves the first option (95fb96a) without the second (7b64d49). These are all the runs, in seconds and taken in turn, of
-`--synthetic 192,16,1200,1800 --smooth 8` on 8 machines of 2 workers, on an idle host of 32 cores.
+`--synthetic 192,16,1200,1800 --smooth 8` on 8 machines of 2 workers, on an idle host of 32 cores. There is no other record of them in `bench/`.
 
 | | commit | undisturbed | one machine slow | times as long |
 | --- | --- | --- | --- | --- |
@@ -46,16 +47,16 @@ On that busy host, at a load of 50 to 60, two of three runs of a smaller census 
 kept, so we do not know whether the slow machine was missed among the noise. In eight logged runs its blocks always left after 1.0 to 1.3 s.
 In the simulator a job of 5.4 s takes under 1.33 times as long, whether commits are cheap or not (`SlowMachine.*`).
 
-## What failed
+## Wrong guesses
 
 | wrong guess | what happened | now |
 | --- | --- | --- |
-| Compare the best laps of two machines | In the simulator, with one block on each machine and laps that vary fourfold, an even load drew a needless commit | The suspect's best lap is compared with the usual machine's average |
+| Compare the best iterations of two machines | In the simulator, with one block on each machine and iterations that vary fourfold, an even load caused a needless commit | The suspect's best iteration is compared with the usual machine's average |
 | A machine whose workers are all slow is slow | The simulator evicted machines whose only worker had hot blocks, or wrongly weighted ones | It must also have had under half of a processor |
 | A worker reports often enough | It reported when its slowest block moved, and nothing counted until all were loaded. A slow worker takes its first blocks through many rounds, and loaded its last after 1.1 s | Each new figure is reported, and counts during the first loading |
 
-If hot blocks do pass for a slow machine and their cost follows them, the next laps show it, and speeds are ignored for a minute.
+If hot blocks do get their machine taken for slow, and their cost follows them, the next iterations show it, and speeds are ignored for a minute.
 
-## Left
-A job with no loop has no laps to time. A worker of the census has as few as four blocks, so when seven machines share the
+## What is left
+A job with no loop has no iterations to time. A worker of the census has as few as four blocks, so when seven machines share the
 eighth's, the busiest has five, which alone costs 1.25. Nothing was measured on separate machines, or with input from files.

@@ -1,26 +1,34 @@
-# Under Slurm
+# Running under Slurm
 
-**Problem.** Analysts reach their cluster through Slurm, and a job should take one `sbatch`. But `srun` can abort a step that spans
-nodes when one of them dies, and a job that meets its time limit comes back on other nodes, or on wiped disks.
+2027-01-04
 
-## Choices
-These were reasoned, and not measured.
+## The problem
+Analysts reach their cluster through Slurm, and a job should need only one `sbatch`. Two things that Slurm does work against us. `srun` can abort
+a step that spans several nodes when one of them dies. And a job that reaches its time limit is continued on other nodes, or on the same nodes
+with their disks wiped.
 
-**One step for each node.** `blockwork slurm` starts `blockwork node` in a step of its own on each node. It takes no part in the
-protocol: it reads the ledger to learn which machine wrote the output, and ends with that step, since the step of a dead node may
-never return.
+## The options and the choices
+These were decided by argument, and not measured.
 
-**Stores are on the shared file system unless told otherwise.** A resume after the time limit gets other nodes, or the same with
-their disks wiped, and two copies on local disks would both be gone. So machines are named by number rather than by host, and any node can
-take up any store. The price is that both copies rest on one file system, and commits go at its speed.
+**Each node gets a Slurm step of its own,** where the usual way is one step for all. `blockwork slurm` starts `blockwork node` in a separate step
+on each node, and takes no part in the protocol itself. It reads the ledger to learn which machine wrote the output, and exits when that machine's
+step does, because the step of a dead node may never return.
 
-**A second SIGTERM no longer means "quit at once".** The first asks a job to commit and stop. But at the time limit Slurm signals the
-steps, and so may we, which makes two. Only a second Ctrl-C ends a job without waiting.
+**Stores are on the shared file system by default,** and not on local disks. When a job is resumed after its time limit, two replicas on local disks
+would both be gone. For the same reason machines are named by number and not by host, so that any node can take up any store. The price is that both
+replicas depend on one file system, and commits go at its speed.
 
-**The node that runs the script is a single point of failure**, for Slurm if not for us. The script asks to be requeued, and the
-directory is named for the job id, so the same command continues from the last commit.
+**The batch script asks to be requeued.** The node that runs the script is a single point of failure for Slurm, although it is not one for us. The
+job's directory is named after the Slurm job id, so after a requeue the same command continues from the last commit.
 
-## The test
-Debian's Slurm 22.05 with three `slurmd` on one host, in a network namespace of its own. It would not start with only 127.0.0.1 there,
-since `getaddrinfo` then takes it that there is no IPv4. Slurm looks at time limits every 30 s, which is why those tests take that long.
-Not tested: nodes on separate hosts, cgroups, a network file system, and the real death of the script's node (`scontrol requeue` stands in).
+## Wrong guesses
+A first SIGTERM asks a job to commit and stop, and a second one used to mean "quit at once". But at the time limit Slurm signals the steps, and
+`blockwork slurm` may signal them too, which makes two signals. Now only a second Ctrl-C ends a job without waiting.
+
+## How it is tested
+The tests run Debian's Slurm 22.05 with three `slurmd` daemons on one host, in a network namespace of their own. Slurm would not start while that
+namespace had only the address 127.0.0.1, because `getaddrinfo` then concludes that there is no IPv4. Slurm checks time limits every 30 s, which is
+why those tests take that long.
+
+We have not tested nodes on separate hosts, cgroups, a network file system, or the real death of the script's node, for which the test uses
+`scontrol requeue`.

@@ -1,49 +1,53 @@
-# The transport, and the worker's loop
+# The transport, and the worker's event loop
 
-**The problem.** A worker runs callbacks and sockets on one thread, so that a letter never waits for a hand-over between
-threads. The price: a healthy peer may read nothing for minutes. It must not be taken for a cut, yet a cut between two
-workers must be found, since no heartbeat passes that way.
+2027-01-04
 
-## Telling a cut from a busy peer
-Timeouts of our own cannot tell them apart, and `TCP_USER_TIMEOUT` also ends a connection whose receiver has merely
-stopped reading (a full window). The peer's kernel can: it acknowledges for a busy or stopped process. So a sender with
-bytes on their way reads `TCP_INFO` four times a second, and gives up after 3 s of looks in which something was asked and
-nothing answered. It counts looks and not time, so its own long callback proves nothing. On [a crowded
-link](crowded-links.md) it waits longer.
+## The problem
+A worker runs its callbacks and its sockets on one thread, so that a message never has to be handed from one thread to another. The price is that a healthy peer may read nothing for
+minutes, while it is inside a callback. That must not be mistaken for a network partition. Yet a partition between two workers must be found, and no heartbeat passes between workers
+to reveal it.
 
-- With nftables dropping one worker's port under a running job, the break was reported after 3.0 s (dropped on input) and
-  3.5 s (on output; one run each). Both jobs evicted one side and finished.
-- **A wrong guess:** that a live kernel answers every window probe. The unit test with a full window and a patience of
-  0.5 s broke the connection. Our reading is that Linux limits such answers to two a second (`tcp_invalid_ratelimit`), so
-  the second probe is ignored. Now one unanswered probe does not count, and the same test passes.
-- **A known limit before Linux 6.15:** probes back off, up to two minutes apart. A cut that begins after a window has been full for long is
-  found only after two of them. If it also parts the nodes, heartbeats find it at once.
+This page has that decision and four smaller ones about connections.
 
-## The greeting
-*The greeting and the checksums below have since been replaced by [TLS](encryption.md).*
+## Telling a partition from a busy peer
+**The options.** A timeout of our own cannot tell the two apart. Nor can `TCP_USER_TIMEOUT`, which also ends a connection whose receiver has merely stopped reading, so that its window is
+full. But the peer's kernel can, because it sends acknowledgements even for a process that is busy or stopped.
 
-A connection opens with a greeting, in which each side proves that it knows the job's secret. A listener must drop silent
-strangers, but a dialer held up by a callback is silent too. Had the dialer sent frames right behind its proof, a dropped
-greeting would lose them and evict a healthy machine. So the listener speaks first and last (challenge, hello, proof) and
-frames wait for its proof. A greeting that is dropped has lost nothing, and is tried again without a word to the
-protocol. A wrong hello gets a blank proof, so that a stale address fails at once.
+**The choice.** A sender that has bytes in flight reads `TCP_INFO` four times a second. It gives up after 3 s' worth of readings in which something had been sent and nothing acknowledged.
+It counts readings and not elapsed time, so that its own long callback is no evidence against the peer. On [a congested link](congestion.md) it waits longer.
+
+We made nftables drop the packets of one worker's port under a running job. The break was reported after 3.0 s when they were dropped on input, and after 3.5 s on output (one run each).
+Both jobs evicted one side and finished.
+
+**A wrong guess** was that a live kernel answers every probe of a full window. A unit test with a full window and a timeout of 0.5 s broke the connection. Our explanation is that Linux limits
+such answers to two a second (`tcp_invalid_ratelimit`), so that the second probe is ignored. A single unanswered probe no longer counts, and the same test passes.
+
+**A known limit before Linux 6.15** is that those probes back off until they are up to two minutes apart. A partition that begins after a window has been full for a long time is found only
+after two probes. If it also separates the two nodes, heartbeats find it at once.
+
+## The handshake
+*The handshake and the checksums below have since been replaced by [TLS](encryption.md).*
+
+A connection opens with a handshake, in which each side proves that it knows the job's secret. A listener must drop strangers who connect and say nothing, but a dialer that is held up by a
+callback says nothing too. If the dialer sent frames right behind its proof, a dropped handshake would lose those frames, and a healthy machine would be evicted.
+
+So the listener speaks first and last. It sends a challenge, the dialer sends its hello, and the listener sends its own proof, for which the dialer's frames wait. A handshake that is dropped
+has then lost nothing, and is tried again without telling the protocol. A wrong hello is answered with a blank proof, so that a stale address fails at once.
 
 ## Frames of gigabytes
-A node passes on whole states, on the thread that sends its heartbeats. It used to checksum each in one piece as it came
-in, hash it again, checksum it on the way out, and write for as long as the receiver kept up. On a busy shared host, the
-drill with states of 3 GB had its coordinator replaced and a live machine evicted; with 4 GB it lost touch with one.
+**The problem.** A node passes on whole saved states, on the same thread that sends its heartbeats. It used to checksum each state in one go as it came in, hash it again, checksum it on the way
+out, and write for as long as the receiver kept up. On a busy shared host, a drill with states of 3 GB had its coordinator replaced and a live machine evicted. With 4 GB it lost touch with a machine.
 
-Cutting blobs up in the protocol would have needed reassembly, and a rule for lost pieces. Instead a body is checksummed in
-segments of 8 MiB, each seeded with the last, and the event loop turns between segments and after writing one. The second
-hash is gone: the store checks a blob as it reads it, and the frame guards it from there. In the same two runs nobody then
-fell silent, for the 60 and 83 s after which we stopped them. Allocating and freeing such a buffer is still done in one piece.
+**The options and the choice.** Splitting blobs in the protocol would have needed reassembly, and a rule for lost parts. Instead a frame's body is checksummed in segments of 8 MiB, each checksum
+seeded with the one before, and the event loop runs between segments and after writing each. The second hash is gone, since the store checks a blob as it reads it, and the frame's checksum guards it
+from there on. In the same two runs no node then missed its heartbeats, during the 60 and 83 s after which we stopped them. Such a buffer is still allocated and freed in one go.
 
-## Spinning, the slice, and Unix sockets
-To *spin* is to keep looking for letters rather than sleep. The *slice* is how long a worker runs blocks before it looks
-at its sockets. Switches for these are in "Add switches to time spinning, the length of a slice and Unix sockets"
-(a02a076). The drill on 2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. Seconds, median
-(best) of 5 alternating runs, **on a busy shared host** (32 cores, load average above 40). Ours is the outcome's
-`seconds`; MPI's leaves out its start.
+## Spinning, the time slice, and Unix sockets
+To *spin* is to keep polling for messages instead of sleeping. The *slice* is how long a worker runs blocks before it looks at its sockets. Commit a02a076 ("Add switches to time spinning, the length
+of a slice and Unix sockets") has a switch for each option.
+
+We ran the drill on 2 machines of 2 workers, against `reference/drill_mpi.cpp` on 4 ranks over TCP. The figures are seconds, as the median (and the best) of 5 alternating runs, **on a busy shared host**
+(32 cores, load average above 40). Ours is the `seconds` of the job's outcome, and MPI's leaves out its start.
 
 | | latency | bandwidth | many blocks |
 | --- | --- | --- | --- |
@@ -59,24 +63,25 @@ at its sockets. Switches for these are in "Add switches to time spinning, the le
     bandwidth    --blocks 8,8,8 --rounds 30 --ghost-bytes 65536 --state-bytes 8
     many blocks  --blocks 16,16,16 --rounds 100 --ghost-bytes 256 --state-bytes 1024
 
-Only the spin stands out from the noise. It is used only where each worker has a core. We expected Unix sockets to be
-faster and could not show it; they stay because no firewall rule or lack of ports can part the workers of one machine.
+**The choice.** Only spinning stands out from the noise. It is used only where each worker has a core of its own.
 
-With many small blocks we are well behind MPI, and none of these switches closes the gap. A profile of 65,536 blocks on
-16 workers gave 14% to the kernel, 2% to checksums and 20% to the C library (mostly malloc and free); the rest was the
-drill's own code and the handling of each letter. [Worker-speed](worker-speed.md) takes this further, and lengthens the spin.
+**A wrong guess** was that Unix sockets would be faster than TCP inside a machine. We could not show that. They stay because no firewall rule or shortage of ports can then separate the workers of one machine.
+
+With many small blocks we were well behind MPI, and none of these switches closed the gap. In a profile of 65,536 blocks on 16 workers, the kernel had 14%, checksums 2% and the C library 20% (mostly malloc
+and free). The rest was the drill's own code and the handling of each envelope. [Worker-speed](worker-speed.md) takes this further, and lengthens the spin.
 
 ## A connection that outlived its peer
-A reviewer noticed in an audit's record that 62 of 109 timed-out transfers were on a machine that had lost power earlier in that job,
-some over a minute before. One held the job for about 10 s. A loss of power closes nothing, so each peer kept its idle connection for copies
-to that address. When the machine was back and asked for a copy, the answer went into the old connection, was reset, and was dropped. Only the
-asker's timeout mended that, and on a crowded link the timeout is long.
+**The problem.** A reviewer noticed in the record of an audit that 62 of 109 timed-out transfers were on a machine that had lost power earlier in that job, in some cases over a minute before. One of them held
+up the job for about 10 s.
 
-| option | |
+A loss of power closes no connection, so each peer kept its idle connection for replicas to that address. When the machine was back and asked for a replica, the answer was written into the old connection, which
+was reset, and so the answer was lost. Only the requester's timeout repaired that, and on a congested link the timeout is long.
+
+| option | verdict |
 | --- | --- |
-| hang up when the ledger shows a new node at an address | not built: the request may arrive before the record, and the protocol's interface would grow |
-| send again what was queued when a connection breaks | not built: the kernel does not say what arrived, so all would have to be kept until acknowledged |
-| **let the kernel probe an idle connection for copies each second** | one flag. The connection ends within 9 s of the loss, or at the first probe that the new kernel answers |
+| Close the connection when the ledger shows a new node at that address. | Not built. The request may arrive before the new record does, and the protocol's interface would grow. |
+| When a connection breaks, resend what was queued on it. | Not built. The kernel does not say what arrived, so everything would have to be kept until it was acknowledged. |
+| **Let the kernel probe each idle connection for replicas once a second.** | It takes one flag. The connection ends within 9 s of the loss of power, or at the first probe that the rebooted kernel answers. |
 
-Three machines in network namespaces, one of which lost power and came back after 4.5 s: it met one timeout in each of six runs, and now none in six.
-Connections between workers are not probed. There are far more of them, and they belong to one life of a machine, so none is used again.
+We tried three machines in network namespaces, one of which lost power and came back after 4.5 s. Before the change it met one timeout in each of six runs, and afterwards none in six. Connections between workers
+are not probed. There are far more of them, and each belongs to one incarnation of a machine, so none is used again after a restart.

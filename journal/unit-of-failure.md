@@ -1,45 +1,50 @@
-# The unit of failure is a machine's life
+# A machine's workers fail together
 
-**Problem.** A worker can die alone, a machine can die whole, and a connection can break between two
-that are both alive. Each could lose letters (the messages between blocks) in a different way, and
-need a recovery of its own.
+2027-01-04
 
-**Options.**
+## The problem
+A worker can die alone, a whole machine can die, and a connection can break between two machines that are both alive. Each
+of these could lose the messages between blocks in a different way, and so each could need a recovery procedure of its own.
+We saw this while designing the protocol, before any of it had run.
 
-1. *Each worker is a member.* A worker's death replays only its own blocks. But then letters between
-   the workers of one machine must be logged too, and with placement by machine those are most of
-   all letters. The ledger would track 4,096 incarnations, and a broken connection would need
+## The options
+We chose by argument. Only the second option was built, so there are no figures.
+
+1. **Each worker is a member of the job.** When a worker dies, only its own blocks are replayed. But the messages between
+   the workers of one machine must then be logged too, and those are most of all messages, because neighboring blocks are
+   placed on the same machine. The ledger would have to track 4,096 incarnations, and a broken connection would need
    sequence numbers, acknowledgements and resending.
-2. *A machine's workers live and die together.* If one dies, stops or loses a connection, the node
-   restarts them all under a new random name, a *life*. A life is admitted at most once.
+2. **A machine's workers start and die together.** If one of them dies, stops or loses a connection, the node restarts them
+   all under a new random name. We call that set of workers an *incarnation*. An incarnation is admitted to the job at most once.
 
-**Choice.** The second. A lone worker's death then costs as much as a machine's, which we have to make
-cheap anyway. In return:
+## The choice
+We took the second. The death of a single worker now costs as much as the death of a machine, but we have to make that
+cheap anyway. In return we get three simplifications.
 
-- Only letters that cross machines are logged or digested.
-- There are no acknowledgements between workers. A connection either delivers in order or reports
-  that it broke, and then one of its two ends is evicted and comes straight back as a newcomer. Its
-  replay makes good whatever was lost. A gap can only stall a block, since it waits for an exact count.
-- Returning from a pause, a cut, a crash or a reboot is one case, not four.
+- Only the messages that cross between machines are logged or hashed for [replay](replay.md).
+- Workers send each other no acknowledgements. A connection either delivers in order or reports that it broke. If it
+  breaks, one of its two machines is evicted and at once rejoins as a new member, and the replay of its blocks makes up for
+  whatever was lost. A missing message can only stall a block, because each block waits for an exact number of envelopes.
+- A machine that returns from a pause, a partition, a crash or a reboot is handled by one case in the code, and not by four.
 
-## Epochs fence blocks, not connections
+### Epochs fence blocks, not connections
+Each recovery begins a new *epoch*, and a message that was sent before the recovery must not do harm after it. We stamp each
+range of blocks in the placement with the epoch in which it was last restored. An envelope is dropped only if its sender or
+its receiver has been restored since it was sent, so envelopes between surviving blocks arrive as usual.
 
-Each recovery begins a new *epoch*, and letters that were sent before it must not do harm after it.
-The first plan dropped all letters in flight at a new epoch, and had each link compare its last
-closed round and resend. Instead we stamp each run of blocks in the placement with the epoch in
-which it was last restored, and drop a letter only if its sender or receiver has been restored since
-it was sent. Letters between survivors just arrive. A rollback is the case in which every run is
-stamped, so it and replay share all their code except the log. A worker that misses an epoch needs
-no catching up either: it compares the stamps with the last epoch that it knew.
+A rollback is simply the case in which every range gets the new stamp, so rollback and replay share all of their code except
+the log. A worker that misses an epoch does not need to catch up either. It compares the stamps with the last epoch that it knew.
 
-## A star for reports, a tree for records
+### Heartbeats go straight to the coordinator
+Each node sends its heartbeats directly to the coordinator, and each worker reports to its node. With 1,000 machines the
+coordinator receives 5,000 small heartbeats a second. A deeper tree would have needed a way around a dead node inside the
+tree, and that is exactly the moment at which heartbeats matter. Heartbeats and their replies carry the sender's whole state,
+so a lost one need not be resent, and a new coordinator needs no handover from the old one.
 
-Nodes talk straight to the coordinator, and workers to their node. At 1,000 machines that is 5,000
-small reports a second. A deeper tree would have needed a way around a dead node inside it, which is
-exactly when it matters. Reports and directives carry whole state, so a lost one needs no resending
-and a new coordinator needs no handover.
-
-At first the records of the ledger went the same way. That was a wrong guess: a record grows with the
-job, and the coordinator sent it once for each machine ([simulator.md](simulator.md#at-full-scale)).
-Records now go down a tree of nodes. The way around a dead node is the star: the coordinator tells
-directly any node whose reports show that it is still behind.
+## Wrong guesses
+- The first design dropped every envelope in flight at a new epoch, and then had the two ends of each link compare their last
+  completed round and resend. The stamps above made all of that unnecessary.
+- At first the coordinator also sent each new record of the ledger directly to every node. A record grows with the job, and
+  the coordinator sent it once for each machine, so the cost was quadratic ([the figures](simulator.md#at-full-scale)).
+  Records now go down a tree of nodes. If a node in the tree is dead, the coordinator sends the record directly to any node
+  whose heartbeats show that it is still behind.

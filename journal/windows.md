@@ -2,17 +2,18 @@
 
 2027-01-05
 
-**Problem.** At 19c4ca3 the census needed 0.17 to 1.2 times its input in memory, or about 500 GB for the full 3 TB. It never
+## The problem
+At 19c4ca3 the census needed 0.17 to 1.2 times its input in memory, or about 500 GB for the full 3 TB. It never
 committed under `--commit auto` either, because its state was always too large to be worth saving. Trials from outside found
 the cause: the threshold was one merge over all snapshots, so every block kept its candidate cells until the last block had
-been read. But sigma belongs to one slice, and only the tracks tie one snapshot to the next.
+been read. But sigma, from which the threshold comes, belongs to one slice (one level of one snapshot), and only the tracks tie one snapshot to the next.
 
-## What a window is to the engine
-| option | |
+## The options: what a window is to the engine
+| option | verdict |
 | --- | --- |
 | The engine keeps all 65,536 blocks, and those outside the present window idle | Not built. Every block takes part in every round, so the 128 windows of the full size would cost some 10^9 empty steps, and the block tables would still grow with the input |
 | **The engine knows only the blocks of one window, and an id stands for other cells in each** (5ad940e) | Links, merges, placement, replay and checkpoints work unchanged. The plan gains one kind of loop |
-| State beyond memory goes to disk, and the plan stays as it was | Measured against windows in the page on the memory limit |
+| State beyond memory goes to disk, and the plan stays as it was | Measured against windows in [the page on memory](memory.md#windows-against-spilling) |
 
 The price of the choice is that the last window may have blocks without cells. We first meant to skip their callbacks, but then a
 merge needs a neutral value and a message can go to a block that never reads it. So their callbacks run, with empty bounds.
@@ -28,7 +29,7 @@ last round of that window. Workers report the real number when they get there. N
 window late. The first version reported that number for every checkpoint. The extra message changed the order of events in every
 simulated job and broke two stories with fixed seeds, so it is now sent only between windows (2c59a21).
 
-Such checkpoints are priced by the size of the last one, and may take a tenth of the run. The first is not priced at all.
+The cost of such a checkpoint is estimated from the size of the last one, and they may take a tenth of the run. The first is taken whatever it costs.
 
 ## Merges along axes
 They are rounds like any others: a fixed tree up to each group's first block, and down again. They have no schedule, so the
@@ -37,16 +38,16 @@ ahead without limit. Sigma is now summed along that tree, and not from left to r
 the catalog of the full size, with its 43,008 slices, stayed the same to the byte.
 
 ## The census
-Inside a window the census takes a **batch** of a few levels at a time, from reading to the runs of cores. The sums over a
-fragment are still made once, over all its levels, so neither windows nor batches change a bit of the catalog. Tracks are resolved
+Inside a window the census takes a **batch** of a few levels at a time, from reading to the runs of eddy-core cells. The sums over a
+local component (a block's part of an eddy) are still made once, over all its levels, so neither windows nor batches change a bit of the catalog. Tracks are resolved
 by pointer jumping among the blocks that collect the snapshots, in log2 of the window's length rounds.
 
-**The full size on one host** of 32 cores, synthetic, with `--memory 32G`, at b5ec3fd, one run: 360 s, a peak of 3.4 GB, and 127
+**We ran the full size on one host** of 32 cores, synthetic, with `--memory 32G`, at b5ec3fd, once. It took 360 s, with a peak of 3.4 GB, and 127
 commits in 128 windows. The catalog has 39,558,295 rows and the same SHA-256 as on 256 machines at 19c4ca3, `fdb36a60f52be31e`.
-At 1f3eea4, after the changes below, it took 203 s, with the same peak and the same digest.
+At 1f3eea4, after the changes below, it took 203 s, with the same peak and the same digest. The logs of these two runs were not kept.
 
 ### How large a window and a batch should be
-Contiguous input of 11 GB (16 x 10 x 2400 x 3600), `--blocks 16,1,8,8`, 16 workers on an idle host, at 576c9f5. Each cell has the
+These runs had contiguous input of 11 GB (16 x 10 x 2400 x 3600), `--blocks 16,1,8,8`, 16 workers on an idle host, at 576c9f5. Each cell has the
 seconds of two runs. [`sizes.csv`](../bench/windows/sizes.csv) has a second shape, and the processor's time.
 
 | snapshots in a window | 1 level in a batch | 2 | 5 |
@@ -61,46 +62,46 @@ costs more than analysing it. So a window is as *short* as keeps the workers bus
 **That was wrong for a network.** On 16 separate machines of 2 cores it put each snapshot on two machines, so that every batch paid
 three round trips. A reviewer measured 3.5 to 3.7 s for a census that had taken 1.6 to 1.7 s at 19c4ca3. Since 7876759 a window there
 holds whole snapshots on each machine and takes a second or two, and batches are large if there are too few snapshots for that.
-That brought it to 3.0 s, and the rest is discussed [below](#what-else-the-batches-cost). [The interim audit](interim-audit.md) has the later figures.
+That brought it to 3.0 s, and the rest is discussed [below](#what-else-the-batches-cost). [The interim audit](reviews/interim-audit.md) has the later figures.
 
 ### What else the batches cost
-- **Blocks now wait for each other in every batch**, so the busiest worker sets the pace. With the default cut it had 1.27 times the
-  mean load. Dealing out the heaviest blocks first brought that to 1.15 (7876759; one run each on a busy shared host).
+- **Blocks now wait for each other in every batch**, so the busiest worker sets the pace. With the default decomposition it had 1.27 times the
+  mean load. Placing the heaviest blocks first brought that to 1.15 (7876759; one run each on a busy shared host).
 - **Workers spun while they waited.** They no longer do after a long callback (b5ec3fd). That saved about 1 s of 20 s of processor
   time, and changed neither the census's wall time nor that of the drills beyond their noise
   ([`spinning.csv`](../bench/windows/spinning.csv)).
 - **Joining the rows of several chunks** before the sweep took 8% of the processor. The sweep now reads each where it lies (f1d3a4b).
 - **Copying uncompressed input** into the shared chunk cache made the first version slower than 19c4ca3: 1.64 to 1.82 s against
-  1.24 to 1.41 s with the default cut. Input that is in the page cache is now mapped again (752f61a).
-- **The synthetic ocean made its ground twice for every batch**, which took a census of 93 GB from 8.4 s to 14.4 s (f40d75b). We had
-  tuned on files and missed it. Each worker now keeps the ground of its blocks (7f35324).
+  1.24 to 1.41 s with the default decomposition. Input that is in the page cache is now mapped again (752f61a).
+- **The synthetic ocean computed its fixed background twice for every batch**, which took a census of 93 GB from 8.4 s to 14.4 s (f40d75b). We had
+  tuned on files and missed it. Each worker now keeps the background of its blocks (7f35324).
 
 ### Beside 19c4ca3
-Uncompressed input in the page cache, `--smooth 8`, 16 workers unless said, on an idle host of 32 cores. The two commits ran in turn,
+These runs had uncompressed input in the page cache, `--smooth 8`, and 16 workers unless we say otherwise, on an idle host of 32 cores. The two commits ran in turn,
 three times each, and all catalogs had the same bytes. Seconds are medians, with the worst run in brackets
 ([raw figures](../bench/windows/against-19c4ca3.csv)).
 
 | | 19c4ca3, s | 1f3eea4, s | 19c4ca3, processor ns for a cell | 1f3eea4 |
 | --- | --- | --- | --- | --- |
-| 11 GB file (16,10,2400,3600), default cut | 1.27 (1.47) | 1.45 (1.63) | 12.0 | 11.4 |
+| 11 GB file (16,10,2400,3600), default decomposition | 1.27 (1.47) | 1.45 (1.63) | 12.0 | 11.4 |
 | 11 GB file (16,10,2400,3600), 16,1,8,8 | 1.68 (1.88) | 1.81 (2.04) | 15.4 | 15.1 |
 | 11 GB file (16,10,2400,3600), 1,1,8,8 | 2.78 (2.92) | 2.08 (2.15) | 19.9 | 16.5 |
 | 11 GB file (16,10,2400,3600), 16,1,8,8, 4 machines | 1.67 (1.72) | 1.73 (1.78) | 14.7 | 15.5 |
-| 4.3 GB file (16,16,1024,2048), default cut | 0.59 (0.62) | 0.49 (0.50) | 12.3 | 10.8 |
+| 4.3 GB file (16,16,1024,2048), default decomposition | 0.59 (0.62) | 0.49 (0.50) | 12.3 | 10.8 |
 | 4.3 GB file (16,16,1024,2048), 16,1,8,8 | 0.78 (0.79) | 0.97 (0.99) | 17.5 | 18.1 |
 | 4.3 GB file (16,16,1024,2048), 1,1,8,8 | 1.27 (1.46) | 1.02 (1.02) | 26.2 | 19.5 |
 | 4.3 GB file (16,16,1024,2048), 16,1,8,8, 4 machines | 0.82 (0.84) | 0.93 (0.99) | 18.9 | 18.3 |
 | 4.3 GB file (16,16,1024,2048), one worker | 4.76 (4.88) | 4.05 (4.16) | 9.0 | 7.7 |
 | synthetic 93 GB (64,21,2400,3600), 64,1,8,8, 8 machines of 3 workers | 7.23 (10.19) | 9.04 (9.27) | 12.1 | 13.3 |
-| the same, and a machine stops silently after 5 s | 9.19 (10.55) | 11.19 (11.33) | 13.1 | 13.5 |
+| the same, and a machine hangs after 5 s | 9.19 (10.55) | 11.19 (11.33) | 13.1 | 13.5 |
 
-So on input that fits in memory and needs no inflating, windows are no gain in time: they win where time is left whole, and lose up to
+So on input that fits in memory and needs no inflating, windows are no gain in time: they win where the blocks do not divide the time axis, and lose up to
 a quarter elsewhere. The processor's time is about the same or less, so the loss is time in which workers wait: for each other in every
 batch, and for the collectors at the end of every window. Overlapping the end of one window with the start of the next is the design to
 try next. What windows buy is memory that does not grow, and a commit to resume from.
 
 ## A target that is missed: 7 ns for a cell
 The kernels alone, on cells that are already in the processor's cache, take 6.0 ns for a cell with AVX2 on a busy shared host: 4.9 for
-the sweep with eight passes of smoothing, 0.6 to pick the cores and 0.5 to label them. Smoothing is over a third of that, and the rest
-is spread over six loops. A shortcut for charting open sea gained under 1%, and was dropped without being committed. So the target
+the sweep with eight passes of smoothing, 0.6 to pick the eddy-core cells and 0.5 to label them. Smoothing is over a third of that, and the rest
+is spread over six loops. A shortcut for building the mask of open sea gained under 1%, and was dropped without being committed. So the target
 leaves about 1 ns for reading, ghosts and everything else, and the whole census takes 8 to 20 ns, as the table above shows.

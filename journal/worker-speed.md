@@ -1,24 +1,16 @@
-# The worker's speed: the order of blocks, and then the cost of a letter
+# The worker's speed: the order of blocks, and the cost of an envelope
 
-**Problem.** The engine should run the drill as fast as `reference/drill_mpi.cpp` over TCP. At
-153a436 it took 1.3 times as long on large blocks (HEAVY), and over 3 times as long on 65,536 small
-ones (FINE). [bench/](../bench/README.md#the-drills) describes those loads, and the two hot ones.
+2027-01-04
 
-**Choices.** A worker runs its blocks in Morton order, up to 16 rounds deep, so that they stay in
-the cache ([the order of blocks](#the-order-of-blocks)). It packs each letter once, never sorts
-them, and prefetches ([the cost of a letter](#the-cost-of-a-letter)). It keeps the memory that it
-frees. The first table is the outcome; the rest of the page is in the order in which the work was
-done.
+## The problem
+The engine should run the drill as fast as `reference/drill_mpi.cpp` does over TCP. At 153a436 it took 1.3 times as long on large blocks (the drill HEAVY), and over 3 times as long on 65,536 small ones (FINE). [bench/](../bench/README.md#the-drills) describes those two loads and the two hot ones.
 
-All figures are seconds for the whole process, 4 stand-in machines of 4 workers, on otherwise idle
-32-core AMD EPYC virtual machines. Each table or row of runs had a fresh one, whose host had other
-tenants: compare within a table only. The trials were switched on by `BW_TRY_*` variables in the
-commits named.
+All figures are seconds for the whole process, with 4 local machines of 4 workers, on otherwise idle AMD EPYC virtual machines of 32 cores. Each table or series of runs had a fresh virtual machine, whose host had other tenants, so compare only within a table. In the commits that we name, the trials were switched on by `BW_TRY_*` variables.
 
-## Where it stands
-**All four targets were met in this series, but FINE missed in the next**, at 1.73: see [results](results.md).
-These are the medians (and worst) of three runs in turn,
-at dbe8375 less a few later commits elsewhere, with every answer checked. "Before" is 70e96b4.
+## The choice
+A worker runs its blocks in Morton order, up to 16 rounds deep, so that they stay in the processor's cache ([the order of blocks](#the-order-of-blocks)). It packs each envelope once, never sorts envelopes, and prefetches them ([the cost of an envelope](#the-cost-of-an-envelope)). It also keeps the memory that it frees. (An envelope holds one block's messages to another in one round.)
+
+**With these changes all four targets were met in the series below, but FINE missed its target in the next series,** at 1.73: see [results](results.md). These are the medians (and the worst) of three alternating runs, with every answer checked. "Now" is dbe8375, without a few later commits elsewhere, and "before" is 70e96b4.
 
 | | before | now | MPI | ratio of medians | our worst to MPI's median | target |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -27,35 +19,12 @@ at dbe8375 less a few later commits elsewhere, with every answer checked. "Befor
 | hot fixed | 7.39 (7.40) | 4.35 (4.63) | 10.22 (11.26) | 0.43 | 0.45 | 0.6 |
 | hot moving | 4.40 (4.58) | 3.68 (3.79) | 8.78 (9.26) | 0.42 | 0.43 | 0.6 |
 
-This host was slower than some: MPI has taken 3.3 for FINE and 7.4 for HEAVY elsewhere.
-During the first runs (the 30.3) the machine waited long for its host's cores.
-[The cost of a letter](#the-cost-of-a-letter) has the steps that led here from the next table.
+This host was slower than some. On others, MPI has taken 3.3 s for FINE and 7.4 s for HEAVY. During the first runs, which include the 30.3, the virtual machine had long waits for its host's cores.
 
-## After the first tuning
-At c0543b9, alternating with MPI, three runs each (MPI's hot fixed once). All four targets were
-missed in this run, the hot ones narrowly.
+The rest of the page has the options, in the order in which we tried them, each with its wrong guesses.
 
-| | Blockwork | MPI | ratio of medians | target |
-| --- | --- | --- | --- | --- |
-| HEAVY | 9.7-9.8 | 7.6-8.2 | 1.28 | 1.05 |
-| FINE | 7.2-7.9 | 3.4-3.8 | 2.08 | 1.5 |
-| hot fixed | 5.1-5.4 | 8.7 | 0.61 | 0.6 |
-| hot moving | 4.6-5.5 | 7.1-8.0 | 0.62 | 0.6 |
-
-On another host 4876249 gave 0.45 for hot fixed (5.3 against 11.8) and 0.55 for hot moving (4.4
-against 7.9), in one run each.
-
-HEAVY has two speeds, and we do not know why. Nearly the same code, for 80 rounds on another host,
-took 2.5-2.8 against MPI's 3.3-3.4. About 70% of it is the drill's own sweep, and the slow speed
-also appears with the old order of blocks (9.2-9.6 at e6385ad). In the build above the sweep's loop
-of 30 bytes straddles two cache lines, so the next trial is `-falign-loops=32` for both programs.
-Against that guess, e6385ad once ran in 7.3 with only the order changed. (The flag is now on, and
-HEAVY takes 7.6-8.9: see [results](results.md).)
-
-## Memory, not instructions
-With one worker and 256 small blocks, which fit the cache, a block took 0.65 us a round against
-MPI's 0.45; with 4,096, 1.3 to 2.7 against 0.8. The drill's own `receive` was 29% of the profile and
-its sweep 11%: cache misses, where MPI streams through one buffer. Three runs each, at 6a18595:
+## The limit was memory, not instructions
+With one worker and 256 small blocks, which fit in the cache, a block took 0.65 us for a round, against MPI's 0.45. With 4,096 blocks it took 1.3 to 2.7 us against 0.8. The drill's own `receive` was 29% of the profile, and its sweep over the state only 11%. That points to cache misses, which MPI avoids by streaming through one buffer. Each cell is the range of three runs, at 6a18595:
 
 | | HEAVY | FINE | hot fixed | hot moving |
 | --- | --- | --- | --- | --- |
@@ -67,108 +36,103 @@ its sweep 11%: cache misses, where MPI streams through one buffer. Three runs ea
 | and malloc keeps its memory (kept) | 6.7-7.6 | 12.4-13.8 | 6.6-7.3 | 3.4-3.8 |
 
 ## The order of blocks
-FINE for 150 rounds, one run of consecutive blocks for each worker, no moves. Morton order is a curve through
-the grid that keeps near blocks together. MPI took 1.2 to 1.4.
+These runs are of FINE for 150 rounds, with one range of consecutive blocks for each worker, and no moves. MPI took 1.2 to 1.4 s. Morton order is a curve through the grid that keeps nearby blocks together.
 
 | which runnable block goes next | b109d3c | cb5cb32 | d38e0e9 |
 | --- | --- | --- | --- |
-| the longest waiting, with 4 runs for each worker | 2.77-2.85 | | |
+| the longest waiting, with 4 ranges for each worker | 2.77-2.85 | | |
 | the longest waiting | 2.51-2.84 | 2.37, 2.70 | |
 | the one woken last | 2.38-2.57 | 2.08, 2.37 | |
-| the next by id, round and round | 2.35-2.62 | 2.11, 2.28 | |
-| the same, prefetching its letters | 2.24-2.71 | 1.96, 2.32 | |
+| the next by id, cyclically | 2.35-2.62 | 2.11, 2.28 | |
+| the same, prefetching its envelopes | 2.24-2.71 | 1.96, 2.32 | |
 | the lowest id | | 2.01, 2.13 | 2.05, 2.10 |
 | the lowest in Morton order, one round at a time | | | 2.26, 2.27 |
 | the same, up to 4 rounds deep | | | 1.81, 1.88 |
 | **the same, up to 16 rounds deep** | | | 1.79, 1.79 |
 | the same, up to 64 rounds deep | | | 1.74, 1.75 |
 
-Always taking the lowest block that can run makes a wavefront: a corner of the grid goes through
-several rounds while it is in the cache. By id that fails, because a worker's first plane waits for
-its neighbor's last. In Morton order neighboring workers start at the same corner. The depth is
-bounded because a commit's cut is at the furthest round, and waits for all the others.
+Always running the lowest block that can run creates a wavefront, in which one corner of the grid goes through several rounds while it is in the cache. In the order of ids that fails, because a worker's first plane of blocks has to wait for its neighbor's last. In Morton order, neighboring workers start at the same corner. We bound the depth because a checkpoint is taken at the furthest block's round, and must wait for
+all the others to get there.
 
-Putting the block woken last ahead of that order (one line, not committed) gave 1.60 on FINE and
-5.9 on hot moving, in one run each, and no change on HEAVY. It has no bound on depth, so we left it.
+We also tried running the block that was woken last ahead of that order, which was a change of one line and was not committed. In one run each it gave 1.60 s on FINE and 5.9 s on hot moving, and no change on HEAVY. It puts no bound on the depth, so we did not keep it.
 
-## What else was tried
-| trial | with | without | fate |
+## Other trials
+| trial | with | without | outcome |
 | --- | --- | --- | --- |
 | huge pages for the worker's heap: FINE | 1.79, 1.79 | 1.85, 1.98 | removed later, below |
 | the same: hot moving | 5.4, 4.4 | 4.8, 4.9 | |
-| answering a small letter in its own buffer (cb5cb32) | 1.70-1.90 | 1.72-1.99 | removed |
+| answering a small envelope in its own buffer (cb5cb32) | 1.70-1.90 | 1.72-1.99 | removed |
 | running blocks for a slice of 100 us, not 400, between looks at the sockets | 1.89, 2.01 | 1.79, 1.79 | removed |
 | slices of 800 us | 1.72-1.81 | 1.70-1.90 | removed |
 | no replay log, to see its cost | 1.95, 2.27 | 2.11, 2.28 | |
 | one merge rather than 15, to see their cost | 1.46, 1.67 | 1.79, 1.79 | |
 
-Two guesses were wrong: that prefetching would cure the misses, and that letters which keep their
-places in memory would (the second gained 4 to 9% in a sweep by id, and nothing clear in Morton
-order). Both hide latency, and neither moves fewer bytes. We suspect memory bandwidth, but did not
-measure it. What is left of FINE is flat: the drill's own code is 35% of the profile, `Mailbox::put`
-6%, and no other function over 4%.
+**Two guesses were wrong.** We thought that prefetching would cure the cache misses. We also thought that envelopes which keep their places in memory would cure them; that gained 4 to 9% when blocks ran in the order of their ids, and nothing clear in Morton order. Both techniques hide latency, and neither moves fewer bytes. We suspect that memory bandwidth is the limit, but did not measure it. After these trials FINE's
+profile was flat: the drill's own code had 35%, `Mailbox::put` 6%, and no other function over 4%.
 
-## Commits of many small blocks
-FINE with `--commit 20` makes 8 commits of 65,536 blocks. With a system call for each block on each
-hop it took 3.76 and 3.85; with those frames batched, 3.21 and 3.47; with no commits, 1.8. That is
-still 0.19 s for a commit, or 12 us for each of a machine's blocks. So `auto` prices a block at 512
-bytes more than its size, and does not take a commit of tiny blocks for free.
+### Commits of many small blocks
+FINE with `--commit 20` makes 8 commits of 65,536 blocks. With a system call for each block on each hop, it took 3.76 and 3.85 s. With those frames batched it took 3.21 and 3.47 s, and with no commits 1.8 s. That is still 0.19 s for a commit, or 12 us for each of a machine's blocks. So `--commit auto` counts each block as 512 bytes more than its size, and does not take a commit of tiny blocks to be free.
 
-## What it cost the census
-`census --synthetic 16,16,1024,2048 --smooth 8 --blocks 16,1,8,8` at d38e0e9, twice each. Memory is
-the machine's anonymous pages, sampled every 50 ms.
+### What these changes cost the census
+We ran `census --synthetic 16,16,1024,2048 --smooth 8 --blocks 16,1,8,8` at d38e0e9, twice for each row. Memory is the machine's anonymous pages, sampled every 50 ms.
 
 | | seconds | peak MB |
 | --- | --- | --- |
-| malloc as it comes | 0.78, 0.78 | 1,016, 1,015 |
+| malloc with its default settings | 0.78, 0.78 | 1,016, 1,015 |
 | it keeps its memory | 0.73, 0.70 | 1,000, 1,000 |
 | and has huge pages | 0.63, 0.64 | 1,054, 1,057 |
 | the same, one round at a time | 0.71, 0.56 | 1,091, 1,028 |
 
-A worker now keeps up to 1 GiB that it has freed, and 32 MiB of buffers.
+A worker now keeps up to 1 GiB of memory that it has freed, and 32 MiB of buffers.
 
-## Huge pages went out again
-The runs above followed one another closely, but a job mostly starts on an idle machine, where
-[huge pages can be slow to get](census-memory.md). So we timed f9ccb4a, the last commit that asks for
-them, with the kernel's huge pages on and off for the job, in turn. This was another host (32 Intel
-cores, load 5 to 10), with 4 machines of 4 workers. Seconds:
+### Huge pages were removed again
+The runs above followed one another closely. But a job mostly starts on an idle machine, where [huge pages can be slow to get](census-memory.md). So we timed f9ccb4a, the last commit that asks for them, with the kernel's huge pages turned on and off for the job, alternately. This was on another host (32 Intel cores, load 5 to 10), with 4 machines of 4 workers. The figures are seconds.
 
 | | with | without |
 | --- | --- | --- |
-| desk census from a file, after 9 idle seconds | 0.65, 0.66, 0.77 | 0.55, 0.56, 0.57 |
+| the benchmark's census from a file, after 9 idle seconds | 0.65, 0.66, 0.77 | 0.55, 0.56, 0.57 |
 | the same, run after run | 0.51 to 0.73 | 0.47 to 0.55 |
 | hot moving | 3.71, 3.91, 5.58 | 3.83, 3.85, 3.88 |
 | FINE, 200 rounds | 1.52, 1.64, 1.80 | 1.74, 1.77, 1.94 |
 
-They help FINE by about 7%, and cost the main job a sixth and the worst runs more. We removed them.
-(They are back for small heaps that last, below.)
+Huge pages help FINE by about 7%, but they cost the main job a sixth of its time, and cost the worst runs more. So we removed them. (They later came back for small heaps in long jobs, as described below.)
 
-## The cost of a letter
-**Problem.** FINE still took 2.2 times as long as MPI. These machines have no hardware counters, so
-we counted with Callgrind: for each block and round the drill ran 3,400 instructions and the engine
-about 4,400. One worker alone took 0.8 us for that, and one of 16 took twice as long or more, since
-it waits for its neighbors and so keeps less in the cache. Both instructions and misses had to go.
+## After the first tuning
+We ran c0543b9 alternately with MPI, three times each, except that MPI's hot fixed ran once. All four targets were missed in this series, the hot ones narrowly.
+
+| | Blockwork | MPI | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| HEAVY | 9.7-9.8 | 7.6-8.2 | 1.28 | 1.05 |
+| FINE | 7.2-7.9 | 3.4-3.8 | 2.08 | 1.5 |
+| hot fixed | 5.1-5.4 | 8.7 | 0.61 | 0.6 |
+| hot moving | 4.6-5.5 | 7.1-8.0 | 0.62 | 0.6 |
+
+On another host, in one run each, 4876249 gave a ratio of 0.45 for hot fixed (5.3 against 11.8) and 0.55 for hot moving (4.4 against 7.9).
+
+HEAVY ran at one of two speeds, and we do not know why. On another host, nearly the same code took 2.5-2.8 s for 80 rounds, against MPI's 3.3-3.4. About 70% of HEAVY is the drill's own sweep, and the slow speed also appears with the old order of blocks (9.2-9.6 at e6385ad). In the build above, the sweep's loop of 30 bytes straddles two cache lines, so our next trial was to be `-falign-loops=32` for both programs. Against
+that guess, e6385ad once ran in 7.3 s with only the order of blocks changed. (The flag is now on, and HEAVY takes 7.6-8.9 s: see [results](results.md).)
+
+## The cost of an envelope
+FINE still took 2.2 times as long as MPI. These machines have no hardware counters, so we counted instructions with Callgrind. For each block and round, the drill ran 3,400 instructions and the engine about 4,400. One worker alone took 0.8 us for that. One worker of 16 took twice as long or more, because it waits for its neighbors and so keeps less in the cache. We therefore had to reduce both instructions and cache misses.
 
 ### What was kept
-| change | why |
+| change | the cost that it removed |
 | --- | --- |
-| A batch (`Letters`) is packed as it fills. The same bytes are the frame, and one entry of the log. | A logged letter kept its buffer, so the next was written to fresh memory. Each was also serialized twice, field by field. |
-| A pattern puts each letter in its place; nothing is sorted. | The sort, and at a merge's leader a sort of 4,095 |
-| A bit for each runnable block (`RankQueue`), and a table from id to block | A heap and a binary search |
-| Inline paths for a new buffer and for the next link in order | Three calls and a search for each message |
-| What a letter's coming touches of a block is in one cache line. | |
-| Prefetching: a block's list of letters when it wakes, their bodies and senders when it starts, and the room for its answers while it works | Each miss waited for the one before. |
-| A heap of 4 to 48 MiB moves to huge pages after 16 rounds and 0.1 s. | The census that they slowed has 9 rounds, so it never gets them. |
-| Work earns a worker up to 3 ms of looking for letters before it sleeps. | Blocks wait for their neighbors often, and briefly. |
+| An `EnvelopeBatch` is packed as it fills. The same bytes are both the frame that is sent and one entry of the replay log. | A logged envelope kept its buffer, so the next one was written to fresh memory. Each was also serialized twice, field by field. |
+| The round's pattern puts each envelope in its place, and nothing is sorted. | Every block sorted its envelopes, and the leader of a merge's group sorted 4,095. |
+| Runnable blocks are a bitmap (`RankQueue`), and a table maps ids to blocks. | These were a heap and a binary search. |
+| Getting a new buffer, and sending on the next link in order, have inline paths. | Each message took three calls and a search. |
+| The fields of a block that an arriving envelope touches share one cache line. | |
+| We prefetch a block's list of envelopes when it wakes, their bodies and senders when it starts, and the room for its own messages while it works. | Each cache miss waited for the one before. |
+| A heap of 4 to 48 MiB moves to huge pages after 16 rounds and 0.1 s. | The census that huge pages had slowed has 9 rounds, so it never gets them. |
+| A worker that has been working may poll for up to 3 ms before it sleeps. | Blocks wait for their neighbors often, but only briefly. |
 
-The engine now runs about 3,300 instructions (counted before the last prefetches). The drill's own
-code is unchanged. A receipt (a digest, for checking a replay) is still kept for each letter: a
-replay makes other batches than the first run did, so a digest of a batch could not be matched.
+The engine now runs about 3,300 instructions, counted before the last prefetches were added. The drill's own code is unchanged. We still keep a hash of each received envelope, to verify a replay. A hash of each batch would not do, because a replay forms different batches from the first run.
 
 ### The trials
-FINE, in seconds. Each table is from one host. The first two have 150 rounds, and two runs each.
+These are runs of FINE, in seconds, and each table is from one host. The first two tables have 150 rounds, and two runs in each cell.
 
-| with a fixed place for each letter (2cb3343, "Try a fixed place for each letter in its mailbox, and ways of prefetching") | 1 run for each worker | 16 |
+| with a fixed place for each envelope (2cb3343, "Try a fixed place for each letter in its mailbox, and ways of prefetching") | 1 range for each worker | 16 ranges |
 | --- | --- | --- |
 | MPI | 1.26, 1.28 | |
 | before | 2.22, 2.10 | |
@@ -181,9 +145,7 @@ FINE, in seconds. Each table is from one host. The first two have 150 rounds, an
 | and buffers stay with their links | 2.00, 1.89 | 1.84, 1.74 |
 | and one round at a time, by id, as MPI goes | 2.17, 2.09 | 2.26, 2.00 |
 
-**Fixed places lost.** Writing a letter straight into its place reads that place first, which is a
-miss: delivery took 15% of the profile, against 9% for appending to a list. So letters are appended,
-and are put in order by their receiver, in memory that it has just used.
+**Fixed places lost.** Writing an envelope straight into its place first reads that place, which is a cache miss. Delivery took 15% of the profile, against 9% for appending to a list. So envelopes are appended to a list, and their receiver puts them in order, in memory that it has just used.
 
 | with lists again (not committed) | |
 | --- | --- |
@@ -196,7 +158,7 @@ and are put in order by their receiver, in memory that it has just used.
 | the same, with slices of 200 us; of 1,000 | 1.71, 1.60; 1.57, 1.71 |
 | the same, with one merge rather than 15 | 1.46, 1.47 |
 
-The last two have 300 rounds and packed batches, and give the median (and range) of five runs.
+The last two tables have 300 rounds and packed batches, and give the median (and the range) of five runs.
 
 | each on top of those above | |
 | --- | --- |
@@ -214,23 +176,15 @@ The last two have 300 rounds and packed batches, and give the median (and range)
 | prefetching the room for answers (kept, and in the rows below) | 2.98 (2.83-3.12) |
 | prefetching the whole of the next spare buffer (removed) | 3.12 (2.89-3.23) |
 | no huge pages | 3.03 (2.94-3.27) |
-| always looking for 3 ms before sleeping | 2.87 (2.72-2.95) |
+| always polling for 3 ms before sleeping | 2.87 (2.72-2.95) |
 
-Several of these steps are within the noise one by one; huge pages gained 9% on one host and 2% on
-the next. The wait is earned rather than fixed so that idle workers on a shared host do not burn it.
+Taken one by one, several of these steps are within the noise. Huge pages gained 9% on one host and 2% on the next. A worker earns its time for polling by working, and does not get a fixed time, so that idle workers on a shared host do not waste the processor.
 
 ### HEAVY and the hot drills
-Their gain is mostly a better [placement](placement.md#runs-that-fit-the-grid). Three quarters of
-HEAVY is the drill's own sweep. From the same loop and flags, GCC 12 fuses pairs of passes in our
-program and not in MPI's, so that ratio is not the engine's alone.
+Their gain comes mostly from a better [placement](placement.md#ranges-that-fit-the-grid). Three quarters of HEAVY is the drill's own sweep. From the same loop and the same flags, GCC 12 fuses pairs of passes in our program but not in MPI's, so that ratio is not due to the engine alone.
 
 ### What it cost the census
-Nothing that we could measure. At desk size, synthetic, on a busy shared host, three runs each: 0.56
-to 0.60 s before and 0.57 to 0.59 after, with a largest process of 73 to 77 MB and 72 to 78, and the
-same catalog. That was before the longer wait.
+It cost nothing that we could measure. We ran the benchmark's synthetic census three times with each version, on a busy shared host. It took 0.56 to 0.60 s before and 0.57 to 0.59 s after, its largest process had 73 to 77 MB before and 72 to 78 MB after, and the catalog was the same. That was before the longer polling was added.
 
-### What is left
-The drill's own code is still only about 30% of FINE's profile, and the kernel 16%. A letter is still
-allocated, moved three times and freed. Letters that stay in place on each link could save a guessed
-10 to 20%, but need a second way of delivery beside the one that replay uses; we did not build it.
-Merges are about 8%. A plain merge still encodes and decodes each value inside a worker.
+## What is left
+The drill's own code is still only about 30% of FINE's profile, and the kernel has 16%. An envelope is still allocated, moved three times and freed. We guess that envelopes which stay in place on each link could save 10 to 20%, but they would need a second way of delivery beside the one that replay uses, and we did not build that. Merges are about 8%. An ordinary merge still encodes and decodes each value, even inside a worker.

@@ -9,8 +9,8 @@ The values must stay exactly xarray's, whose rules for types, masks and unsigned
 
 ## The options
 
-Eight deflated files, 2.2 GB with a chunk for each slice, in 4 x 4 x 4 blocks on 8 workers; so 16 blocks share each chunk. A busy shared host (load about 60), three
-runs of each in turn, by [`bench/datasets.py`](../bench/datasets.py) at 5f0c430. All gave the same sum, to the bit.
+We read eight deflated files, 2.2 GB in all with a chunk for each slice, in 4 x 4 x 4 blocks on 8 workers, so that 16 blocks share each chunk. On a busy shared host (load about 60) we made three
+runs of each option alternately, by [`bench/datasets.py`](../bench/datasets.py) at 5f0c430. All gave the same sum, to the bit. The single runs' figures were not kept.
 
 | | seconds: median, worst | processor seconds, worst |
 | --- | --- | --- |

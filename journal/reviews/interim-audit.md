@@ -1,4 +1,4 @@
-# An interim audit of the new data path
+# Review: an interim audit of the new data path
 
 2027-01-05
 
@@ -21,21 +21,22 @@ This is not the round's final audit. The code kept changing, so each result name
    Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended.
    17ba10f makes it wait for the ledger; the audit was not repeated after that.
 3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a machine "cut off
-   from another" while no fault was in force, mostly after about 4 s. `PathWatch` counted each look that found a packet in flight, and did not ask whether
-   an acknowledgement had come since the last look. With windows of 0.27 s and a look every 0.25 s, a busy worker looked just after each send.
+   from another" while no fault was in force, mostly after about 4 s. `PathWatch` polls the kernel, and counted each poll that found a packet in flight, without asking whether
+   an acknowledgement had come since the poll before. With windows of 0.27 s and a poll every 0.25 s, a busy worker polled just after each send.
    Loopback acknowledges at once, so no test on one host saw it. 7959014 fixes it: with no faults, one of four jobs had such an eviction on 0a0df51,
-   and none of six on c50c22e. The third series had none that a fault did not explain. The judge did not find this, since an eviction costs only time.
+   and none of six on c50c22e. The third series had none that a fault did not explain. The audit's checker did not find this, since an eviction costs only time.
 4. **Short censuses are slower than at 19c4ca3**; see the timings.
 
-Three smaller things were seen on the way. A machine whose blocks are hot because they *wait*, as the recording job's do, can be taken for a slow
+Three smaller things were seen on the way. A machine whose blocks are hot because they *wait*, as those of the audit's own job do, can be taken for a slow
 machine and evicted (`move-by-replay`, three times in six jobs without faults). During a replay, a machine inflated 54 to 85 chunks where it otherwise inflates 32.
 Under `blockwork node`, the counts of input in `--json` are those of one machine.
 
 ## The series
 
-The [recording job](../tests/audit/README.md) has a second plan now, with windows, three merges along axes, an exchange and two steps that write a table.
+The audit's own job, the [recording job](../../tests/audit/README.md), has a second plan now, with windows, three merges along axes, an exchange and two steps that write a table.
 A third of these jobs are not deterministic, so a row that survives from discarded work would show. Beside them ran censuses of deflated files, in twelve
-windows and cut across the chunks, half of them on a curvilinear C-grid with labels. The second series is the earlier audit's, with its workload unchanged.
+windows with blocks that split the chunks, half of them on a curvilinear C-grid with labels. The second series is the earlier audit's, with its workload unchanged. A *lane* is a sequence of jobs of one kind, and a series runs
+several lanes side by side. The records of the series are large, and were not kept in `bench/`.
 
 | | first | second | third |
 | --- | --- | --- | --- |
@@ -44,54 +45,54 @@ windows and cut across the chunks, half of them on a curvilinear C-grid with lab
 | recording jobs, censuses, drills | 26, 103, 0 | 10, 226, 57 | 15, 50, 0 |
 | callbacks recorded | 1,112,570 | 487,447 | 626,856 |
 | **faults** | **145** | **137** | **96** |
-| deaths: a kill, a silent one, or two at once | 29 | 26 | 24 |
+| deaths: a kill, a hang, or two at once | 29 | 26 | 24 |
 | pauses | 10 | 12 | 11 |
 | a worker killed or stopped | 14 | 13 | 11 |
-| cuts: one way, both ways, or between workers | 38 | 31 | 24 |
-| partitions | 9 | 12 | 3 |
+| lost links: one way, both ways, or between workers | 38 | 31 | 24 |
+| partitions into two sides | 9 | 12 | 3 |
 | a disk that is empty, old, corrupt or gone | 38 | 39 | 21 |
 | power lost: one machine, all, or etcd | 6 | 4 | 2 |
 | a slow disk | 1 | 0 | 0 |
 | of these, while blocks moved | 31 | 37 | 26 |
 | of these, aimed at the output's writer | 10 | 0 | 6 |
 | longest stall, and wait for status (s) | 17.3, 1.5 | 22.0, 1.5 | 13.0, 1.5 |
-| the judge's verdict | passed | **failed**: finding 2 | **failed**: finding 1, and under 100 faults |
+| the checker's verdict | passed | **failed**: finding 2 | **failed**: finding 1, and under 100 faults |
 
-In the last part of the second series, every link was capped at 100 Mbit/s. In the first, the watcher lacked the input files for three minutes, so
+In the last part of the second series, every link was capped at 100 Mbit/s. In the first, the machine that only watched lacked the input files for three minutes, so
 about 45 censuses were seen only by the statuses that the other machines asked for.
 
 Three more jobs on c50c22e were made to end badly. With a damaged chunk on every machine, all 16 exited with status 2 and left no file. With damage on one
 machine only, the job recovered once and wrote the right catalog. With 12 machines killed, the job paused and no machine had a catalog; when they
-returned it wrote the right one and removed its drafts.
+returned it wrote the right one and removed its temporary files.
 
 ## The promises
 
 | promise | from | verdict |
 | --- | --- | --- |
 | A merge takes every block once and in order | promises 1 | kept |
-| A committed round has two copies, survives one failure, and is not run again; a bad disk's copies do not count | promises 2 | kept |
+| A committed round has two replicas, survives one failure, and is not run again; a bad disk's replicas do not count | promises 2 | kept |
 | Either of two machines can write the result again | promises | **broken once**: finding 2 |
 | A block gets exactly the messages of its round | promises 3 | kept |
 | A job without some blocks pauses, names them, and gives no partial answer | promises 4 | kept, in 49 pauses |
 | Status answers within 2 s, and no process outlives its launcher | command line | kept |
 | A block keeps its state and gets each window's cells once; the last window may be empty | windows | kept |
 | A merge along axes gives each group its own blocks once and in order, to all or to the first | windows | kept |
-| Windows, cuts and faults change no byte of the catalog | windows | kept: on each commit an input gave one catalog, which passed the reference. The model grid's last digits differ between the two commits |
+| Windows, decompositions and faults change no byte of the catalog | windows | kept: on each commit an input gave one catalog, which passed the reference. The model grid's last digits differ between the two commits |
 | A table has each row once, in order, whatever fails | output | **broken once**: finding 1. No fault lost, repeated or moved a row |
 | A file has its name only when it is whole and the job is done, and outlasts a loss of power | output | kept |
-| A job that ends well removes its drafts | output | kept: none was left on any machine |
+| A job that ends well removes its temporary files | output | kept: none was left on any machine |
 | Labels give each cell's eddy | model grids | kept: 226 files had the same values, which passed the reference. Their bytes differ |
 | A damaged file gives status 2, one line and no output; one machine's bad copy does not fail the job | datasets | kept, in one trial each |
-| Each chunk is inflated once, however the blocks cut it | datasets | the one machine that reports its counts inflated its sixteenth |
+| Each chunk is inflated once, however the blocks split it | datasets | the one machine that reports its counts inflated its sixteenth |
 | A machine that keeps losing its workers is quarantined | bad machines | seen 48 times; the lengths were not checked |
 | Only a fault gets a machine evicted | implied | **broken**: finding 3, since fixed |
 
 ## Timings
 
 Seconds from the last machine's launch to the catalog, as the range of three runs. The two versions alternated, but for the column add8794, which ran earlier
-(19c4ca3 was then 10 to 20% faster than here). The death is a silent one, in round 2, or in round 20 for `deflated-window-2`.
-[`timings-windows.csv`](../bench/scale/timings-windows.csv) has all 98 runs: the batches `old*` and `earlier*` are of 19c4ca3,
-`later*` and `huge*` of 0a0df51, and the rest of add8794. [`loads.py`](../bench/scale/loads.py) has the commands.
+(19c4ca3 was then 10 to 20% faster than here). The death is a hang, in round 2, or in round 20 for `deflated-window-2`.
+[`timings-windows.csv`](../../bench/scale/timings-windows.csv) has all 98 runs: the batches `old*` and `earlier*` are of 19c4ca3,
+`later*` and `huge*` of 0a0df51, and the rest of add8794. [`loads.py`](../../bench/scale/loads.py) has the commands.
 
 | load | input | 19c4ca3 | add8794 | 0a0df51 | with a death: 19c4ca3 | 0a0df51 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -122,9 +123,9 @@ loads in two snapshots. `census`, `default` and `huge` were compared only with o
 
 ## The repeat after the fixes
 
-Another reviewer, who wrote none of the code, ran each series once more on **165842d**, with the same judge, the seeds of the two series that had
+Another reviewer, who wrote none of the code, ran each series once more on **165842d**, with the same checker, the seeds of the two series that had
 failed (5 and 2), and 16 new machines of the same size. Faults are drawn from the seed and the clock, so they were not the same faults.
-**The judge passed both series.**
+**The checker passed both series.**
 
 | | new lanes | old lanes |
 | --- | --- | --- |
@@ -135,19 +136,19 @@ failed (5 and 2), and 16 new machines of the same size. Faults are drawn from th
 | of these, aimed at the output's writer | 7 | 0 |
 | of these, a loss of power | 4 | 4 |
 | longest stall, and wait for status (s) | 15.7, 1.5 | 19.6, 1.5 |
-| the judge's verdict | passed | passed |
+| the checker's verdict | passed | passed |
 
 Each of the three inputs gave one catalog, which passed the reference. All 121 files of labels had the same values, which passed too. In the old lanes, every link was
 capped at 100 Mbit/s for 96 s, and for most of the run some machines were also converting the first series' labels.
 
 Findings 1 and 2 did not recur. Each had appeared only once, so their regression tests are better evidence of the fixes than this is.
 
-**Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a cut or for silence (finding 3).
+**Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a partition or for missed heartbeats (finding 3).
 But 33 evictions in the three runs were for slowness (`move-by-replay`), and 28 of them named a machine other than the one that the job had made slow:
 7 in the new lanes, 20 in the old, and 1 without faults. That kind of eviction did not exist when the old lanes last ran. We take it for the case noted above, of hot blocks that wait,
-and did not confirm that. It changed no answer, and the judge does not look for it.
+and did not confirm that. It changed no answer, and the checker does not look for it.
 
-The timings are in seconds, taken as above. The versions alternated, three runs each.
+The timings are in seconds, taken as above. The versions alternated, three runs each. The table has every run; they are not in `timings-windows.csv`.
 
 | load | 19c4ca3 | 165842d | with a death: 19c4ca3 | 165842d |
 | --- | --- | --- | --- | --- |

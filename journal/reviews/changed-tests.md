@@ -1,0 +1,232 @@
+# Reviews of fault tests that were changed
+
+2027-01-04 and 2027-01-05
+
+When a fault test fails, the easy cure is to loosen it. So our rule is to fix the system. If the test itself was wrong, a reviewer who did not change it checks that the new one is as strict. This page keeps those verdicts, oldest first. Tests and functions have their present names.
+
+Most rows are about [the simulator](../simulator.md). Its checkers have *exemptions* for outcomes that no system could avoid, such as a result with one replica when only one disk works. An exemption that is too wide hides bugs. The simulator's *model* is a serial run of the same job, and its *operator* repairs machines when a job stays paused.
+
+## Changes up to b8d941b
+
+| the change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| In the store's test of a kill during compaction, the blobs that are kept now lie among dead ones. | Yes. Compaction never had to move them. | It is stricter. |
+| In the test of the store's lock, the grandchild process leaves by `_exit`. | Yes. It joined a thread that it did not have. | Yes. |
+| In a Python test, the job itself says that it is in round 30. | Yes. Status lags behind while a callback blocks. | Yes, and the kill comes later. |
+| The cluster tests have certificates with earlier dates, two firewall rules for a partition, a rule that lets resets through, and another wait for a worker whose sends are limited. | Yes. | Yes. |
+| The simulator demands a repair only from an intact replica. | Yes. | Yes, and it now also covers having no replica at all. |
+| A one-way partition becomes two-way after 20 s. | Yes, if there were two partitions at once. | No. It now does so only while there is a second partition. |
+| The time limit allows for a slow disk. | Yes. | Nearly. It now does so only for the disk of a live machine. |
+| The operator frees disks when those of all members are full. | Yes. | No. It now does so only if a partition can explain why no other machine joins. |
+| A result may have one replica after a disk was full. | Yes. | No. The checker allowed one replica if any disk had ever been full. It now allows that only if no other member that can be reached has a working disk, and it fails if a second replica is made and then dropped. |
+| A rollback is allowed after a callback throws. | Yes. | No. It is now allowed only if a replay came first. |
+| The model takes the number of a merge's rounds from the engine. | Only for more than 64 blocks. | No. The model counts the rounds itself again, except for merges of arrays with more than 64 blocks. |
+| Blocks of live workers may move at a commit. | Yes. | No. They may now move only to another worker, and only if they have not run past the commit. |
+| Once a disk has been full, a second replica of the result is not demanded of a machine behind a partition (357eaf2). | Yes. We promise one only if a disk can be reached. | No. A disk that had been full long ago was enough for the exemption. It now applies only while a disk is full. |
+| In the test of bad replicas, the old disk is now older than a whole merge (1fbdc2e). | Yes. In 48 runs of the old steps, the 24 that had both commits within one merge went on from that disk, and each gave the right catalog. | Yes. It asserts the same. |
+| The model has a `conclude` phase (9b2bfc0). | No, but it lacked scans and scattered arrays. | It is stricter. The last callbacks of those steps must find the model's state, in the model's round. |
+| The checker of how far blocks run ahead skips redistributions (9b2bfc0). | It would have thrown, since they have no links. | Yes, since none was simulated before. Their messages are checked, but not how far a block runs ahead in one. |
+| The test of changed input accepts the census's own message (7f26aa3). | Yes. The census may notice the change before the library does. | Yes. It still demands status 2 and no catalog, and a new test demands the library's message from a job that does not check for itself. |
+| If a result has one replica and its write to the ledger lands late, the checker uses the time at which the write was sent (96655c6, cbf35e0). | Yes. A write cannot be called back. | Not at first, because a disk that filled after the sending also gave an exemption. It is as strict since cbf35e0. |
+| The same exemption applies only while a disk is full (941a75f). | It was too lax. | It is stricter. A disk counts as full only after a full-disk fault, so every result that is exempt now was exempt before. |
+| The `recovery` benchmark stops its machine at 50% of the undisturbed time, and not at 60% (65b3b76). | Yes. A quick run had already ended by then. | It is a measurement with no limit, and it still demands the right answer and a recovery. There is a sixth less work to redo, and its table says "halfway". |
+
+## Changes from b8d941b to 2da63b1
+
+What had become lax was made strict again in 2da63b1.
+
+| the change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The Slurm tests wait for a final state, where they used to wait for any state but three (4c690ee). | Yes. When polled as fast as possible, 6 of 8 jobs that Slurm had warned showed `RUNNING`, `SIGNALING`, `RUNNING`, `FAILED`. The test took the second for the end, and then returned the third. | Yes. It demands the same final states and output. `wait_for` now fails once the job has ended, and not while it is ending. |
+| Before a partition heals, the machines that were killed behind it lose the packets that they had queued (`lose_all_but`). | Yes. Their late heartbeats looked like the return of a replica ([flaky-tests](../flaky-tests.md)). | Yes. No assertion or limit changed. The test no longer meets such a heartbeat, which may end a pause for a moment but cannot lead to an answer. |
+| The harness notices a reused pid. It and the audit skip a log entry that was truncated. | Yes. | Yes. A pid is not reused while its session has members, and a truncated entry could never be read. |
+| The audit's limit on a stall went from 45 to 60 s. | No, and no run had failed it. | No. It is 45 s again. |
+| The audit's job has new steps, slower restores, and 60 blocks with hot periods and bursts of traffic. | It reached too little of the system. | It is stricter, and on one host it still runs 30 blocks. A hot period that was skipped would have passed, and now fails. |
+| The audit's check of the result's second replica was tightened. | Yes. Any late fault switched it off. | It is stricter. A job with one replica must say so, and all other machines must have met a fault. A holder is exempt only if its disk was ruined. |
+| "The last status is done" became "done is seen, and never taken back". | Yes. With many observers, the last answer may be the reply to an earlier question. | It is stricter. |
+| The simulator has a congested link in 1 seed of 10, and aims faults at a gather in 3 of 8. | No. | No. Congestion exempts a run from the limits on evictions and rollbacks, and aimed faults no longer land in the middle of the job. The campaign now has 36,000 seeds, of which about 20,000 have neither. |
+| The stories of seeds 524514, 247875 and 135200 run without a gather and without reports of slow rounds. | No. | 247875 still fails with its fix undone. In 135200 the write still lands late, and the story now asserts that. 524514 passed even without the retry of the machine that had been given up on, so we added a story that does not, and that depends on no seed. |
+| Two planted bugs were adapted to the new mailbox. | The source had changed. | Yes. The same checkers catch them. |
+| In `test_congestion.py`, the receiver is the coordinator. | Yes. One case passed without the fix. | It is stricter. It allows one recovery, for the reason that [the page on congestion](../congestion.md) gives. |
+| The cost model's test of a narrow network uses values of 1 MiB, and not 64 KiB. | Yes. When we measured 64 KiB, pairs lost. | No. The size alone could then explain the model's choice. Both networks now get 256 KiB. |
+| The test of placement expects 64 ranges for a worker, and not 8. | The rule had changed. | Yes. It is still an exact count. |
+| Smoothing is tested through the whole sweep. | The function that it called had gone. | Nearly. Its input now has infinities beside land again. |
+
+## The audit's measure of a stall (3afaec6)
+
+A *stall* is a time in which a job gets no further than it has already been. `check_series.py`, which passes or fails a run of [the audit](../../docs/audit.md), allows a stall of 45 s. In the audit of 1d62e9b, one job stalled for 62 s. The way of measuring a stall was then changed, and a reviewer who had not changed it checked it. The limit, the faults and the seed stayed as they were.
+
+**Was the old test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic. The design then demands a rollback after each fault, and no commit before round 40, and it promises progress only once faults "end, or hold still". Between 11 s and 62 s no attempt showed a round beyond 28, so no commit was due. The first attempt passed round 40 just as a partition began. One of the ten
+rollbacks, at 18.1 s, followed a report of a partition that nobody had injected. The system is allowed to lose time in that way, but the check must count it.
+
+**Was the new one as strict? No.** It exempted every round that was redone after any rollback near a fault. Each of these made-up records fails the old measure, and passed the new one:
+
+| the record | the rule that now rejects it |
+| --- | --- |
+| One fault lasts, and rollbacks never end. | A fault explains only one rollback, however many machines noted it. |
+| There is one fault, and then replays never end. | A round is exempt only once between two rollbacks, and never after the last rollback. |
+| A rollback comes some seconds after each fault has healed. | The rollback must come within 1.5 s of the fault's end, and not within 5 s. |
+| The job passes round 40 each time, and never commits. | An attempt that reached a round at which a commit was due is not exempt at all. |
+| After each recovery the job's rounds take 4.5 times as long. | No more time is exempt than those rounds took the first time. |
+| There is one fault, a recovery of 40 s and 8 s of redone rounds; or there are ten recoveries of 4 s. | Only work that a *later* fault threw away is exempt, so the last attempt counts. |
+
+These records are in `tests/audit/test_stalls.py`. The measure now equals the old one under `--commit auto`, and whenever a stall has fewer than two rollbacks. It is still more lenient in one way, which is its purpose. Waits that add up to less than 45 s no longer fail a job just because work that faults threw away is added to them.
+
+The audit's job measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, and **32.2 s** now. If its faults are struck from the record, it measures 62.1 s again. That record is older than the field `commit_every`, so we supplied the 40 by hand. A short local run shows that `series.py` now records it.
+
+### That tightening (157860a), checked by a third reviewer
+**It is as strict as the measure before 3afaec6, except for work that faults threw away, and except for one gap.** (4913031 changed only this page.)
+
+- In 1,500 random made-up records, with faults of up to 1 s, it never exempted more than the rounds that a fault undid before a commit was due, at the speed at which they first ran. Under `--commit auto` it exempted nothing.
+- The two real stalls measure 62.1 and 87.8 s by the old measure, and 32.2 and 87.5 s by this one, with `--commit 40` supplied by hand.
+- **The gap has [since been closed](#the-last-changes-to-the-audit).** The measure blamed a rollback on any fault that was in force and had not yet been blamed, and a machine that is gone for good is a fault that stays in force until the end. So each such fault that the job had survived without a rollback could exempt one later attempt that it did not undo. With four of them at the start, nine rollbacks without a cause measure 36.3 s and pass,
+  where the old measure gives 54.3 s. The audit of 29d42fe was therefore measured in both ways, and its longest stall is 35.0 s by each.
+
+## Tests that were made strict again (2da63b1), and one new story (3a004fc)
+
+| the change | verdict |
+| --- | --- |
+| The limit on a stall is 45 s. A hot period must come in exactly every third iteration. Unusual floats lie side by side in the test of smoothing. | They are stricter, and nothing was taken away. |
+| The cost model's test uses one size of value for both networks. | It is stricter, since only the network can now explain the choice. |
+| The campaign has 36,000 seeds. | It is stricter. They include the old 20,000, and 9/10 × 5/8 of them, or about 20,250, have neither congestion nor faults aimed at a gather. |
+| `AnOutcomeLandsLate` | It is stricter. It asserts that the write lands late, and that there is one replica. |
+| `APartitionHealsBeforeTheLastTryForASecondCopy` | It fails without the call of `try_flapping_machines`, and no other story does. |
+| `ALaterCheckpointRepairsADamagedCopy` | It fails with 3a004fc undone, and also without just the new line in `ReplicaManager::hold_own`. No story, and none of the 36,000 seeds, fails without the new line in `ReplicaManager::sync`. |
+
+## The last changes to the audit
+
+A reviewer who had written none of the system made these changes, and [another checked them](#every-change-from-92a6c01-to-f28a740). No limit, seed or workload was changed. Under the new checks, the records of four runs on separate machines have the same verdicts and the same longest stalls as before.
+
+| the change | what was wrong, and why the new test is as strict |
+| --- | --- |
+| An attempt is exempt from the measure of a stall only if it reached no new round later than 1.5 s after the fault began (83d9265). | A lasting fault could exempt a rollback that it had not caused. This is one more condition on top of the old ones, so it can only exempt less. Of 1,500 random made-up records none measures less, and 64 measure more. A livelock of 54.3 s behind four lasting faults now measures 54.3 s. |
+| Made-up records end with their last status (83d9265). | The wait for a lasting fault to be repaired had counted as a stall, which helped two test cases to pass. |
+| A launcher may lack the result only if its disk was ruined near the end of the job, and only such a machine still counts as a holder (83d9265). | A disk that was ruined at any time during the job had exempted the launcher, and `hide_every_disk` ruins all disks. Also, any late fault, even a pause, had made the machine count as a holder. |
+| There are new checks (83d9265). | A crash of `status` went unnoticed, and its time was printed but had no limit. A killed launcher or worker was accepted even without a fault. Two checks passed if their notes were missing. Eight kinds of breach had no mutated history to show that the checker catches them. |
+| The observer, which is the machine that only watches, drops a last job that no machine has begun, 15 s after the time is up (8bf780d). | It sees a job end before the other machines do. In a local run it turned to a next job at the last moment, and waited for that job for ever, which was reported as a hang. A job that any machine began is still checked. |
+| There is an extra fault at each move (97c7987). | It only adds faults: see [the figures](../audit.md#a-fault-for-each-move). |
+
+## Every change from 92a6c01 to f28a740
+
+A reviewer who had made none of these changes read every change to an existing test, and tried to break those that matter. **Two tests had become lax, and are strict again.**
+
+| the change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The observer drops a last job (8bf780d). | Yes. It waited for ever for a job that nobody was going to begin. | **No.** If the machines hung in the previous job until the time was up, it deleted the only record of that wait. It also deleted its notes of a job that the ledger had shown and then lost. It now drops a job only if it never saw a coordinator, and waited no longer than a stall may last. `test_series.py` has both cases, and they fail with the observer of 8bf780d. |
+| `stripe() == 16` was removed from a test of the census's fetcher (d2d675d). | Yes. The stripe now covers all blocks. | **Not quite.** Nothing asserted its value, although a new test fails if it is 0. It is asserted again. |
+| The trigger `call:again` fires (703ebfa). | Yes. It had never fired, so its faults were injected only when their wait ran out. | Yes. It changes the runs of 13 of the first 600 seeds, and no random draw. All 36,000 seeds pass both with and without the trigger, and reach the same rare paths. Each path that more than 5 seeds reach is reached as often as before, to within 7%. Every planted bug is still caught. |
+| `as_first_found` clears that trigger (703ebfa). | No. | Yes. It keeps those three runs as they were. Seed 167108 has the same digest either way. Its story fails without `ReplicaManager::fill_gaps`, and so do the five stories of `replica_manager_test.cpp`. |
+| The planted bug `delete-a-copy-early` drops the first shard of its list, and not the last (0445010). | No. The list had become a set. | Yes. The same checker catches it in seed 1. |
+| The measure of a stall changed, and so did the point at which made-up records end (83d9265). | Yes. It exempted too much. | It is stricter. Of 600 random records none measures less than at 92a6c01, and 70 measure more. The old tests of stalls still pass. |
+| The audit's checker has narrower exemptions, and new checks (83d9265). | Yes. | It is stricter. It rejects every mutated history of 92a6c01, for the same reason as before. It does not count exit status 2 as a crash, for the sake of `status`, but it still fails a launcher that exits so. |
+| There is an extra fault at each move (97c7987). | No, but few faults met a move. | Yes. The slots draw the same faults, and the minimum counts are of faults that really were injected. But as with any fault that outlasts its slot, the victim's next fault comes late or not at all, so a seed does not repeat an earlier series. |
+| `test_status_follows_a_job_through_a_death` demands that the machine be shown as dead. | Yes. Status names every machine, so the test could not fail. | It is stricter. |
+| `BacksOffForTwoSecondsAtMost` shares a function with a new test (a643a2c). | No. | Yes. Both fail without the socket option. |
+| The checker of outcomes demands that the last round be no earlier than the last commit (c07dd2f). | No. | It is stricter. |
+| The tests of the README's first job, and of how often a series commits, were moved. | No. | Yes. They moved unchanged to `test_documents.py` and `test_series.py`. |
+| There are edits around `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing` and the build of `huge_merge`. | No. | Yes. Only names and shared functions changed. |
+
+One more test changed up to 6afdf54. `test_the_file_behind_other_kinds_of_array_is_watched` now writes its file in NetCDF's classic model, which its new case needs. It asserts the same.
+
+**The shim under a sanitizer.** The *shim* is the preloaded library with which tests limit sends, hold syncs and shift the clock. Every cluster test that limits its workers' sends hung in the build with Clang's sanitizers, and none of them had been marked to run there. The sanitizer reads the clock before the shim is ready, so the shim now passes that call straight on. No test's limits or steps changed, and one of those tests is now marked
+`sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed in that build, at e226840.
+
+At 523d69a, 912 of 913 passed. The other test limits a worker's peak memory to 320 MB, and it measured just over that in two of its three runs under the sanitizers, which use memory of their own. The real build measures 298 MB. That test is not marked `sanitized`, and its limit stays.
+
+## Those fixes, checked in turn
+
+A reviewer who had written none of the fixes read each, and then broke the code that it guards. **Each is as strict as what it replaced, and each can fail.**
+
+| the change | is it as strict? | what made it fail |
+| --- | --- | --- |
+| The observer keeps its last job (07b9acd). | It is stricter than 8bf780d. It drops a job in fewer cases, and a job that is kept but was never done fails the run. The limit of 45 s only moved to another file, and the test's two old cases remain. | Four changes to the observer were each caught: always dropping the job, never dropping it, forgetting a coordinator that it had seen, and ignoring the coordinator. |
+| The stripe is asserted again (2370663). | Yes. It is an exact value, as before. That value is now the number of blocks, as d2d675d intended. | Half that stripe, which the fetcher's three other tests let pass. |
+| The shim works under a sanitizer (f780267). | Yes. Only a reading of the clock before the shim has loaded is not shifted, and one more test runs under the sanitizers. | With a shim that never counts as loaded, all three tests of clocks fail. |
+| `test_no_connection_is_kept_to_a_machine_that_lost_power` (6afdf54) | It is new, and replaces nothing. It shows that the connections end, but not how soon, nor that no transfer times out afterwards. | Without `probed_while_idle`, two connections were still open after 120 s. With it, the test passed in all five runs. |
+
+**The fix of the shim was incomplete.** A program of three lines, built with Clang's address sanitizer, still hung under it. The first reading of the clock after loading looked up the real function. That lookup allocated memory, and the sanitizer's allocator read the clock again. The tests had not met this. The function is now looked up as the shim loads (778b44e), and that program ends, with its clock shifted. The three tests of clocks, the new test
+in the table above, and the `sanitized` test that uses the shim all pass with and without the sanitizer. No test's limits or steps changed.
+
+**A reviewer who did not write that last change (778b44e) checked it, and found it as strict.** It touches no assertion, limit, step or seed. As before, only a reading of the clock before the shim has loaded is not shifted. The shim's shared settings are mapped before the lookup, so a shifted reading never finds them missing. Two small programs that were built with Clang's address sanitizer both hung under the previous shim, and were stopped after 4 s.
+Both end under this one, with the wall clock shifted by exactly the amount that was set. `time` and `gettimeofday` are shifted too, and the monotonic clock is left alone. The three tests of clocks pass in the ordinary build. No test in the tree is known to fail with the change undone, since only those two programs met the hang.
+
+## The round of real data, from 19c4ca3 (2027-01-05)
+
+A reviewer who wrote none of these changes read every modification of a test since 19c4ca3, up to d82d1a4, and
+the reported changes to tests that are newer than that. No test file was deleted. The first table has the changes to fault
+tests and to the simulator.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| The model's count of rounds | 23e34a0, 5ad940e | A condition is now broadcast in a round of its own, and jobs have windows and merges along axes. | It is as strict. It still predicts the round and state of every callback, and the old seeds draw the same plans and faults. |
+| The checker of recoveries | 755811c | A machine on which a callback throws is now evicted, as issue 12 asks. | It is as strict. Only a machine on which a callback really threw counts as a victim, and it counts as one death. |
+| The checker of outcomes | 755811c | A job may fail if a bad machine is the only one that it can use. | It is stricter for the old seeds. In the new ones, even a clock jump allowed a sound job to fail on one machine. That exemption is narrower now. |
+| The checker of liveness, and the operator | 755811c, 997793e | A hang is noticed after 30 s at the soonest. | They are as strict. The extra time and the extra repair apply only with the new faults, and the operator still waits 18 s. |
+| The checkers of commits, merges and replicas | 21a0760, 676a146 | Output is now part of a commit and of the job's outcome. | They are stricter. The count of replicas is now also checked during a pause that names no blocks. |
+| The checker of pauses, for a result that fits no store | 676a146 | Issue 12 asks for this pause. | It is as strict. The pause may last only while the disk of every live member is full. |
+| The checker of pauses, for blocks that cannot be spilled | 0434981 | Issue 13 adds spilling. | It was too lax, since the full disk of a dead machine was enough to allow the pause. It now has to be a live member's. |
+| The planted bug `restore-without-a-window` | 5ad940e | Its name matched a new rule by accident, which moved it to other seeds. | Its seeds should not have changed. It has its old ones again, and is caught in seed 33. |
+| The planted bugs `mislabel-a-commit` and `fold-a-restored-partial-twice` | 3f9aa84, f40d75b | The code that they edit had changed. | They are the same bugs, and the same checkers must catch them. |
+| Damaged frames, and frames of another job | 5c4a1b8 | TLS replaced the frames' checksums, as issue 12 asks. | They are as strict for damage on the wire. Damage in the sender's memory before encryption is now caught only for replicas. |
+| A large frame lets other work run | 5c4a1b8 | No checksum is computed before the first write. | The old limit is obsolete. The new one allows 8 MiB to be written first, which is the size of one former segment. |
+| A death in each round of the census | d366530 | The plan has 14 rounds, where it had 11. | It is as strict. A new test shows that there is no round 15, and fails if the plan grows again. |
+| A partition while machines share chunks | eb24789 | The machine that is cut off may be the coordinator, and finish alone. | The old test was wrong. The new one is stricter, since all three machines must end well. |
+| The order of dimensions on a restored block | b075de8 | Its two deaths could take both replicas of a commit. | The old test was wrong. The new one also shows that the block moved. |
+| Lost Zarr chunks and temporary files, and the tests' Zarr reader | 0eebf1f, 9fc1589 | The files have new names. | They do the same damage and demand the same outcome. A failed job need no longer leave a temporary file. |
+| The fault campaign's choice of a load | 423127b | It gained jobs that write output. | It is as strict, and draws the same numbers in the same order. |
+
+These tests had not been edited, but the census's new plan and output had taken away what they tested.
+
+| test | what had happened | what was done |
+| --- | --- | --- |
+| The catalog is reported only once its name is synced | It asked for two syncs, and the temporary file alone now has two. With the folder's sync removed from the library, it still passed. | It counts the file's syncs apart from the folder's, and fails on that change. |
+| A death while smoothing in stages | There were 16 batches and there is now one, so round 25 had become the end of the last merge. | It asks for three batches, so that round 25 is inside the second, and it asserts that the job is that long. |
+| A death while blocks take their snapshots in batches | Round 3 used to follow two batches of snapshots. It now comes before any snapshot is finished. | That case stays, and a new one kills a machine after two windows. |
+| `test_gather.py` | The census no longer gathers, so no real machine died during a gathering, and the spare machine was never used. | Each case now also runs on a job that gathers a list. |
+
+The other changes are to tests without faults.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| `auto` spends a fiftieth of the run on commits | 54d8feb, ffdc7f8 | Issue 12 forbids its gaps of 200 s. | It is as strict. The factors are the same, and the slack is 3.1 iterations, as before. A new test holds the old costs to a commit each minute. |
+| `auto` commits after every costly window | 2c59a21 | The cost of a window fell from 10 s to 2 s, and no reason was given. | It had grown lax. At 10 s it failed, because its window was so small that the state between windows was costly too. It has 10 s again, with a window ten times as large. |
+| Each chunk is inflated once | ceeb854 | It gained a failure timeout of 60 s for busy hosts. | Its counts are unchanged, but it no longer shows that they hold at the default timeout. |
+| A machine takes only its rows of a chunk | 752f61a | Input may now be mapped, and its decomposition no longer divides rows. | The limit was the same, but the workload was easier. Both decompositions now run. |
+| The opens and stats of each file | 4ccb89d | Reads of a machine's own copy are now checked each time. | It is stricter on one host, and no longer bounds `fstat` on several, as the new design requires. |
+| The first fault among many files, and a file that changes | d4f2139, 4ccb89d | All headers are read before grids are compared, and the check of files moved into the library. | They are as strict, except that a bad header is now named before an earlier grid that does not match. |
+| Refusals of model grids, unset arrays, one thread in a worker, the catalog's pages, the census's fetcher, and the map | cbb926c, b02e718, a262ea8, 2b27179, d4f2139 | The behavior or the class that each tested was replaced on purpose. | They are obsolete, and the new behavior has tests of its own. The map's margins are a few pixels wider. |
+
+**What was run.** Each restored test and each new case ran once, and passed. With the narrower exemptions, the simulator passed all 67,000 seeds of its six campaigns.
+The restorations have not yet been checked by anyone but their author.
+
+**One fault test failed, and its steps are unchanged.** In `test_gather.py`, the census on five machines with the death of m0 left one
+survivor that could give the catalog, where the test demands two. We reproduced it by making m1 the coordinator. The output's replicas are then m3 and m0, and m0 has the
+only disk that the test does not stall. So m0 syncs the catalog and dies, m3 syncs it a moment later, and the job ends with those two as its holders before the death
+can be noticed. The catalog was right and both replicas had been synced, so we think that the test is wrong for the census. The proposed replacement waits for the
+eviction of such a victim before it frees the other disks.
+
+**A second reviewer checked that proposal: the old test is wrong for the census, but the proposal is not as strict.** The reviewer made m1 the coordinator,
+and ran the old steps three times on each load. Each census ended on m3 and m0 with no recovery, and each of the two then wrote the right catalog alone, m0 once it
+had power again. That is what is promised, so it is wrong to demand two holders among the survivors. But the gathered list left two survivors with the result each time,
+so nothing shows that its case is wrong, and the proposal changes its timing too. With either load, no case would be left in which the other disks come back
+while the only machine that could sync is dead and not yet evicted. A replacement must leave the list's steps alone, and keep that order of events for the census.
+
+A third reviewer checked the replacement that went in. Only the census waits for the eviction, and it still demands two survivors that can
+each give the catalog. A new case keeps the old steps and timing, and demands two holders once the dead machine is back. So no order of events was lost.
+
+**What is still open.**
+
+- The checker of outcomes still allows a sound job to fail on a bad machine if the run also had a partition, a pause or a fault of a disk or of the ledger, even one that ended long before.
+- The checker of pauses does not ask whether another machine had room for blocks that could not be spilled.
+- The output has a third replica only from 16 machines on, and no test in `tests/cluster` kills one of three.
+
+**Later changes, up to 1f3eea4.** The first reviewer read these too, but did not run them.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| The census's death among five machines | 26d873e | A dead machine that had synced the catalog may rightly be one of its holders. | The old case was wrong. The two cases that replace it are together as strict, and stricter than the first proposal. |
+| The audit's job, lanes and checker | de2a19f | They gained windows, tables and censuses of files. | They are stricter. The old lanes keep their workload, draws and limits, and an output must now be right when it first appears. |
+| `test_node.py`, `test_operator.py` and `test_outputs.py` | 17ba10f, 7383dd1 | They gained regression tests. | No existing test in them changed. |
+
+Another reviewer read the six commits that made tests strict again (1e5776e to 9af3697). Each only adds cases or assertions, or narrows
+an exemption, and all passed in `make test`.
