@@ -28,23 +28,12 @@ Start with [replay](replay.md), which is the central decision, and with [results
 ## Surviving failures
 | page | decision |
 | --- | --- |
-| [unit-of-failure](unit-of-failure.md) | A machine's workers live and die together, and epochs fence blocks rather than connections. |
-| [quarantine](quarantine.md) | A failure is first taken for its machine's, and the ledger remembers it; a hang is judged against its peers. |
-| [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
-| [rounds](rounds.md) | One kind of round for everything, with links closed both ways instead of byte credits. |
-| [conditions](conditions.md) | The root block evaluates each condition once for all, and broadcasts the answer in a round. |
-| [placement](placement.md) | Each machine gets one range of blocks, dealt to its workers in as many short runs as the links allow. |
-| [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the cause lasts, and as part of a commit. |
-| [slow-machines](slow-machines.md) | A slow machine is found in three laps, and if it is starved, its blocks are replayed elsewhere without waiting for it. |
-| [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if a tenth of the run pays for it, and by Young's interval once machines keep failing. |
-| [worker-speed](worker-speed.md) | A worker takes its blocks in Morton order, several rounds deep; letters are packed once and never sorted. |
-| [radix-k](radix-k.md) | Only arrays of plain elements are split; scans and redistribution are rounds like any other. |
-| [merge-cost-model](merge-cost-model.md) | `auto` prices every power-of-two schedule from this run's values and network. |
 | [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
 | [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
+| [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 
 ## Checkpoints and storage
 | page | decision |
