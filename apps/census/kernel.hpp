@@ -18,10 +18,6 @@ namespace census {
 // Land, and anything else that has no value.
 inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
 
-[[gnu::always_inline]] inline float defined_or(float value, float otherwise) {
-  return std::isnan(value) ? otherwise : value;
-}
-
 // Whether a cell with these unpacked velocities is sea.
 [[gnu::always_inline]] inline bool is_sea(float u, float v, bool zero_is_land) {
   const float land_speed = zero_is_land ? 0 : undefined;  // no speed equals `undefined`
@@ -32,6 +28,11 @@ inline constexpr float undefined = std::numeric_limits<float>::quiet_NaN();
 
 // Floats in the widest vector. Rows are padded to a multiple, so that loops have no remainder.
 inline constexpr std::int64_t lanes = 16;
+
+// The first address from `values` on at which the widest vector is aligned.
+inline float* aligned(float* values) {
+  return values + -(reinterpret_cast<std::uintptr_t>(values) / sizeof(float)) % lanes;
+}
 
 // Whether any of a vector's worth of values is defined.
 [[gnu::always_inline]] inline bool any_defined(const float* values) {

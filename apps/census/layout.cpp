@@ -360,8 +360,7 @@ class Chooser {
             batch_cells(portion) * (candidate_bytes_per_cell + (stages_.single ? 0 : floats)) +
             window_cells(portion) * run_bytes_per_cell};
     if (source_.computes_cells()) {
-      const double ground =
-          sizeof(float) * columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
+      const double ground = columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
       needs.fixed += std::min(ground / resources_.machines, workers * synthetic_cache_bytes);
       return needs;
     }

@@ -178,6 +178,7 @@ class Plan {
       }
     }
     tile.slices.clear();
+    if (block.iteration() + 1 == layout_.batches) source_.finish(bounds);
   }
 
   // Steps 4 and 5 of census.md.

@@ -5,6 +5,7 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/kernel.hpp"
 #include "census/output/catalog_table.hpp"
 #include "labelling_rig.hpp"
 #include "storage_rig.hpp"
@@ -39,7 +40,9 @@ TEST(Catalog, IsWrittenInOrderByManyThreads) {
 TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const Geometry geometry(make_synthetic({1024, 42, 2400, 3600}, 1)->axes());
   const bw::Box corner{{1023, 41, 2399, 3599}, {1024, 42, 2400, 3600}};
-  const Slice core{.mask = {1}, .candidates = {{.w = -2, .vorticity = 1}}};
+  Slice core{.mask = {1}, .w = {-2}, .vorticity = {1}};
+  core.w.resize(1 + lanes);
+  core.vorticity.resize(1 + lanes);
   Cores cores;
   add_cores(cores, core, -1, corner, geometry);
   const bw::Coords shape = geometry.axes.shape();

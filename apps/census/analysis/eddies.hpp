@@ -5,7 +5,7 @@
 
 #include <blockwork/algorithms/connected_components.hpp>
 
-#include "census/analysis/fragments.hpp"
+#include "census/analysis/cores.hpp"
 #include "census/catalog.hpp"
 
 namespace census {

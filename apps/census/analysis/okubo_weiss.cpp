@@ -8,8 +8,8 @@
 #include <cmath>
 #include <memory>
 
+#include "census/analysis/line_buffer.hpp"
 #include "census/analysis/stencils.hpp"
-#include "census/analysis/window.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -129,7 +129,7 @@ class Smoother {
   // passes have reached `lead` rows beyond it. Those are the north rows of `u` and `v`.
   void sweep(std::int64_t level, std::int64_t lead, const auto& visit) {
     feed_.start_level(level);
-    window_.restart();
+    lines_.restart();
     const std::int64_t reach = passes_ + lead;
     const std::int64_t end = std::min(own_.first_row + own_.rows + reach, grid_rows_);
     for (std::int64_t first = -reach; first < own_.rows + reach; first += step_rows) {
@@ -139,20 +139,18 @@ class Smoother {
       for (std::int64_t pass = 0; pass < passes; ++pass) {
         for (int i = step_rows; i < 2 * step_rows; ++i)
           feed_.expect(own_.first_row + first + i, pass, passes);
-        window_.smooth(pass, geometry_ahead(pass, first, reach));
+        lines_.smooth(pass, geometry_ahead(pass, first, reach));
       }
       for (int i = 0; i < step_rows; ++i) {
         const std::int64_t row = first + i - reach;
-        if (row < 0 || row >= own_.rows || !window_.has_sea(i - reach)) continue;
-        visit(row, window_.smoothed(i, 0, field_.ghost_width),
-              window_.smoothed(i, 1, field_.ghost_width));
+        if (row < 0 || row >= own_.rows || !lines_.has_sea(i - reach)) continue;
+        visit(row, lines_.smoothed(i, 0, field_.ghost_width),
+              lines_.smoothed(i, 1, field_.ghost_width));
       }
     }
   }
 
  private:
-  static constexpr int step_rows = Window::step_rows;
-
   // A curvilinear grid has eight planes of numbers, too many for the processor's cache to keep from
   // one level to the next. Each pass fetches the rows of one, for turning or for W in the next
   // step.
@@ -167,9 +165,9 @@ class Smoother {
   }
 
   void unpack(std::int64_t first, std::int64_t end) {
-    window_.advance();
+    lines_.advance();
     for (int i = 0; i < step_rows; ++i) {
-      const Components<float*> out = window_.newest(i);
+      const Components<float*> out = lines_.newest(i);
       if (first + i >= 0 && first + i < end) {
         // Columns outside the grid are undefined from the start, and smoothing keeps them so.
         feed_.unpack(first + i, out);
@@ -178,9 +176,9 @@ class Smoother {
           std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
       }
     }
-    window_.chart(field_.unpacked ? Land::marked
-                  : zero_is_land_ ? Land::also_zero
-                                  : Land::not_finite);
+    lines_.mask_land(field_.unpacked ? Land::marked
+                     : zero_is_land_ ? Land::also_zero
+                                     : Land::not_finite);
   }
 
   const Field& field_;
@@ -190,7 +188,7 @@ class Smoother {
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   Feed feed_{field_};
   Rect own_ = Rect::of(field_.bounds);
-  Window window_{passes_, own_.columns + 2 * field_.ghost_width};
+  LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width};
 };
 
 class Sweep {
@@ -207,28 +205,36 @@ class Sweep {
   }
 
   Slice slice(std::int64_t level) {
-    Slice slice{.mask = std::vector<std::uint64_t>(rows_ * words_)};
-    Candidate* end = kept_.get();
-    smoother_.sweep(level, 1,
-                    [&](std::int64_t row, Rows u, Rows v) { end = finish(row, u, v, slice, end); });
-    slice.candidates.assign(kept_.get(), end);
+    Slice slice{.mask = std::vector<std::uint16_t>(rows_ * groups_)};
+    std::int64_t count = 0;
+    float limit = ceiling(slice.moments);
+    smoother_.sweep(level, 1, [&](std::int64_t row, Rows u, Rows v) {
+      const RowOutput out{w_.data(), limit, &slice.mask[row * groups_], &kept_w_[count],
+                          &kept_vorticity_[count]};
+      count += metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, out)
+                        : okubo_weiss_row(u, v, row_metric(row), columns_, out);
+      if (criteria_.threshold) return;
+      add_moments(w_.data(), groups_ * lanes, slice.moments);
+      if (row % rows_between_ceilings == 0) limit = ceiling(slice.moments);
+    });
+    slice.w = padded(kept_w_, count);
+    slice.vorticity = padded(kept_vorticity_, count);
     return slice;
   }
 
  private:
-  Candidate* finish(std::int64_t row, Rows u, Rows v, Slice& slice, Candidate* end) {
-    const std::int64_t count = round_up(columns_, lanes);
-    if (metrics_) {
-      okubo_weiss_curvilinear_row(u, v, metrics_->at(row, 0), columns_, w_.data(),
-                                  vorticity_.data());
-    } else {
-      const RowMetric metric{ax_.data(), geometry_.ay[first_row_ + row],
-                             geometry_.cy[first_row_ + row]};
-      okubo_weiss_row(u, v, metric, count, w_.data(), vorticity_.data());
-    }
-    if (!criteria_.threshold) add_moments(w_.data(), count, slice.moments);
-    return keep_candidates(w_.data(), vorticity_.data(), words_ * 64, ceiling(slice.moments),
-                           &slice.mask[row * words_], end);
+  static constexpr std::int64_t rows_between_ceilings = 16;
+
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): it is left untouched beyond what is used.
+  using Scratch = std::unique_ptr<float[]>;
+
+  static std::vector<float> padded(Scratch& values, std::int64_t count) {
+    std::fill_n(&values[count], lanes, 0);
+    return {values.get(), values.get() + count + lanes};
+  }
+
+  RowMetric row_metric(std::int64_t row) const {
+    return {ax_.data(), geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
   }
 
   // The threshold cannot lie above this, as the rest of the slice can only add to the squares.
@@ -246,15 +252,12 @@ class Sweep {
   std::int64_t first_row_;
   std::int64_t rows_;
   std::int64_t columns_;
-  std::int64_t words_ = divide_up(columns_, 64);
+  std::int64_t groups_ = divide_up(columns_, lanes);
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
-  // Undefined past the block's last column, and so W is too.
-  std::vector<float> ax_ = std::vector<float>(words_ * 64, undefined);
+  std::vector<float> ax_ = std::vector<float>(groups_ * lanes, undefined);
   std::vector<float> w_ = ax_;
-  std::vector<float> vorticity_ = ax_;
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays): left untouched beyond what is used
-  std::unique_ptr<Candidate[]> kept_ =
-      std::make_unique_for_overwrite<Candidate[]>(rows_ * columns_);
+  Scratch kept_w_{new float[rows_ * columns_ + lanes]};
+  Scratch kept_vorticity_{new float[rows_ * columns_ + lanes]};
 };
 
 }  // namespace

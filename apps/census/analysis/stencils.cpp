@@ -6,125 +6,172 @@
 #include <cmath>
 
 #include "census/kernel.hpp"
+#include "census/simd.hpp"
 
-#ifdef __SSE2__
-#include <immintrin.h>
-#endif
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "census/analysis/stencils.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-namespace census {
+#include "census/simd_inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace census::HWY_NAMESPACE {
 namespace {
 
-// A bit for each of 64 values.
-[[gnu::always_inline]] inline std::uint64_t below(const float* values, float ceiling) {
-  std::uint64_t bits = 0;
-#ifdef __SSE2__
-  for (int i = 0; i < 64; i += 4) {
-    const __m128 lower = _mm_cmplt_ps(_mm_loadu_ps(values + i), _mm_set1_ps(ceiling));
-    bits |= static_cast<std::uint64_t>(_mm_movemask_ps(lower)) << i;
+struct Gradient {
+  Floats x;
+  Floats y;
+};
+
+HWY_INLINE Floats along(Rows rows, std::int64_t i) {
+  return hn::LoadU(floats, rows.center + i + 1) - hn::LoadU(floats, rows.center + i - 1);
+}
+
+HWY_INLINE Floats across(Rows rows, std::int64_t i) {
+  return hn::LoadU(floats, rows.north + i) - hn::LoadU(floats, rows.south + i);
+}
+
+struct Rectilinear {
+  RowMetric metric;
+
+  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
+    return {(along(rows, i) * hn::LoadU(floats, metric.ax + i)) * hn::Set(floats, metric.cy),
+            across(rows, i) * hn::Set(floats, metric.ay)};
   }
-#else
-  for (int i = 0; i < 64; ++i) bits |= static_cast<std::uint64_t>(values[i] < ceiling) << i;
-#endif
-  return bits;
+  HWY_INLINE static Mask allows(Floats /*w*/, std::int64_t /*i*/, Mask is_sea) { return is_sea; }
+};
+
+struct Curvilinear {
+  static_assert(lanes <= bw::CurvilinearGrid::padding);
+
+  std::array<const float*, 4> d;
+  std::int64_t count;
+
+  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
+    const Floats a = along(rows, i);
+    const Floats b = across(rows, i);
+    return {hn::LoadU(floats, d[0] + i) * a + hn::LoadU(floats, d[1] + i) * b,
+            hn::LoadU(floats, d[2] + i) * a + hn::LoadU(floats, d[3] + i) * b};
+  }
+  HWY_INLINE Mask allows(Floats w, std::int64_t i, Mask is_sea) const {
+    const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count - i, 0, lanes));
+    return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+  }
+};
+
+template <class Grid>
+HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, RowOutput out) {
+  std::int64_t kept = 0;
+  for (std::int64_t first = 0; first < count; first += lanes) {
+    std::uint32_t bits = 0;
+    for (int lane = 0; lane < lanes; lane += vector_lanes) {
+      const std::int64_t i = first + lane;
+      const Mask is_sea = is_defined(hn::LoadU(floats, u.center + i));
+      if (hn::AllFalse(floats, is_sea)) {
+        hn::StoreU(hn::Set(floats, undefined), floats, out.w + i);
+        continue;
+      }
+      const Gradient du = grid.gradient(u, i);
+      const Gradient dv = grid.gradient(v, i);
+      const Floats normal_strain = du.x - dv.y;
+      const Floats shear_strain = dv.x + du.y;
+      const Floats vorticity = dv.x - du.y;
+      Floats w =
+          (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
+      w = undefined_unless(grid.allows(w, i, is_sea), w);
+      hn::StoreU(w, floats, out.w + i);
+      const Mask is_candidate = hn::Lt(w, hn::Set(floats, out.ceiling));
+      hn::StoreU(hn::Compress(w, is_candidate), floats, out.candidate_w + kept);
+      hn::StoreU(hn::Compress(vorticity, is_candidate), floats, out.candidate_vorticity + kept);
+      kept += hn::CountTrue(floats, is_candidate);
+      bits |= bits_of(is_candidate) << lane;
+    }
+    *out.mask++ = bits;
+  }
+  return kept;
+}
+
+std::int64_t rectilinear_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
+                             const RowOutput& out) {
+  return scan_row(u, v, Rectilinear{metric}, count, out);
+}
+
+std::int64_t curvilinear_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
+                             std::int64_t count, const RowOutput& out) {
+  return scan_row(u, v, Curvilinear{metrics.gradient, count}, count, out);
+}
+
+constexpr hn::CappedTag<double, lanes> doubles;
+constexpr int double_lanes = hn::MaxLanes(doubles);
+using Doubles = hn::Vec<decltype(doubles)>;
+using LaneSums = std::array<Doubles, lanes / double_lanes>;
+
+HWY_INLINE double total_of(const LaneSums& sums) {
+  std::array<double, lanes> values;
+  for (std::size_t k = 0; k < sums.size(); ++k) {
+    hn::StoreU(sums[k], doubles, &values[k * double_lanes]);
+  }
+#pragma GCC unroll 4
+  for (int half = lanes / 2; half > 0; half /= 2) {
+    for (int lane = 0; lane < half; ++lane) values[lane] += values[lane + half];
+  }
+  return values[0];
+}
+
+// The sums are of deviations from `origin`, which is near the mean, so that they do not cancel.
+// Each of `lanes` columns has sums of its own, so that the order of additions is the same at every
+// width of vector.
+Moments moments_around(float origin, const float* w, std::int64_t count) {
+  constexpr hn::Rebind<float, decltype(doubles)> narrow;
+  LaneSums sums;
+  sums.fill(hn::Zero(doubles));
+  LaneSums squares = sums;
+  std::int64_t defined = 0;
+  for (std::int64_t first = 0; first < count; first += lanes) {
+#pragma GCC unroll 16
+    for (std::size_t k = 0; k < sums.size(); ++k) {
+      const Doubles value = hn::PromoteTo(doubles, hn::LoadU(narrow, w + first + k * double_lanes));
+      const auto has_value = hn::Eq(value, value);
+      const Doubles deviation = hn::IfThenElseZero(has_value, value - hn::Set(doubles, origin));
+      defined += hn::CountTrue(doubles, has_value);
+      sums[k] += deviation;
+      squares[k] += deviation * deviation;
+    }
+  }
+  if (defined == 0) return {};
+  const double sum = total_of(sums);
+  const double mean = sum / static_cast<double>(defined);
+  const double spread = total_of(squares) - sum * mean;
+  return {static_cast<double>(defined), origin + mean, spread < 0 ? 0 : spread};
 }
 
 }  // namespace
+}  // namespace census::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
 
-CENSUS_KERNEL void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
-                                   float* vorticity) {
-#pragma GCC ivdep
-  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
-    const float ux = ((u.center[i + 1] - u.center[i - 1]) * metric.ax[i]) * metric.cy;
-    const float vx = ((v.center[i + 1] - v.center[i - 1]) * metric.ax[i]) * metric.cy;
-    const float uy = (u.north[i] - u.south[i]) * metric.ay;
-    const float vy = (v.north[i] - v.south[i]) * metric.ay;
-    const float sn = ux - vy;
-    const float ss = vx + uy;
-    const float vort = vx - uy;
-    w[i] = std::isnan(u.center[i]) ? undefined : (sn * sn + ss * ss) - vort * vort;
-    vorticity[i] = vort;
-  }
+#if HWY_ONCE
+namespace census {
+
+std::int64_t okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
+                             const RowOutput& out) {
+  return CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, out);
 }
 
-CENSUS_KERNEL void okubo_weiss_curvilinear_row(Rows u, Rows v,
-                                               const bw::CurvilinearGrid::Metrics& metrics,
-                                               std::int64_t count, float* w, float* vorticity) {
-  static_assert(lanes <= bw::CurvilinearGrid::padding);
-  const std::array<const float*, 4> d = metrics.gradient;
-  const std::int64_t padded = round_up(count, lanes);
-  for (std::int64_t first = 0; first < padded; first += lanes) {
-    if (!any_defined(u.center + first)) {  // land's geometry need not come from memory
-      std::fill_n(w + first, lanes, undefined);
-      continue;
-    }
-#pragma GCC ivdep
-#pragma GCC unroll 1
-    for (int lane = 0; lane < lanes; ++lane) {
-      const std::int64_t i = first + lane;
-      const float u_along = u.center[i + 1] - u.center[i - 1];
-      const float v_along = v.center[i + 1] - v.center[i - 1];
-      const float u_across = u.north[i] - u.south[i];
-      const float v_across = v.north[i] - v.south[i];
-      const float ux = d[0][i] * u_along + d[1][i] * u_across;
-      const float vx = d[0][i] * v_along + d[1][i] * v_across;
-      const float uy = d[2][i] * u_along + d[3][i] * u_across;
-      const float vy = d[2][i] * v_along + d[3][i] * v_across;
-      const float sn = ux - vy;
-      const float ss = vx + uy;
-      const float vort = vx - uy;
-      const float value = (sn * sn + ss * ss) - vort * vort;
-      const float finite = std::abs(value) < INFINITY ? value : undefined;
-      w[i] = std::isnan(u.center[i]) ? undefined : finite;
-      vorticity[i] = vort;
-    }
-  }
-  std::fill(w + count, w + padded, undefined);
+std::int64_t okubo_weiss_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
+                             std::int64_t count, const RowOutput& out) {
+  return CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, out);
 }
 
-// Sums deviations from a value near the mean, so that they do not cancel. Each lane has sums of its
-// own, so that the order of additions is the same at every width of vector.
-CENSUS_KERNEL void add_moments(const float* w, std::int64_t count, Moments& moments) {
+void add_moments(const float* w, std::int64_t count, Moments& moments) {
   auto origin = static_cast<float>(moments.mean);
   if (moments.count == 0) {
     const float* first = std::find_if(w, w + count, [](float value) { return !std::isnan(value); });
     if (first == w + count) return;
     origin = *first;
   }
-  std::array<std::int32_t, lanes> counts{};
-  std::array<double, lanes> sums{};
-  std::array<double, lanes> squares{};
-  for (std::int64_t i = 0; i < count; i += lanes) {
-#pragma GCC unroll 1
-    for (int lane = 0; lane < lanes; ++lane) {
-      const double deviation = static_cast<double>(defined_or(w[i + lane], origin)) - origin;
-      counts[lane] += std::isnan(w[i + lane]) ? 0 : 1;
-      sums[lane] += deviation;
-      squares[lane] += deviation * deviation;
-    }
-  }
-  for (int half = lanes / 2; half > 0; half /= 2) {
-    for (int lane = 0; lane < half; ++lane) {
-      counts[lane] += counts[lane + half];
-      sums[lane] += sums[lane + half];
-      squares[lane] += squares[lane + half];
-    }
-  }
-  if (counts[0] == 0) return;
-  const double mean = sums[0] / counts[0];
-  const double spread = squares[0] - sums[0] * mean;
-  moments.add({static_cast<double>(counts[0]), origin + mean, spread < 0 ? 0 : spread});
-}
-
-CENSUS_KERNEL Candidate* keep_candidates(const float* w, const float* vorticity, std::int64_t count,
-                                         float ceiling, std::uint64_t* mask, Candidate* out) {
-  for (std::int64_t first = 0; first < count; first += 64) {
-    std::uint64_t bits = *mask++ = below(w + first, ceiling);
-    for (; bits != 0; bits &= bits - 1) {
-      const std::int64_t i = first + std::countr_zero(bits);
-      *out++ = {w[i], vorticity[i]};
-    }
-  }
-  return out;
+  moments.add(CENSUS_DISPATCH(moments_around)(origin, w, count));
 }
 
 }  // namespace census
+#endif

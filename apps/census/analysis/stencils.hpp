@@ -1,6 +1,6 @@
 #pragma once
 
-// Steps 2 and 3 of census.md on one row at a time. Every `count` is a multiple of `lanes`.
+// Steps 2 and 3 of census.md on one row at a time.
 
 #include <blockwork/grids/curvilinear.hpp>
 
@@ -8,31 +8,37 @@
 
 namespace census {
 
-// A row and its neighbors. `center` is also read one cell past each of its ends.
+// A row and its neighbors. They are read up to a multiple of `lanes`, and `center` is also read one
+// cell past each of its ends.
 struct Rows {
   const float* south;
   const float* center;
   const float* north;
 };
 
+// `ax` is undefined from the row's end to a multiple of `lanes`.
 struct RowMetric {
   const float* ax;
   float ay;
   float cy;
 };
-void okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count, float* w,
-                     float* vorticity);
 
-// The same on a curvilinear grid, for any `count`. W is undefined from there to a whole vector.
-void okubo_weiss_curvilinear_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
-                                 std::int64_t count, float* w, float* vorticity);
+struct RowOutput {
+  float* w;       // of every cell, and undefined from the row's end to a multiple of `lanes`
+  float ceiling;  // A cell with W below this is a candidate.
+  // These are as in a Slice. The last two need room for `lanes` values past the last candidate.
+  std::uint16_t* mask;
+  float* candidate_w;
+  float* candidate_vorticity;
+};
 
-// Adds the defined values of a row.
+// Computes W in a row of `count` cells, and returns the number of its candidates.
+std::int64_t okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
+                             const RowOutput& out);
+std::int64_t okubo_weiss_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
+                             std::int64_t count, const RowOutput& out);
+
+// Adds the defined values of a row. `count` is a multiple of `lanes`.
 void add_moments(const float* w, std::int64_t count, Moments& moments);
-
-// Marks and appends the cells with W below `ceiling`, and returns the new end of `out`.
-// Here `count` is a multiple of 64.
-Candidate* keep_candidates(const float* w, const float* vorticity, std::int64_t count,
-                           float ceiling, std::uint64_t* mask, Candidate* out);
 
 }  // namespace census

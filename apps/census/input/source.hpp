@@ -70,7 +70,8 @@ class Reader {
   }
 
   // A reader that makes plain floats may put a whole row of its box straight where it is wanted.
-  // If it returns false, use the two calls above.
+  // A vector's worth of cells past its end may be read and written back. If it returns false, use
+  // the two calls above.
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/,
                         const Components<float*>& /*out*/) {
     return false;
@@ -103,6 +104,8 @@ class Source {
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}
   virtual void release(const bw::Box& /*box*/) {}
+  // A hint that a block has read the last of its levels.
+  virtual void finish(const bw::Box& /*bounds*/) {}
 
   // A cheap guess at how much sea there is, in any unit, in each column of each of these rows of
   // the first snapshot. Empty if there is no cheap way.

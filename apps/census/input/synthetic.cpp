@@ -1,4 +1,5 @@
-// Only the four basic operations are used here: the C library's sine differs between processors.
+// Only the four basic operations are used here, since the C library's sine differs between
+// processors.
 
 #include "census/input/synthetic.hpp"
 
@@ -8,13 +9,13 @@
 #include <mutex>
 #include <numeric>
 
+#include "census/input/vortex_canvas.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 namespace {
 
 constexpr double latitudes = 140;  // degrees, from the southern edge to the northern
-constexpr double max_tilt = 4;     // cells
 
 // Random numbers that are a function of a few whole numbers.
 class Dice {
@@ -70,9 +71,26 @@ class Terrain {
     std::ranges::sort(samples_);
   }
 
-  // The height above which `share` of the ground lies.
-  float sea_level(double share) const {
-    return samples_[whole((1 - share) * static_cast<double>(samples_.size()))];
+  // Heights are given out as their rank among the sea levels, which fits a byte. A cell is land if
+  // its rank is above the sea level's. `depth` is from 0 at the surface to 1 at the bottom.
+  std::uint8_t sea_level(double depth) const { return sample_at(depth) - sample_at(1); }
+
+  // In C order, and then a vector's worth of padding.
+  std::vector<std::uint8_t> ground(const Rect& rect) const {
+    const std::span levels(&samples_[sample_at(1)], &samples_[sample_at(0) + 1]);
+    std::vector<std::uint8_t> ranks(rect.cells() + lanes);
+    std::ranges::transform(heights(rect), ranks.begin(), [&](float height) -> std::size_t {
+      if (height <= levels.front()) return 0;
+      if (height > levels.back()) return levels.size();
+      return std::ranges::lower_bound(levels, height) - levels.begin();
+    });
+    return ranks;
+  }
+
+ private:
+  // Of the ground, 28% is land at the surface, and 32% at the bottom.
+  std::int64_t sample_at(double depth) const {
+    return whole((1 - (0.28 + 0.04 * depth)) * static_cast<double>(samples_.size()));
   }
 
   std::vector<float> heights(const Rect& rect) const {
@@ -85,7 +103,6 @@ class Terrain {
     return heights;
   }
 
- private:
   // Interpolates between random heights on a lattice that has `knots` around the globe.
   void add_noise(const Rect& rect, std::int64_t knots, float amplitude, float* heights) const {
     const std::int64_t width = rect.columns;
@@ -123,77 +140,6 @@ class Terrain {
   std::uint64_t seed_;
   std::vector<float> samples_;
 };
-
-// In cells. Its speed rises from the centre, and falls to nothing at the radius.
-struct Vortex {
-  std::int64_t column = 0;  // the whole part of x, kept apart so that it is exact on any grid
-  float x = 0;
-  double y = 0;
-  float radius = 0;
-  float spin = 0;
-  float tilt_x = 0;  // from the top of a layer to its bottom
-  float tilt_y = 0;
-
-  bool may_touch(const Rect& rect) const {
-    const auto near = [&](double centre, std::int64_t cells) {
-      return centre > -radius - max_tilt && centre < static_cast<double>(cells) + radius + max_tilt;
-    };
-    return near(y - static_cast<double>(rect.first_row), rect.rows) &&
-           near(static_cast<double>(column - rect.first_column) + x, rect.columns);
-  }
-};
-
-// A rectangle, in rows that have room for a whole vector past their end.
-struct Canvas : Rect {
-  std::int64_t stride = 0;
-  std::vector<float> u;
-  std::vector<float> v;
-
-  void clear(const Rect& rect) {
-    static_cast<Rect&>(*this) = rect;
-    stride = columns + lanes;
-    u.assign(rows * stride, 0);
-    v.assign(rows * stride, 0);
-  }
-};
-
-CENSUS_KERNEL void paint(const Vortex& vortex, float depth_share, Canvas& canvas) {
-  const float x = vortex.x + vortex.tilt_x * depth_share;
-  const double y = vortex.y + vortex.tilt_y * depth_share;
-  const std::int64_t column = vortex.column - canvas.first_column;
-  const std::int64_t west = std::max<std::int64_t>(column + whole(x - vortex.radius) + 1, 0);
-  const std::int64_t east = std::min(column + whole(x + vortex.radius) + 1, canvas.columns);
-  const std::int64_t south = std::max(whole(y - vortex.radius) + 1, canvas.first_row);
-  const std::int64_t north = std::min(whole(y + vortex.radius) + 1, canvas.first_row + canvas.rows);
-  const float spin = vortex.spin;
-  const float inverse_square = 1 / (vortex.radius * vortex.radius);
-  const auto last = static_cast<int>(east - column);
-  for (std::int64_t i = west; i < east; i += lanes) {
-    for (std::int64_t j = south; j < north; ++j) {
-      const auto dy = static_cast<float>(static_cast<double>(j) - y);
-      float* u = &canvas.u[(j - canvas.first_row) * canvas.stride + i];
-      float* v = &canvas.v[(j - canvas.first_row) * canvas.stride + i];
-      const auto first = static_cast<int>(i - column);
-#pragma GCC ivdep
-#pragma GCC unroll 1
-      for (int lane = 0; lane < lanes; ++lane) {
-        const float dx = static_cast<float>(first + lane) - x;
-        const float inside = 1 - (dx * dx + dy * dy) * inverse_square;
-        const float turn = ((inside > 0) & (first + lane < last)) ? spin * inside * inside : 0;
-        u[lane] -= turn * dy;
-        v[lane] += turn * dx;
-      }
-    }
-  }
-}
-
-CENSUS_KERNEL void finish_row(float* __restrict painted, float scale, float flow,
-                              const float* __restrict heights, float sea_level,
-                              std::int64_t count) {
-  for (std::int64_t i = 0; i < (count & -lanes); ++i) {
-    painted[i] = heights[i] > sea_level ? undefined : (painted[i] + flow) * scale;
-  }
-}
 
 // Vortices stand in zonal files, each of which drifts at its own speed. All lengths are in cells.
 class Currents {
@@ -246,10 +192,10 @@ class Currents {
     return {.column = whole(x),
             .x = static_cast<float>(x - std::floor(x) + 4.5 * swing(25, 60)),
             .y = y + 4.5 * swing(25, 60),
-            .radius = static_cast<float>(dice.between(12, 18)),
+            .radius = static_cast<float>(dice.between(12, Vortex::max_radius)),
             .spin = static_cast<float>(sign * life * dice.between(0.05, 0.07) * (1 + 0.3 * jet(y))),
-            .tilt_x = static_cast<float>(dice.between(-max_tilt, max_tilt)),
-            .tilt_y = static_cast<float>(dice.between(-max_tilt, max_tilt))};
+            .tilt_x = static_cast<float>(dice.between(-Vortex::max_tilt, Vortex::max_tilt)),
+            .tilt_y = static_cast<float>(dice.between(-Vortex::max_tilt, Vortex::max_tilt))};
   }
 
   double rows_;
@@ -263,92 +209,159 @@ struct Ocean {
   Currents currents;
 };
 
-// With room for a whole vector past the end.
-using Heights = std::shared_ptr<const std::vector<float>>;
+// What is the same at every level of a block's snapshot.
+struct Scene {
+  Rect bounds;
+  std::shared_ptr<const std::vector<std::uint8_t>> ground;
+  std::vector<Vortex> vortices;  // but for those that are all under land
+  std::vector<float> narrowing;  // of each row
+  std::vector<float> flow;       // of the jets, in each row
 
-// A block is opened twice for each batch, and its ground takes longer to make than a level does.
-class HeightCache {
- public:
-  Heights of(const Terrain& terrain, const Rect& rect) {
-    const std::array key{rect.first_row, rect.first_column, rect.rows, rect.columns};
-    const std::scoped_lock lock(mutex_);
-    if (const auto found = by_rect_.find(key); found != by_rect_.end()) return found->second;
-    std::vector<float> heights = terrain.heights(rect);
-    heights.resize(heights.size() + lanes);
-    heights.shrink_to_fit();
-    const auto bytes = static_cast<std::int64_t>(heights.size() * sizeof(float));
-    Heights made = std::make_shared<const std::vector<float>>(std::move(heights));
-    // Blocks come round in turn, so evicting one for another would leave none to be found.
-    if (bytes_ + bytes <= synthetic_cache_bytes) {
-      bytes_ += bytes;
-      by_rect_.emplace(key, made);
+  const std::uint8_t* ground_at(std::int64_t row, std::int64_t column) const {
+    return &(*ground)[(row - bounds.first_row) * bounds.columns + column - bounds.first_column];
+  }
+
+  bool has_sea_near(const Vortex& vortex, std::uint8_t sea_level) const {
+    const Rect near =
+        bounds.intersect({whole(vortex.y) - Vortex::reach, vortex.column - Vortex::reach,
+                          2 * Vortex::reach + 1, 2 * Vortex::reach + 1});
+    for (std::int64_t j = 0; j < near.rows && near.columns > 0; ++j) {
+      const std::span cells(ground_at(near.first_row + j, near.first_column), near.columns);
+      std::uint8_t lowest = UINT8_MAX;
+      for (const std::uint8_t cell : cells) lowest = std::min(lowest, cell);
+      if (lowest <= sea_level) return true;
     }
-    return made;
+    return false;
+  }
+};
+
+// A block is opened twice for each batch, and its scene takes longer to make than a level does. So
+// scenes are kept until their blocks are finished, and the ground for good.
+class SceneCache {
+ public:
+  std::shared_ptr<const Scene> of(const Ocean& ocean, const Rect& rect, std::int64_t snapshot) {
+    const std::scoped_lock lock(mutex_);
+    const std::pair key(key_of(rect), snapshot);
+    if (const auto found = scenes_.find(key); found != scenes_.end()) return found->second;
+    auto scene = std::make_shared<const Scene>(make_scene(ocean, rect, snapshot));
+    if (scenes_.size() < max_scenes && grounds_.contains(key.first)) scenes_.emplace(key, scene);
+    return scene;
+  }
+
+  void forget(const bw::Box& box) {
+    const std::scoped_lock lock(mutex_);
+    const Key key = key_of(Rect::of(box));
+    scenes_.erase(scenes_.lower_bound({key, box.lower[time_axis]}),
+                  scenes_.lower_bound({key, box.upper[time_axis]}));
   }
 
  private:
+  using Key = std::array<std::int64_t, 4>;
+  using Ground = std::shared_ptr<const std::vector<std::uint8_t>>;
+  static constexpr std::size_t max_scenes = 1024;
+
+  static Key key_of(const Rect& rect) {
+    return {rect.first_row, rect.first_column, rect.rows, rect.columns};
+  }
+
+  Scene make_scene(const Ocean& ocean, const Rect& rect, std::int64_t snapshot) {
+    Scene scene{rect, ground_of(ocean.terrain, rect), ocean.currents.vortices_near(rect, snapshot)};
+    std::erase_if(scene.vortices, [&](const Vortex& vortex) {
+      return !scene.has_sea_near(vortex, ocean.terrain.sea_level(0));
+    });
+    // Scaling u by the shape of a cell keeps the flow free of divergence.
+    const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
+                          (latitudes * static_cast<double>(ocean.axes.x.values.size()));
+    for (std::int64_t row = rect.first_row; row < rect.first_row + rect.rows; ++row) {
+      scene.narrowing.push_back(
+          static_cast<float>(aspect * wave(ocean.axes.y.values[row] / 360 + 0.25)));
+      scene.flow.push_back(static_cast<float>(0.2 * ocean.currents.jet(static_cast<double>(row))));
+    }
+    return scene;
+  }
+
+  Ground ground_of(const Terrain& terrain, const Rect& rect) {
+    if (const auto found = grounds_.find(key_of(rect)); found != grounds_.end())
+      return found->second;
+    auto ground = std::make_shared<const std::vector<std::uint8_t>>(terrain.ground(rect));
+    // Blocks come round in turn, so evicting one for another would leave none to be found.
+    if (ground_bytes_ + rect.cells() <= synthetic_cache_bytes) {
+      ground_bytes_ += rect.cells();
+      grounds_.emplace(key_of(rect), ground);
+    }
+    return ground;
+  }
+
   std::mutex mutex_;
-  std::map<std::array<std::int64_t, 4>, Heights> by_rect_;
-  std::int64_t bytes_ = 0;
+  std::map<std::pair<Key, std::int64_t>, std::shared_ptr<const Scene>> scenes_;
+  std::map<Key, Ground> grounds_;
+  std::int64_t ground_bytes_ = 0;
 };
 
 class Painter : public Reader {
  public:
-  Painter(const Ocean& ocean, const Rect& bounds, std::int64_t snapshot, Heights heights)
-      : ocean_(ocean),
-        bounds_(bounds),
-        heights_(std::move(heights)),
-        vortices_(ocean.currents.vortices_near(bounds, snapshot)) {
-    // Scaling u by the shape of a cell keeps the flow free of divergence.
-    const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
-                          (latitudes * static_cast<double>(ocean.axes.x.values.size()));
-    for (std::int64_t row = bounds.first_row; row < bounds.first_row + bounds.rows; ++row) {
-      narrowing_.push_back(
-          static_cast<float>(aspect * wave(ocean.axes.y.values[row] / 360 + 0.25)));
-      flow_.push_back(static_cast<float>(0.2 * ocean.currents.jet(static_cast<double>(row))));
-    }
-  }
+  Painter(const Ocean& ocean, std::shared_ptr<const Scene> scene)
+      : ocean_(ocean), scene_(std::move(scene)) {}
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    const std::int64_t levels = std::ssize(ocean_.axes.depth.values);
-    const double depth = (static_cast<double>(level) + 0.5) / static_cast<double>(levels);
-    const double layer = depth * static_cast<double>(divide_up(levels, layer_levels));
-    const bool reversed = whole(layer) % 2 == 1;
-    const double down = reversed ? 1 - (layer - std::floor(layer)) : layer - std::floor(layer);
-    canvas_.clear(rect);
-    for (const Vortex& vortex : vortices_) {
-      if (vortex.may_touch(rect)) paint(vortex, static_cast<float>(down), canvas_);
-    }
-
-    const float sea_level = ocean_.terrain.sea_level(0.28 + 0.04 * depth);
-    const auto strength = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
-    const std::int64_t count = round_up(rect.columns, lanes);
+    paint(level, rect);
+    for (std::vector<float>& values : planes_) values.resize(rect.cells() + lanes);
     for (std::int64_t j = 0; j < rect.rows; ++j) {
-      const std::int64_t row = rect.first_row - bounds_.first_row + j;
-      const float* heights =
-          heights_->data() + row * bounds_.columns + rect.first_column - bounds_.first_column;
-      finish_row(&canvas_.u[j * canvas_.stride], strength * narrowing_[row], flow_[row], heights,
-                 sea_level, count);
-      finish_row(&canvas_.v[j * canvas_.stride], strength, 0, heights, sea_level, count);
+      finish(rect.first_row + j, {&planes_[0][j * rect.columns], &planes_[1][j * rect.columns]});
     }
     const auto plane = [&](const std::vector<float>& values) {
       return Plane{reinterpret_cast<const std::byte*>(values.data()),
-                   canvas_.stride * static_cast<std::int64_t>(sizeof(float))};
+                   rect.columns * std::int64_t{sizeof(float)}};
     };
-    return {plane(canvas_.u), plane(canvas_.v)};
+    return {plane(planes_[0]), plane(planes_[1])};
+  }
+
+  bool make_row(std::int64_t level, std::int64_t row, const Components<float*>& out) override {
+    const Rect& own = scene_->bounds;
+    if (level != level_ || canvas_.rect().columns != own.columns || !canvas_.rect().has_row(row)) {
+      const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
+      paint(level, rest.first_rows(std::max<std::int64_t>(band_cells / own.columns, 16)));
+    }
+    finish(row, out);
+    return true;
   }
 
  private:
   // The flow reverses from one layer to the next, so a deep ocean has as many eddies for its size.
   static constexpr std::int64_t layer_levels = 16;
+  // A band of rows stays in the processor's second-level cache.
+  static constexpr std::int64_t band_cells = 1 << 15;
+
+  void paint(std::int64_t level, const Rect& rect) {
+    const std::int64_t levels = std::ssize(ocean_.axes.depth.values);
+    const double depth = (static_cast<double>(level) + 0.5) / static_cast<double>(levels);
+    const double layer = depth * static_cast<double>(divide_up(levels, layer_levels));
+    const bool reversed = whole(layer) % 2 == 1;
+    const double down = reversed ? 1 - (layer - std::floor(layer)) : layer - std::floor(layer);
+    canvas_.paint(rect, scene_->vortices, static_cast<float>(down));
+    level_ = level;
+    sea_level_ = ocean_.terrain.sea_level(depth);
+    strength_ = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
+  }
+
+  void finish(std::int64_t row, const Components<float*>& out) const {
+    const std::int64_t j = row - scene_->bounds.first_row;
+    canvas_.finish(row,
+                   {.flow = scene_->flow[j],
+                    .scales = {strength_ * scene_->narrowing[j], strength_},
+                    .ground = scene_->ground_at(row, canvas_.rect().first_column),
+                    .sea_level = sea_level_},
+                   out);
+  }
 
   const Ocean& ocean_;
-  Rect bounds_;
-  Heights heights_;
-  std::vector<Vortex> vortices_;
-  std::vector<float> narrowing_;  // of each row
-  std::vector<float> flow_;       // of the jets, in each row
-  Canvas canvas_;
+  std::shared_ptr<const Scene> scene_;
+  VortexCanvas canvas_;
+  // These three are of the level on the canvas.
+  std::int64_t level_ = -1;
+  std::uint8_t sea_level_ = 0;
+  float strength_ = 0;
+  Components<std::vector<float>> planes_;
 };
 
 Axes make_axes(const bw::Coords& shape) {
@@ -383,13 +396,13 @@ class Synthetic : public Source {
     return encodings_;
   }
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
-    const Rect rect = Rect::of(box);
-    return std::make_unique<Painter>(ocean_, rect, snapshot, heights_.of(ocean_.terrain, rect));
+    return std::make_unique<Painter>(ocean_, scenes_.of(ocean_, Rect::of(box), snapshot));
   }
+  void finish(const bw::Box& bounds) override { scenes_.forget(bounds); }
 
  private:
   Ocean ocean_;
-  HeightCache heights_;
+  SceneCache scenes_;
   Components<Encoding> encodings_;
 };
 

@@ -1,9 +1,14 @@
 #include <gtest/gtest.h>
 
+#include <blockwork/serialize.hpp>
 #include <random>
 
-#include "census/analysis/window.hpp"
+#include "census/analysis/line_buffer.hpp"
+#include "census/analysis/okubo_weiss.hpp"
+#include "census/analysis/row_cores.hpp"
+#include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
+#include "census/simd.hpp"
 
 namespace census {
 namespace {
@@ -79,41 +84,85 @@ Components<Rows2d> expected_of(Components<Rows2d> ocean, int passes, Land land) 
   return ocean;
 }
 
-void check_sweep(Window& window, const Components<Rows2d>& ocean, int passes, Land land) {
+void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes, Land land) {
   const Components<Rows2d> expected = expected_of(ocean, passes, land);
   const int columns = static_cast<int>(ocean[0][0].size());
-  window.restart();
-  for (int first = 0; first < std::ssize(ocean[0]); first += Window::step_rows) {
-    window.advance();
-    for (int row = 0; row < Window::step_rows; ++row) {
-      for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], window.newest(row)[c]);
+  lines.restart();
+  for (int first = 0; first < std::ssize(ocean[0]); first += step_rows) {
+    lines.advance();
+    for (int row = 0; row < step_rows; ++row) {
+      for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], lines.newest(row)[c]);
     }
-    window.chart(land);
-    for (int pass = 0; pass < passes; ++pass) window.smooth(pass);
-    for (int row = std::max(2 * passes - first, 0); row < Window::step_rows; ++row) {
+    lines.mask_land(land);
+    for (int pass = 0; pass < passes; ++pass) lines.smooth(pass);
+    for (int row = std::max(2 * passes - first, 0); row < step_rows; ++row) {
       for (int cell = 0; cell < 2 * (columns - 2 * passes); ++cell) {
         const int i = passes + cell / 2;
         const float wanted = expected[cell % 2][first + row - passes][i];
-        const float got = window.smoothed(row, cell % 2, 0).north[i];
+        const float got = lines.smoothed(row, cell % 2, 0).north[i];
         ASSERT_TRUE(std::isnan(wanted) ? std::isnan(got)
-                                       : got == wanted && window.has_sea(row - passes))
+                                       : got == wanted && lines.has_sea(row - passes))
             << "row " << first + row - passes << ", column " << i;
       }
     }
   }
 }
 
-TEST(CensusWindow, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
+class CensusKernels : public testing::TestWithParam<InstructionSet> {
+ protected:
+  void SetUp() override {
+    if (GetParam() > best_instruction_set()) GTEST_SKIP() << "this processor lacks it";
+    instruction_set = GetParam();
+  }
+  void TearDown() override { instruction_set = best_instruction_set(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(InstructionSets, CensusKernels,
+                         testing::Values(InstructionSet::baseline, InstructionSet::sse4,
+                                         InstructionSet::avx2, InstructionSet::avx512));
+
+TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
   std::mt19937 random(2);
   for (int trial = 0; trial < 150; ++trial) {
     SCOPED_TRACE(trial);
     const int passes = random() % 12;
     const int columns = trial % 5 == 0 ? 1026 + random() % 100 : 34 + 8 * (random() % 20);
-    Window window(passes, columns);
+    LineBuffer lines(passes, columns);
     for (const Land land : {Land::not_finite, Land::also_zero, Land::marked}) {
-      check_sweep(window, random_ocean(random, 16 * Window::step_rows, columns), passes, land);
+      check_sweep(lines, random_ocean(random, 16 * step_rows, columns), passes, land);
     }
   }
+}
+
+// The slices of a synthetic ocean, and the runs of their cores.
+bw::Bytes sweep_an_ocean() {
+  const std::unique_ptr<Source> ocean = make_synthetic({1, 2, 150, 333}, 5);
+  const bw::Box box{{0, 0, 0, 0}, {1, 2, 150, 333}};
+  const std::unique_ptr<Reader> reader = ocean->open(box, 0);
+  const Criteria criteria{.smooth = 3};
+  const std::vector<Slice> slices =
+      okubo_weiss({box, *reader, {}, ocean->encodings(0), 4}, Geometry(ocean->axes()), criteria);
+  std::vector<float> runs;
+  for (const Slice& slice : slices) {
+    RowCores cores(slice, 333, slice.moments.threshold(criteria.sigma));
+    for (int row = 0; row < 150; ++row) {
+      for (std::size_t i = 0, count = cores.next_row(); i < count; ++i) {
+        const RowCores::Run run = cores.run(i);
+        runs.push_back(static_cast<float>(run.first_column) * (run.is_positive ? 1.0F : -1.0F));
+        runs.insert(runs.end(), run.w.begin(), run.w.end());
+        runs.insert(runs.end(), run.vorticity.begin(), run.vorticity.end());
+      }
+    }
+  }
+  EXPECT_GT(runs.size(), 10'000);
+  return bw::to_bytes(std::pair(slices, runs));
+}
+
+// Replay compares messages by their hashes, so unlike machines must agree to the last bit.
+TEST_P(CensusKernels, GiveTheSameBitsAsTheBestInstructionSet) {
+  const bw::Bytes own = sweep_an_ocean();
+  instruction_set = best_instruction_set();
+  EXPECT_TRUE(own == sweep_an_ocean());
 }
 
 }  // namespace

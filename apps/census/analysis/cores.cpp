@@ -1,36 +1,11 @@
-#include "census/analysis/fragments.hpp"
+#include "census/analysis/cores.hpp"
 
-#include <bit>
-
+#include "census/analysis/row_cores.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 
 namespace {
-
-// The key is twice the column, plus 1 if the vorticity is positive. So along a run, each key is 2
-// more than the one before.
-struct Core {
-  std::uint32_t key;
-  Candidate cell;
-};
-constexpr std::uint32_t no_key = UINT32_MAX - 2;
-
-// Lists the cores of one row, and then `no_key`. Returns the next row's candidates. Which of them
-// are cores cannot be foreseen, so this does not branch on it.
-const Candidate* pick_cores(std::span<const std::uint64_t> mask, const Candidate* next,
-                            float threshold, Core* out) {
-  for (std::size_t word = 0; word < mask.size(); ++word) {
-    for (std::uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
-      const Candidate cell = *next++;
-      const auto column = static_cast<std::uint32_t>(word * 64 + std::countr_zero(bits));
-      *out = {2 * column + static_cast<std::uint32_t>(cell.vorticity > 0), cell};
-      out += static_cast<int>(cell.w < threshold);
-    }
-  }
-  out->key = no_key;
-  return next;
-}
 
 // Each of these two is given the cells of a run in turn, and then adds their sums to `cores`.
 struct RectilinearSums {
@@ -62,19 +37,21 @@ struct CurvilinearSums {
   }
 };
 
-void add_runs(const Core* core, std::uint32_t row_begin, const auto& zero, Cores& cores) {
-  while (core->key != no_key) {
-    const std::uint32_t first_key = core->key;
-    std::uint32_t key = first_key;
+void add_runs(RowCores& row, std::uint32_t row_begin, const auto& zero, Cores& cores) {
+  const std::size_t count = row.next_row();
+  for (std::size_t index = 0; index < count; ++index) {
+    const RowCores::Run run = row.run(index);
     float min_w = 0;
     auto sums = zero;
-    for (; core->key == key; ++core, key += 2) {
-      min_w = std::min(min_w, core->cell.w);
-      sums.add(key / 2, core->cell.vorticity);
+    for (std::size_t i = 0; i < run.w.size(); ++i) {
+      min_w = std::min(min_w, run.w[i]);
+      sums.add(run.first_column + i, run.vorticity[i]);
     }
-    cores.runs.push_back({row_begin + first_key / 2, row_begin + key / 2, first_key % 2});
+    const std::uint32_t begin = row_begin + run.first_column;
+    cores.runs.push_back(
+        {begin, begin + static_cast<std::uint32_t>(run.w.size()), run.is_positive});
     cores.min_w.push_back(min_w);
-    sums.finish(cores, first_key / 2);
+    sums.finish(cores, run.first_column);
   }
 }
 
@@ -88,19 +65,15 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
   bw::Box snapshot = bounds;
   snapshot.upper[time_axis] = snapshot.lower[time_axis] + 1;
   const bw::RunLayout layout(snapshot);
-  const std::size_t words = divide_up(shape[x_axis], 64);
-  std::vector<Core> row_cores(shape[x_axis] + 1);
-  const Candidate* next = slice.candidates.data();
+  RowCores row_cores(slice, shape[x_axis], threshold);
   for (std::int64_t row = 0; row < shape[y_axis]; ++row) {
-    next = pick_cores({&slice.mask[row * words], words}, next, threshold, row_cores.data());
     const std::uint32_t begin =
         cores.levels * layout.stride(depth_axis) + row * layout.stride(y_axis);
     if (metrics) {
       const CurvilinearSums zero{metrics->at(row, 0).moments, metrics->at(row + 2, 0).moments};
-      add_runs(row_cores.data(), begin, zero, cores);
+      add_runs(row_cores, begin, zero, cores);
     } else {
-      add_runs(row_cores.data(), begin, RectilinearSums{&geometry.width_x[bounds.lower[x_axis]]},
-               cores);
+      add_runs(row_cores, begin, RectilinearSums{&geometry.width_x[bounds.lower[x_axis]]}, cores);
     }
   }
   ++cores.levels;

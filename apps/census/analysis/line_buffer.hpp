@@ -1,0 +1,54 @@
+#pragma once
+
+// The latest rows of u and v in a sweep from south to north, and step 1 of census.md on them. Pass
+// p leaves row j in slot j - p, over the row to its south, which it no longer needs.
+//
+// Most cells are nowhere near a coast, so the rows of each step get a land mask once. A pass skips
+// the groups of columns that are all land, and tests for land only in those along a coast.
+
+#include "census/analysis/smoothing.hpp"
+#include "census/analysis/stencils.hpp"
+#include "census/geometry.hpp"
+
+namespace census {
+
+class LineBuffer {
+ public:
+  // The outermost of the `columns` are read, but not smoothed.
+  LineBuffer(std::int64_t passes, std::int64_t columns);
+
+  void restart() { may_overflow_ = false; }
+
+  // A step makes room, fills each of the newest rows, masks their land, and makes each pass in
+  // turn.
+  void advance();
+  Components<float*> newest(int row) const;
+  void mask_land(Land land);
+  void smooth(std::int64_t pass, RowsAhead ahead = {});
+
+  // Rows are counted from the first of the latest step, and go back at most passes + 1.
+  bool has_sea(std::int64_t row) const;
+
+  // The last three rows that all passes had finished when the step's `row` went in, from `column`
+  // on.
+  Rows smoothed(int row, int component, std::int64_t column) const;
+
+ private:
+  const LandMask* mask_of(std::int64_t row) const;
+  void find_stretches(const LandMask* latest, const LandMask* oldest);
+
+  std::int64_t passes_;
+  std::int64_t groups_;
+  std::int64_t words_;
+  std::int64_t v_offset_;  // from a cell of u to the same cell of v
+  std::vector<float> storage_;
+  std::vector<float*> slots_;    // Each points at its second column, which is aligned.
+  std::vector<LandMask> masks_;  // of the last few steps, the latest first
+  // Several passes in a row read the rows of the same steps, and so share these.
+  std::vector<Stretch> stretches_;
+  std::pair<const LandMask*, const LandMask*> stretches_of_;
+  // Overflow makes NaN, which then counts as land but is in no mask. So every cell is tested.
+  bool may_overflow_ = false;
+};
+
+}  // namespace census

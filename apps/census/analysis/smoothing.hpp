@@ -1,0 +1,56 @@
+#pragma once
+
+// The two kernels of a LineBuffer. Both work on one step of rows, in groups of `lanes` columns.
+
+#include <cstdint>
+#include <span>
+
+namespace census {
+
+// Each smoothing pass advances by this many rows at a time, which it keeps in registers.
+inline constexpr int step_rows = 4;
+
+// Which of the cells that are unpacked into a line buffer are land.
+enum class Land : std::uint8_t {
+  not_finite,  // in u or v
+  also_zero,   // in both
+  marked,      // only what is undefined already, in each component by itself
+};
+
+// What some rows hold, with a bit for each of 64 groups of columns.
+struct LandMask {
+  std::uint64_t sea = 0;   // The group has some sea.
+  std::uint64_t land = 0;  // The group has some land, or the column on either side of it has.
+};
+
+// Columns that have sea, in whole groups.
+struct Stretch {
+  std::int32_t first;
+  std::int32_t end;
+  bool is_near_land;
+};
+
+// Rows that a pass asks the processor to fetch as it goes, a cache line for each group and row.
+// Smoothing needs no memory beyond the nearest cache, so it hides the wait for these.
+struct RowsAhead {
+  const float* first = nullptr;  // at the buffer's first column; null for none
+  std::int64_t stride = 0;
+};
+
+// Rows of a line buffer. Each is aligned, and has a group of padding at both ends.
+struct Lines {
+  float* const* u;
+  std::int64_t v_offset;  // from a cell of u to the same cell of v
+  std::int64_t groups;
+};
+
+// Makes land undefined in `step_rows` rows, and adds them to `mask`. Returns whether any value is
+// so large that smoothing may overflow.
+bool mask_land(Lines lines, Land land, LandMask* mask);
+
+// One pass of step 1 of census.md over `step_rows` + 2 rows. It writes each of the inner rows over
+// the row to its south. The stretches go from west to east, and those that are not near land must
+// hold no huge value.
+void smooth_lines(Lines lines, std::span<const Stretch> stretches, RowsAhead ahead);
+
+}  // namespace census
