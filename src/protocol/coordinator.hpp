@@ -9,6 +9,7 @@
 #include "protocol/coordinator/quarantine.hpp"
 #include "protocol/coordinator/rebalancer.hpp"
 #include "protocol/coordinator/replica_map.hpp"
+#include "protocol/coordinator/straggler_detector.hpp"
 #include "protocol/ledger_view.hpp"
 
 namespace bw {
@@ -137,6 +138,7 @@ class Coordinator {
   bool has_noted_pieces_ = false;
   Time holders_updated_at_{};
   Rebalancer rebalancer_{context_.now};
+  StragglerDetector stragglers_;
 
   BlockRanges missing_;  // not empty while the job is paused
   CoordinatorStatus status_;

@@ -136,9 +136,6 @@ class WorkerHost : public Host {
   virtual void enter_step(std::uint32_t step) = 0;
   virtual void leave_callback() = 0;
 
-  // How much of a processor this worker has had so far.
-  virtual Duration processor_time() = 0;
-
   // Whether there is memory for a replay log of this size. Called very often.
   virtual bool has_room_for_log(std::uint64_t bytes) = 0;
 
@@ -174,6 +171,7 @@ class NodeHost : public Host {
   // A number that changes every few seconds at least, unless that worker is blocked. It also
   // changes for a worker that is idle, busy, or waiting for a processor.
   virtual std::uint64_t worker_activity(std::uint16_t slot) = 0;
+  virtual ProcessorUse processor_use() { return {}; }  // by default, it is not known
 
   // This machine is to write the output files, and may begin with the log that has this head. Its
   // blobs may still be on their way to the store, and the job may yet end with another log.

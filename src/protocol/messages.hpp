@@ -74,7 +74,6 @@ struct Load {
   // iteration, and on average. They are high only if all the workers are slow.
   double min_seconds_per_weight = std::numeric_limits<double>::infinity();
   double mean_seconds_per_weight = std::numeric_limits<double>::infinity();
-  double processor_share = 0;  // the most that any worker has had of one, while it was busy
   bool is_steady = true;       // otherwise it rests on few iterations
 };
 
@@ -186,6 +185,14 @@ struct CallbackTimes {
   float recent_seconds = 0;                         // of the last to finish, if that was lately
 };
 
+// What the operating system has lately given the workers of one machine.
+struct ProcessorUse {
+  // The processor time that they got while they computed, as a share of what the machine's cores
+  // could have given them. Nothing if they have hardly computed, or their callbacks mostly sleep.
+  std::optional<float> share{};
+  bool is_busy = false;  // some worker has been in a callback for nearly all of the time
+};
+
 // A node's heartbeat to the coordinator.
 struct Heartbeat {
   NodeInfo node;
@@ -209,6 +216,7 @@ struct Heartbeat {
   bool save_soon = false;      // the job is about to be stopped
   std::vector<Crash> crashes;
   CallbackTimes callbacks{};
+  ProcessorUse processors{};
   Congestion congestion{};  // as this machine has lately measured it
   OutputReport output{};
 };

@@ -73,9 +73,14 @@ inline constexpr Duration lease_expiry = 4s;
 inline constexpr Duration imbalance_lasts = 2s;
 inline constexpr Duration slowness_lasts = 200ms;
 inline constexpr Duration slowness_remembered = 1min;
-// A slow machine is given at least this long to reach the checkpoint at which its blocks would
-// move.
-inline constexpr Duration min_wait_for_straggler = 200ms;
+// What even the replay of an idle machine's blocks is taken to cost, for the new epoch and its
+// connections. A starved machine is evicted only once it has lost that much time.
+inline constexpr Duration min_replay_cost = 300ms;
+inline constexpr Duration replay_cost_per_machine = 1ms;
+// One pause of a machine counts as starvation for this long at most, so it evicts nobody.
+inline constexpr Duration max_stall_counted = 300ms;
+// A worker that a signal has kept from running for this long is stopped, and not merely throttled.
+inline constexpr Duration max_throttled_stop = 150ms;
 
 // What a store has refused is written again after the first of these. While the job is paused for
 // it, the wait grows to the second. Status stops saying so once no store has failed for the third.

@@ -77,6 +77,8 @@ std::string host_name();
 int usable_cores();
 double seconds_since_process_start();
 std::chrono::nanoseconds thread_processor_time();
+// Of all its threads. Nothing if the process has gone.
+std::optional<std::chrono::nanoseconds> processor_time_of(pid_t process);
 
 // One line on standard error.
 void say(std::string_view line);

@@ -31,7 +31,6 @@ TEST_F(Metering, OneSlowIterationDoesNotCount) {
 TEST_F(Metering, ADelayThatStrikesAnotherBlockEachTimeIsSharedAmongThem) {
   for (int i = 0; i < 10; ++i) iterate(i % 4);
   EXPECT_NEAR(load_meter.load().value().total_seconds, 0.2, 1e-4);
-  EXPECT_NEAR(load_meter.load().value().processor_share, 0.5, 0.1);
   EXPECT_NEAR(load_meter.block_costs().at(0).seconds, 0.08, 1e-4);
 }
 

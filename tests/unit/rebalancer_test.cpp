@@ -12,13 +12,12 @@ struct Machine {
   double first = 1;
   double second = 1;
   double blocks = 10;
-  double processor_share = 0.25;
 };
 
 std::vector<Rebalancer::Sample> samples_of(const std::vector<Machine>& machines,
                                            bool is_steady = true) {
   std::vector<Rebalancer::Sample> samples;
-  for (const auto& [first, second, blocks, processor_share] : machines) {
+  for (const auto& [first, second, blocks] : machines) {
     const double busiest = std::max(first, second);
     const Load load = blocks == 0 ? Load{.iterations_left = 100}
                                   : Load{first + second,
@@ -27,7 +26,6 @@ std::vector<Rebalancer::Sample> samples_of(const std::vector<Machine>& machines,
                                          100,
                                          std::min(first, second) / blocks,
                                          std::min(first, second) / blocks,
-                                         processor_share,
                                          is_steady};
     samples.push_back({MachineId(samples.size()), 2, load, blocks > 0});
   }
@@ -62,31 +60,6 @@ TEST(Rebalancer, MovesOnceTheCauseHasLastedAndTheMoveIsRepaid) {
     Rebalancer rebalancer(0s);
     rebalancer.observe(samples_of(one.machines, one.is_steady), one.lasted);
     EXPECT_EQ(rebalancer.move_pays(one.commit_cost, one.lasted), one.pays) << one.name;
-  }
-}
-
-TEST(Rebalancer, AStragglerIsEvictedOnceItHasBeenAwaitedForAsLongAsAReplayTakes) {
-  const struct {
-    const char* name;
-    std::vector<Machine> machines;
-    Seconds unsaved;
-    Duration lasted;
-    bool is_evicted;
-  } cases[] = {
-      {"at once", {usual, usual, usual, slow}, 1s, 300ms, false},
-      {"a little later", {usual, usual, usual, slow}, 1s, 400ms, true},
-      {"with a replay of 5 s", {usual, usual, usual, slow}, 60s, 5s, false},
-      {"after those", {usual, usual, usual, slow}, 60s, 6s, true},
-      {"one of three", {usual, usual, slow}, 1s, 1h, false},
-      {"only twice as slow", {usual, usual, usual, {2, 2}}, 1s, 1h, false},
-      {"its blocks are hot", {usual, usual, usual, {4, 4, 10, 1}}, 1s, 1h, false},
-      {"one hot worker", {usual, usual, usual, {9, 1}}, 1s, 1h, false},
-  };
-  for (const auto& one : cases) {
-    Rebalancer rebalancer(0s);
-    rebalancer.observe(samples_of(one.machines), one.lasted);
-    EXPECT_EQ(rebalancer.straggler(one.unsaved, one.lasted).has_value(), one.is_evicted)
-        << one.name;
   }
 }
 

@@ -23,7 +23,6 @@ struct RecordingHost : WorkerHost {
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
   void enter_step(std::uint32_t /*step*/) override {}
   void leave_callback() override {}
-  Duration processor_time() override { return time / 2; }
   bool has_room_for_log(std::uint64_t /*bytes*/) override { return true; }
   void check_input() override {}
 

@@ -63,12 +63,21 @@ void Coordinator::move_blocks(Record& next) {
 std::optional<Record> Coordinator::evict_straggler(const ReplicaMap& copies,
                                                    const std::optional<Progress>& total) {
   if (!total || !total->can_replay || !missing_.empty()) return std::nullopt;
-  const std::optional<MachineId> straggler =
-      rebalancer_.straggler(checkpoints_.policy().history().unsaved, context_.now);
+  std::vector<double> blocks(view().members.size());
+  for (const Placement::Range& range : view().placement.ranges)
+    blocks[range.worker.machine.value] += range.blocks.size();
+  std::vector<StragglerDetector::Sample> samples;
+  for (const auto& [machine, heartbeat] : current_heartbeats()) {
+    if (blocks[machine.value] == 0) continue;
+    const auto workers = static_cast<double>(view().member(machine).worker_group.ports.size());
+    samples.push_back({machine, heartbeat.processors, blocks[machine.value] / workers});
+  }
+  const auto straggler =
+      stragglers_.observe(samples, checkpoints_.policy().history().unsaved, context_.now);
   if (!straggler || !failure_detector_.absences(view()).silent.empty() ||
       checkpoint_situation(copies).at_risk)
     return std::nullopt;
-  const Heartbeat& heartbeat = *current_heartbeat(view().member(*straggler));
+  const Heartbeat& heartbeat = *current_heartbeat(view().member(straggler->machine));
   const bool has_arrived = heartbeat.shards || (!checkpoint().between_windows &&
                                                 checkpoint().stage == Checkpoint::Stage::saving &&
                                                 heartbeat.progress.slowest >= checkpoint().round);
@@ -76,10 +85,11 @@ std::optional<Record> Coordinator::evict_straggler(const ReplicaMap& copies,
 
   Change change{view(), record().health, std::vector<bool>(view().members.size())};
   change.is_move = true;
-  change.evict(*straggler, fmt::format("is {:.1f} times as slow as others",
-                                       rebalancer_.slowness().at(*straggler)));
+  change.evict(straggler->machine,
+               fmt::format("is {:.1f} times as slow as others", straggler->slowness));
   const BlockRanges lost = blocks_on(view().placement, change.lost);
-  rebalancer_.on_move();
+  stragglers_.on_eviction(context_.now);
+  rebalancer_.on_straggler_evicted(straggler->machine, straggler->slowness, context_.now);
   return begin_epoch(std::move(change), lost, copies);
 }
 

@@ -17,12 +17,6 @@ constexpr double noise_with_an_idle_machine = 1.04;
 // the noise.
 constexpr double min_slowness = 2;
 
-// Evicting a machine gives up the little that it does, so it must be slower still, and one of
-// several. It must also be starved of its processors, or else its blocks may just be hot.
-constexpr double max_processor_share_to_evict = 0.5;
-constexpr double min_slowness_to_evict = 2.5;
-constexpr std::size_t min_machines_to_evict = 4;
-
 // A move off a slow machine has failed if an iteration then takes this much longer than it should.
 constexpr double max_shortfall = 1.7;
 
@@ -83,15 +77,6 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
                              : is_held_up_by_slow_machine  ? pace::slowness_lasts
                                                            : pace::imbalance_lasts;
   prospect_ = {Seconds(excess * iterations_left), must_last, at_best};
-  const double slowness = slowness_of(busiest->machine);
-  if (slowness < min_slowness_to_evict || machines.size() < min_machines_to_evict ||
-      busiest->load.processor_share > max_processor_share_to_evict)
-    return;
-  prospect_->straggler = busiest->machine;
-  const double blocks_per_worker =
-      busiest->load.busiest_seconds / busiest->load.heaviest_block_seconds;
-  prospect_->replay_speedup =
-      slowness * std::min(static_cast<double>(machines.size() - 1), blocks_per_worker);
 }
 
 void Rebalancer::observe_nothing(Time now) {
@@ -131,14 +116,10 @@ bool Rebalancer::move_pays(Seconds commit_cost, Time now) const {
              commit_cost * commits_to_repay * (1 << std::min(moves_tried_, max_doublings));
 }
 
-// Nobody knows how long the checkpoint will take. Waiting for as long as the replay would take
-// costs at most twice the better of the two.
-std::optional<MachineId> Rebalancer::straggler(Seconds unsaved, Time now) const {
-  if (!prospect_ || !prospect_->straggler) return std::nullopt;
-  const Seconds replay = unsaved / prospect_->replay_speedup;
-  const bool has_waited = now - even_at_ - prospect_->must_last >=
-                          std::max<Seconds>(replay, pace::min_wait_for_straggler);
-  return has_waited && move_pays(replay, now) ? prospect_->straggler : std::nullopt;
+void Rebalancer::on_straggler_evicted(MachineId machine, double slowness, Time now) {
+  found_slow_at_[machine] = now;
+  slowness_[machine] = slowness;
+  observe_nothing(now);
 }
 
 void Rebalancer::on_move() {

@@ -26,13 +26,10 @@ class Rebalancer {
 
   bool move_pays(Seconds commit_cost, Time now) const;
 
-  // A slow machine that no checkpoint has relieved in time, so that it is better to evict it and
-  // replay its blocks elsewhere. `unsaved` is the work since the last commit.
-  std::optional<MachineId> straggler(Seconds unsaved, Time now) const;
-
   // To place blocks by. A machine stays slow for a while after it has shed its last block.
   const Slowness& slowness() const { return slowness_; }
   void on_move();
+  void on_straggler_evicted(MachineId machine, double slowness, Time now);
 
  private:
   // What a move would gain, going by the last observation.
@@ -40,8 +37,6 @@ class Rebalancer {
     Seconds gain{};
     Duration must_last{};
     double iteration_seconds = 0;  // after it
-    std::optional<MachineId> straggler{};
-    double replay_speedup = 1;  // how much faster the others would redo its work
   };
 
   void estimate_slowness(std::span<const Sample> machines, Time now);

@@ -314,6 +314,7 @@ Heartbeat Node::make_heartbeat() const {
   heartbeat.save_soon = save_after_commits_ == record().counters.commits;
   heartbeat.crashes = crashes_;
   heartbeat.callbacks = callback_timer_.times(context_.now);
+  heartbeat.processors = context_.host.processor_use();
   heartbeat.congestion = context_.congestion_here;
   heartbeat.progress.replay_invalid =
       heartbeat.progress.replay_invalid || pieces_.has_lost_a_piece();

@@ -16,9 +16,6 @@ float own_seconds(const LocalBlock& block) {
 
 void LoadMeter::begin_iteration(LocalBlock& block) {
   const std::optional<float> last = std::exchange(block.load.iteration_seconds, 0.0F);
-  if (!worker_.processor_time_at_start) {
-    worker_.processor_time_at_start = env_.host.processor_time();
-  }
   if (!last) return;
   block.load.cost.add(*last);
   worker_.seconds += *last;
@@ -29,10 +26,6 @@ void LoadMeter::begin_iteration(LocalBlock& block) {
   const double seconds = std::exchange(worker_.seconds, 0);
   const auto iterations = static_cast<double>(std::exchange(worker_.block_iterations, 0));
   worker_.cost.add(static_cast<float>(seconds * static_cast<double>(blocks_.size()) / iterations));
-  const Duration processor_time = env_.host.processor_time();
-  const Seconds used =
-      processor_time - *std::exchange(worker_.processor_time_at_start, processor_time);
-  worker_.processor_share.add(static_cast<float>(used.count() / seconds));
   worker_.has_news = worker_.cost.known();
 }
 
@@ -47,7 +40,6 @@ std::optional<Load> LoadMeter::load() const {
     weight += weights.empty() ? 1 : weights[block.id.value];
   }
   Load load{seconds, seconds, heaviest * cost_scale()};
-  load.processor_share = worker_.processor_share.mean_seconds();
   load.is_steady = worker_.cost.is_steady();
   if (weight > 0) {
     load.min_seconds_per_weight = seconds / weight;

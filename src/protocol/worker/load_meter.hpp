@@ -44,12 +44,10 @@ class LoadMeter {
     SteadyCost cost;
     // Processor seconds for each second in callbacks. It errs on the high side, because it includes
     // what the worker uses between callbacks.
-    SteadyCost processor_share;
     bool has_news = false;
     // The measurement that is under way.
     double seconds = 0;
     std::size_t block_iterations = 0;
-    std::optional<Duration> processor_time_at_start;
   };
 
   float cost_scale() const;

@@ -81,6 +81,7 @@ class NodeProcess final : public NodeHost {
     return workers_.callback_mark(slot);
   }
   std::uint64_t worker_activity(std::uint16_t slot) override { return workers_.activity(slot); }
+  ProcessorUse processor_use() override { return workers_.processor_use(); }
   void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 
   void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }

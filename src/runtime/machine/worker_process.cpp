@@ -137,12 +137,6 @@ class WorkerProcess final : public WorkerHost {
 
   void leave_callback() override { liveness_.in_callback.store(false, std::memory_order_release); }
 
-  Duration processor_time() override {
-    timespec time{};
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
-
   bool has_room_for_log(std::uint64_t bytes) override {
     return log_pool_.claim(bytes) && spill_.has_room_for_log(bytes);
   }

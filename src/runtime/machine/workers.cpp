@@ -41,6 +41,7 @@ Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& 
 WorkerGroup Workers::start(IncarnationId incarnation) {
   kill_all();
   incarnation_ = incarnation;
+  processors_ = {};
   oom_kills_ = count_oom_kills();
   machine_.memory->forget_workers();
   liveness_ = SharedArray<WorkerLiveness>(job_.workers);
@@ -111,6 +112,29 @@ void Workers::tick() {
     if (processes_[slot].hung_up ? check_exit(slot) : check_stop(slot)) return;
     look_for_activity(slot);
   }
+  sample_processors();
+}
+
+void Workers::sample_processors() {
+  const Clock::time_point now = Clock::now();
+  ProcessorGauge::Sample sample{.elapsed = now - std::exchange(sampled_at_, now)};
+  std::vector<const Process*> in_callback;
+  for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
+    Process& process = processes_[slot];
+    const Duration total = processor_time_of(process.pid).value_or(process.processor_time);
+    if (total > process.processor_time) process.ran_at = now;
+    sample.used += total - std::exchange(process.processor_time, total);
+    if (liveness_[slot].in_callback) in_callback.push_back(&process);
+  }
+  sample.cores_wanted =
+      std::min(static_cast<double>(in_callback.size()), job_.workers / job_.workers_per_core);
+  if (!in_callback.empty()) {
+    const Process& process = *in_callback[samples_taken_++ % in_callback.size()];
+    const char state = thread_state(process.pid, process.pid);
+    const bool is_throttled = state == 'T' && now - process.ran_at < pace::max_throttled_stop;
+    sample.is_asleep = state != 'R' && !is_throttled;
+  }
+  processors_.add(sample);
 }
 
 // One turn of a worker's loop can be long, as when it spills much state or is starved. Only then is

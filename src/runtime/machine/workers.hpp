@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/machine/processor_gauge.hpp"
 #include "runtime/machine/worker_process.hpp"
 #include "transport/channel.hpp"
 
@@ -25,6 +26,7 @@ class Workers {
   }
   // As NodeHost::worker_activity.
   std::uint64_t activity(std::uint16_t slot) const;
+  ProcessorUse processor_use() const { return processors_.use(); }
   void tick();  // every pace::tick
 
  private:
@@ -38,10 +40,13 @@ class Workers {
     Duration in_one_turn{};
     std::uint64_t clock_ticks = 0;  // that its main thread had used at the last look
     std::uint64_t activity = 0;
+    Duration processor_time{};
+    Clock::time_point ran_at{};  // when that was last seen to grow
   };
 
   std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory);
   void kill_all();
+  void sample_processors();
   bool check_exit(std::uint16_t slot);
   bool check_stop(std::uint16_t slot);
   void look_for_activity(std::uint16_t slot);
@@ -58,6 +63,9 @@ class Workers {
   SharedArray<WorkerLiveness> liveness_{0};
   std::vector<Process> processes_;  // by slot
   std::vector<pid_t> dying_;
+  ProcessorGauge processors_;
+  Clock::time_point sampled_at_ = Clock::now();
+  std::size_t samples_taken_ = 0;
 };
 
 }  // namespace bw

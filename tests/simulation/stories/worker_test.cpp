@@ -20,7 +20,6 @@ struct Listener : WorkerHost {
   void enter_callback(BlockId /*block*/, Round /*round*/) override {}
   void enter_step(std::uint32_t /*step*/) override {}
   void leave_callback() override {}
-  Duration processor_time() override { return {}; }
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }
   void tell_node(FromWorker message) override {

@@ -102,6 +102,14 @@ void NodeProcess::lose(WorkerProcess& worker, Time when, std::optional<Crash> cr
   });
 }
 
+ProcessorUse NodeProcess::processor_use() {
+  const auto has_just_worked = [&](const WorkerProcess* worker) {
+    return world_.now() < worker->busy_until() + pace::status_interval;
+  };
+  return {.share = 1.0F / static_cast<float>(machine.slowness),
+          .is_busy = std::ranges::any_of(worker_group_, has_just_worked)};
+}
+
 void NodeProcess::output_grew(Hash head) { world_.event("output:grew", &machine, describe(head)); }
 
 void NodeProcess::ended(const Record& record) {

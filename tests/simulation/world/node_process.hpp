@@ -45,6 +45,7 @@ class NodeProcess final : public Process, private NodeHost {
   std::uint64_t worker_activity(std::uint16_t slot) override {
     return worker_group_.at(slot)->activity();
   }
+  ProcessorUse processor_use() override;
   void output_grew(Hash head) override;
   void ended(const Record& record) override;
   void refuse(Failure why) override;

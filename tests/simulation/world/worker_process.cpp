@@ -140,9 +140,9 @@ void WorkerProcess::enter_callback(BlockId block, Round round) {
 }
 
 void WorkerProcess::spend(Duration time) {
-  processor_time_ += time;
   spent_ += time * machine.slowness;
-  turn_.emplace_back(world_.now() + spent_, mark_);
+  busy_until_ = world_.now() + spent_;
+  turn_.emplace_back(busy_until_, mark_);
 }
 
 std::optional<CallbackMark> WorkerProcess::callback_mark() const {

@@ -22,6 +22,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   void hear(ToWorker message);
   void spend(Duration time);  // inside a callback
   std::optional<CallbackMark> callback_mark() const;
+  Time busy_until() const { return busy_until_; }  // the end of its latest callback
 
   void kill();
   // Dies on its own, and its node notices. Inside a callback, that callback is blamed.
@@ -43,7 +44,6 @@ class WorkerProcess final : public Process, private WorkerHost {
   void enter_callback(BlockId block, Round round) override;
   void enter_step(std::uint32_t step) override { mark_.site.step = step; }
   void leave_callback() override { in_callback_ = false; }
-  Duration processor_time() override { return processor_time_; }
   void check_input() override {}
   bool has_room_for_log(std::uint64_t) override { return true; }
   SpillHost* spill_host() override;
@@ -69,7 +69,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   bool is_deadlocked_ = false;
   Duration spent_{};  // in this turn
 
-  Duration processor_time_{};
+  Time busy_until_{};
   bool turn_due_ = false;
   std::optional<Time> alarm_;
   SpillDisk spill_disk_{world_, machine};
