@@ -6,13 +6,20 @@
 // does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 // With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
+// With `spin`, blocks crawl by computing. Otherwise they sleep. On `snail` they then take no
+// more processor time than elsewhere, but another process has their core.
 // A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
 // Where PROBE_DEFECT is set, the machine is a bad one: see suffer_defect().
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <blockwork/blockwork.hpp>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -27,10 +34,30 @@ constexpr std::uint32_t block_count = 12;
 
 bool exists(const std::string& path) { return std::filesystem::exists(path); }
 
+void starve_this_worker() {
+  static bool is_starved = false;
+  if (std::exchange(is_starved, true)) return;
+  cpu_set_t core;
+  CPU_ZERO(&core);
+  CPU_SET(sched_getcpu(), &core);
+  sched_setaffinity(0, sizeof core, &core);
+  const pid_t worker = getpid();
+  if (fork() == 0) {
+    while (getppid() == worker) continue;
+    _exit(0);
+  }
+  setpriority(PRIO_PROCESS, 0, 19);
+}
+
 void crawl(const std::string& input, const std::string& mischief, bw::BlockId block) {
   const char* name = std::getenv("PROBE_MACHINE");
   const std::string machine = name != nullptr ? name : "";
   if (name != nullptr) std::ofstream(input + ".ran." + machine + "." + std::to_string(block.value));
+  if (mischief == "spin") {
+    if (machine == "snail") starve_this_worker();
+    for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 20; std::clock() < end;) continue;
+    return;
+  }
   const bool is_hot = mischief == "hot" && block.value < 2;
   std::this_thread::sleep_for(is_hot || machine == "snail" ? 200ms : 50ms);
 }

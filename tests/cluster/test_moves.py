@@ -12,6 +12,10 @@ def check_answer(probe, *launchers):
     assert outcome["blocks_moved"] > 0 and outcome["recoveries"] == 0
 
 
+def events_named(name, nodes):
+    return [note for node in nodes for note in node.events() if note["event"] == name]
+
+
 def test_hot_blocks_that_share_a_worker_are_parted(jobs):
     probe = Probe(jobs, mischief="hot").set("slow")
     job = probe.start("--machines 3 --processes 2")
@@ -45,9 +49,18 @@ def test_a_machine_that_is_four_times_slower_sheds_blocks(jobs, start_node):
 
 
 def test_a_starved_machine_sheds_its_blocks_without_waiting_for_a_commit(jobs, start_node):
-    probe = Probe(jobs).set("slow")
+    probe = Probe(jobs, mischief="spin").set("slow")
     names = ["ash", "birch", "cedar", "snail"]
     nodes = [start_node(name, probe.command("--json --commit 100000"), machines=4) for name in names]
     status = nodes[0].wait_for(lambda status: status["blocks_moved"] > 0)
     assert (status["blocks_moved"], status["commits"], status["quarantined"]) == (BLOCKS // 4, 0, [])
     check_answer(probe, *nodes)
+    assert [note["detail"].split()[0] for note in events_named("move-by-replay", nodes)] == ["snail"]
+
+
+def test_a_machine_whose_blocks_wait_is_not_evicted(jobs, start_node):
+    """They might wait as long anywhere, so they move only at a commit, of which there is none here."""
+    probe = Probe(jobs).set("slow")
+    names = ["ash", "birch", "cedar", "snail"]
+    nodes = [start_node(name, probe.command("--json --commit 100000"), machines=4) for name in names]
+    assert nodes[0].wait_for_round(15)["blocks_moved"] == 0
