@@ -3,7 +3,7 @@ import functools
 import os
 
 from drill import LAYOUT, TRIVIAL, answer
-from eddies import DESK, DESK_OPTIONS, SEED, SMALL, judge, ocean
+from eddies import STANDARD, STANDARD_OPTIONS, SEED, SMALL, checker, ocean
 from harness import BLOCKWORK, alternate, expect, row, run_job, stop_machine
 
 BASELINE = os.environ.get("BENCH_BASELINE")
@@ -16,7 +16,7 @@ def trivial(program):
 
 
 def census(size, source, options, program, meanwhile=None):
-    words = ["census", *source, "-o", judge(size).next_catalog(), *options.split()]
+    words = ["census", *source, "-o", checker(size).next_catalog(), *options.split()]
     seconds, outcome = run_job(words, meanwhile, program)
     expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries by {program}")
     return seconds
@@ -26,16 +26,16 @@ def side_by_side(what, job, size=None):
     """`job` takes the command to run. Returns the median of each command."""
     before, now = alternate(lambda: job(BASELINE), lambda: job(BLOCKWORK))
     if size:
-        judge(size).check()
+        checker(size).check()
     row(what, f"{now}; baseline {before}; {before.median / now.median:.2f} times")
     return {BASELINE: before.median, BLOCKWORK: now.median}
 
 
 def calm_and_struck(what, source):
-    job = functools.partial(census, DESK, source, DESK_OPTIONS)
-    calm = side_by_side(what, job, DESK)
+    job = functools.partial(census, STANDARD, source, STANDARD_OPTIONS)
+    calm = side_by_side(what, job, STANDARD)
     side_by_side("the same, m2 stopped halfway",
-                 lambda program: job(program, stop_machine(2, calm[program] / 2)), DESK)
+                 lambda program: job(program, stop_machine(2, calm[program] / 2)), STANDARD)
 
 
 def compare():
@@ -44,5 +44,5 @@ def compare():
     side_by_side("trivial job", trivial)
     small = functools.partial(census, SMALL, [ocean(SMALL)], "--smooth 8 --machines 2 --processes 1")
     side_by_side("census of 537 MB", small, SMALL)
-    calm_and_struck("census at desk size, from a file", [ocean(DESK)])
-    calm_and_struck("census at desk size, synthetic", ["--synthetic", DESK, "--seed", SEED])
+    calm_and_struck("census of 4.3 GB, from a file", [ocean(STANDARD)])
+    calm_and_struck("census of 4.3 GB, synthetic", ["--synthetic", STANDARD, "--seed", SEED])

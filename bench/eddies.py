@@ -16,8 +16,8 @@ sys.path.append(str(ROOT / "reference"))
 import census  # noqa: E402
 
 REFERENCE = [sys.executable, ROOT / "reference/census.py"]
-SMALL, DESK = "4,8,1024,2048", "16,16,1024,2048"
-DESK_OPTIONS = "--smooth 8 --blocks 16,1,8,8 --machines 4 --processes 4"
+SMALL, STANDARD = "4,8,1024,2048", "16,16,1024,2048"
+STANDARD_OPTIONS = "--smooth 8 --blocks 16,1,8,8 --machines 4 --processes 4"
 LEAST_SECONDS_FOR_A_DEATH = 15
 SEED = random.randrange(10**6)  # new data for each run of the benchmarks
 
@@ -37,7 +37,7 @@ def expected_catalog(file):
         return census.census(options, grid), grid
 
 
-class Judge:
+class CatalogChecker:
     """Checks catalogs against the reference's, which takes minutes and so is made on a spare core."""
 
     def __init__(self, file):
@@ -57,19 +57,19 @@ class Judge:
 
 
 @functools.cache
-def judge(size):
-    return Judge(ocean(size))
+def checker(size):
+    return CatalogChecker(ocean(size))
 
 
 def on_blockwork(size, options, meanwhile=None):
-    return run_job(["census", ocean(size), "-o", judge(size).next_catalog(), *options.split()], meanwhile)[0]
+    return run_job(["census", ocean(size), "-o", checker(size).next_catalog(), *options.split()], meanwhile)[0]
 
 
 def reference():
     ours, theirs = alternate(
         lambda: on_blockwork(SMALL, "--smooth 8 --machines 2 --processes 1"),
         lambda: timed([*REFERENCE, ocean(SMALL), "--smooth", 8, "-o", SCRATCH / "reference.csv"])[0])
-    judge(SMALL).check()
+    checker(SMALL).check()
     gain = theirs.median / ours.median
     row("census of 537 MB, 2 machines of 1 worker", f"{ours}; reference {theirs}; {gain:.0f} times",
         "60 times, which is 30 for each process", gain >= 60)
@@ -77,22 +77,22 @@ def reference():
 
 def dask():
     def on_dask():
-        return timed([sys.executable, ROOT / "bench/dask_census.py", ocean(DESK), "--smooth", 8, "--workers", 16,
-                      "-o", judge(DESK).next_catalog()])[0]
+        return timed([sys.executable, ROOT / "bench/dask_census.py", ocean(STANDARD), "--smooth", 8, "--workers", 16,
+                      "-o", checker(STANDARD).next_catalog()])[0]
 
-    ours, theirs = alternate(lambda: on_blockwork(DESK, DESK_OPTIONS), on_dask)
-    judge(DESK).check()
+    ours, theirs = alternate(lambda: on_blockwork(STANDARD, STANDARD_OPTIONS), on_dask)
+    checker(STANDARD).check()
     gain = theirs.median / ours.median
-    row("census at desk size, 4.3 GB", f"{ours}; Dask {theirs}; {gain:.1f} times", "10 times", gain >= 10)
+    row("census of 4.3 GB", f"{ours}; Dask {theirs}; {gain:.1f} times", "10 times", gain >= 10)
 
 
 def memory():
     peaks = []
-    alternate(lambda: on_blockwork(DESK, DESK_OPTIONS, watch_memory(peaks)))
-    judge(DESK).check()
+    alternate(lambda: on_blockwork(STANDARD, STANDARD_OPTIONS, watch_memory(peaks)))
+    checker(STANDARD).check()
     peak, processes = max(peaks)
-    allowed = 1.5 * ocean(DESK).stat().st_size + 30e6 * processes
-    row("peak memory of the census at desk size", f"{peak / 1e9:.2f} GB in {processes} processes",
+    allowed = 1.5 * ocean(STANDARD).stat().st_size + 30e6 * processes
+    row("peak memory of the census of 4.3 GB", f"{peak / 1e9:.2f} GB in {processes} processes",
         f"at most {allowed / 1e9:.2f} GB", peak <= allowed)
 
 
@@ -102,7 +102,7 @@ def death():
 
     def run(smooth, options="", meanwhile=None):
         words = f"--smooth {smooth} --blocks 16,1,8,8 --machines 8 --processes 1 {options}".split()
-        seconds, outcome = run_job(["census", ocean(DESK), "-o", catalog if meanwhile else calm_catalog, *words],
+        seconds, outcome = run_job(["census", ocean(STANDARD), "-o", catalog if meanwhile else calm_catalog, *words],
                                    meanwhile)
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         expect(not meanwhile or filecmp.cmp(catalog, calm_catalog, shallow=False), "a death changed the catalog")
@@ -122,7 +122,7 @@ def death():
     calm_seconds = [seconds]
     cases = [(0.4, 5, "replay"), (0.6, 0, "replay"), (0.8, 3, "replay"), (0.8, 3, "rollback")]
     calm, *runs = alternate(undisturbed, *(functools.partial(struck, *case) for case in cases))
-    row(f"census at desk size, `--smooth {smooth}`, 8 machines of 1 worker", calm)
+    row(f"census of 4.3 GB, `--smooth {smooth}`, 8 machines of 1 worker", calm)
     allowed = 3 + calm.median / 5
     for (share, machine, path), figures in zip(cases, runs):
         added = figures.worst - calm.median

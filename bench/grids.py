@@ -11,19 +11,20 @@ import sys
 
 import numpy
 
-from eddies import DESK, DESK_OPTIONS, SEED, ocean
+from eddies import STANDARD, STANDARD_OPTIONS, SEED, ocean
 from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, run_job, timed
 
-CUTS = {"the benchmarks' cut": DESK_OPTIONS, "its own cut": "--smooth 8 --processes 16"}
+DECOMPOSITIONS = {"the benchmarks' decomposition": STANDARD_OPTIONS,
+                  "its own decomposition": "--smooth 8 --processes 16"}
 
 
 def synth(name, *options):
-    timed([BLOCKWORK, "synth", DESK, "--seed", SEED, *options, "-o", SCRATCH / name])
+    timed([BLOCKWORK, "synth", STANDARD, "--seed", SEED, *options, "-o", SCRATCH / name])
     return SCRATCH / name
 
 
 class Runs:
-    """Of one file in one cut."""
+    """Of one file in one decomposition."""
 
     def __init__(self, file, grid, options):
         self.file, self.grid, self.options, self.first = file, grid, options.split(), None
@@ -44,15 +45,15 @@ class Runs:
 
 
 def curvilinear():
-    file, plain_file = synth("c-grid.nc", "--grid", "curvilinear"), ocean(DESK)
+    file, plain_file = synth("c-grid.nc", "--grid", "curvilinear"), ocean(STANDARD)
     os.sync()  # or the first runs would share the host with the writing of their input
-    for cut, options in CUTS.items():
+    for decomposition, options in DECOMPOSITIONS.items():
         runs = Runs(file, "curvilinear", options), Runs(plain_file, "rectilinear", options)
         bent, plain = alternate(*runs)
         for each in runs:
             each.check()
         ratio = bent.median / plain.median
-        row(f"census of a curvilinear C-grid at desk size, in {cut}",
+        row(f"census of a curvilinear C-grid of the standard size, in {decomposition}",
             f"{bent}; rectilinear {plain}; {ratio:.2f} times", "at most 1.3 times", ratio <= 1.3)
     file.unlink()
 
@@ -73,12 +74,12 @@ def labels():
         shutil.rmtree(store, ignore_errors=True)
         return runs("--labels", store)
 
-    for cut, options in CUTS.items():
-        runs = Runs(ocean(DESK), "rectilinear", options)
+    for decomposition, options in DECOMPOSITIONS.items():
+        runs = Runs(ocean(STANDARD), "rectilinear", options)
         os.sync()
         labelled, bare = alternate(functools.partial(with_labels, runs), runs)
         runs.check()
         check_labels(store, runs.first)
         added = labelled.median / bare.median - 1
-        row(f"census at desk size with `--labels` to Zarr, in {cut}",
+        row(f"census of 4.3 GB with `--labels` to Zarr, in {decomposition}",
             f"{labelled}; without, {bare}; adds {added:.0%}", "at most 50%", added <= 0.5)

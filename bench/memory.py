@@ -22,7 +22,7 @@ CATALOG = SCRATCH / "memory.csv"
 
 
 class Census:
-    """Runs of one input in one cut, which must all give the same catalog."""
+    """Runs of one input in one decomposition, which must all give the same catalog."""
 
     def __init__(self, *source, snapshots=SNAPSHOTS):
         self.words = ["census", *source, "-o", CATALOG, "--smooth", 8, "--blocks", f"{snapshots},1,8,8",

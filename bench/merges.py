@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""`auto` against the fixed schedules, on stand-in machines, after `make everything`.
+"""`auto` against the fixed schedules, on local machines, after `make everything`.
 
 merge_bench (merges/merge_bench.cpp) does the timing and checks every answer. A "way" is a schedule for it to time.
 
     merges.py                   runs it here
     merges.py --ways BLOCKS     prints the ways to give merge_bench under `blockwork node`
-    merges.py FILE...           judges what merge_bench printed there
+    merges.py FILE...           checks what merge_bench printed there
 """
 import json
 import sys
@@ -36,7 +36,7 @@ def show(line):
     return f"{line['median_ms']:.2f} ms ({','.join(map(str, line['schedule']))}{split})"
 
 
-def judge(where, lines):
+def check(where, lines):
     """Each `auto` against the best fixed way that it was free to choose."""
     by_way = {line["way"]: line for line in lines}
     fixed = [line for line in lines if not line["way"].startswith("auto")]
@@ -65,11 +65,11 @@ def main(words):
     if words[:1] == ["--ways"]:
         return print(*ways(int(words[1])))
     for path in map(Path, words):
-        judge(f"in {path.name}", [json.loads(line) for line in path.open()])
+        check(f"in {path.name}", [json.loads(line) for line in path.open()])
     if not words:
         SCRATCH.mkdir(parents=True, exist_ok=True)
         for value_bytes, laps in [(64, 100), (64 << 10, 40), (2 << 20, 4)]:
-            judge(f"on {MACHINES} stand-in machines", run(value_bytes, laps * REPEATS))
+            check(f"on {MACHINES} local machines", run(value_bytes, laps * REPEATS))
 
 
 if __name__ == "__main__":

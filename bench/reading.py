@@ -40,7 +40,7 @@ def storages(shape):
     return [("slice", "zlib"), *long]
 
 
-def cuts(shape):
+def decompositions(shape):
     return ["", f"{snapshots(shape)},1,8,8", "1,1,8,8"]
 
 
@@ -93,7 +93,7 @@ def read_catalog(path):
 
 
 def is_same_catalog(got, expected):
-    """The cut decides the order of sums, so only whole numbers must be equal."""
+    """The decomposition decides the order of sums, so only whole numbers must be equal."""
     is_whole = (expected == expected.round()).all(axis=0) & (abs(expected).max(axis=0) < 1e8)
     allowed = numpy.where(is_whole, 0, 1e-6 * (abs(expected) + numpy.median(abs(expected), axis=0)))
     return got.shape == expected.shape and (abs(got - expected) <= allowed).all()
@@ -133,9 +133,9 @@ class Input:
             self.log(f"floor, {codec}", seconds=round(times[-1], 3))
         return min(times)
 
-    def census(self, cut, layout, meanwhile=None):
+    def census(self, decomposition, layout, meanwhile=None):
         expected, catalog = expected_catalog(self.shape), SCRATCH / "catalog.csv"
-        words = ["--smooth", 8, "-o", catalog, *layout.split(), *(["--blocks", cut] if cut else [])]
+        words = ["--smooth", 8, "-o", catalog, *layout.split(), *(["--blocks", decomposition] if decomposition else [])]
         with seen_through(self.file, self.speed) as path:
             before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
             seconds, outcome = run_job(["census", path, *words], meanwhile)
@@ -143,18 +143,18 @@ class Input:
         expect(is_same_catalog(read_catalog(catalog), expected), f"the catalog of {self.name}")
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         figures = {"seconds": round(seconds, 3), "processor_seconds": round(used, 2), **outcome["input"]}
-        self.runs.setdefault((cut, layout, bool(meanwhile)), []).append(figures)
-        self.log(f"{cut or 'default cut'} {layout}{', a death' if meanwhile else ''}", **figures)
+        self.runs.setdefault((decomposition, layout, bool(meanwhile)), []).append(figures)
+        self.log(f"{decomposition or 'default decomposition'} {layout}{', a death' if meanwhile else ''}", **figures)
         return seconds
 
-    def worst(self, figure, cut, layout, death=False):
-        return max(run[figure] for run in self.runs[cut, layout, death])
+    def worst(self, figure, decomposition, layout, death=False):
+        return max(run[figure] for run in self.runs[decomposition, layout, death])
 
-    def describe(self, cut, layout):
-        return f"{self.name}; {f'`--blocks {cut}`' if cut else 'default cut'}, `{layout}`"
+    def describe(self, decomposition, layout):
+        return f"{self.name}; {f'`--blocks {decomposition}`' if decomposition else 'default decomposition'}, `{layout}`"
 
     def compare(self, cases):
-        """The floor's figures, and those of each cut and layout."""
+        """The floor's figures, and those of each decomposition and layout."""
         floor, *runs = alternate(self.floor, *(functools.partial(self.census, *case) for case in cases))
         return floor, zip(cases, runs)
 
@@ -172,14 +172,15 @@ def report_counts(file, cases):
 
 def compressed():
     for shape in SHAPES:
-        cases = [(cut, layout) for cut in cuts(shape) for layout in (ONE_MACHINE, FOUR_MACHINES)]
+        cases = [(decomposition, layout) for decomposition in decompositions(shape)
+                 for layout in (ONE_MACHINE, FOUR_MACHINES)]
         for storage in storages(shape):
             with stored_as(shape, *storage) as path:
                 file = Input(shape, *storage, path)
                 floor, runs = file.compare(cases)
-            for (cut, layout), figures in runs:
-                ratio, allowed = figures.worst / floor.median, 2 if cut else 1.5
-                row(file.describe(cut, layout), f"{figures}; floor {floor}; at worst {ratio:.2f} times",
+            for (decomposition, layout), figures in runs:
+                ratio, allowed = figures.worst / floor.median, 2 if decomposition else 1.5
+                row(file.describe(decomposition, layout), f"{figures}; floor {floor}; at worst {ratio:.2f} times",
                     f"{allowed} times", ratio <= allowed)
             report_counts(file, cases)
 
@@ -187,7 +188,8 @@ def compressed():
 def uncompressed():
     for shape in SHAPES:
         file = Input(shape, "contiguous", "none", ocean(shape))
-        cases = [(cut, layout) for cut in cuts(shape) for layout in (ONE_MACHINE, FOUR_MACHINES)]
+        cases = [(decomposition, layout) for decomposition in decompositions(shape)
+                 for layout in (ONE_MACHINE, FOUR_MACHINES)]
         for case, figures in file.compare(cases)[1]:
             cost = 1e9 * file.worst("processor_seconds", *case) / math.prod(map(int, shape.split(",")))
             row(file.describe(*case), f"{figures}; at worst {cost:.1f} ns of processor time for a cell",
@@ -209,7 +211,7 @@ def needs_fuse(benchmark):
 def slow():
     """the census on slow storage"""
     for shape in SHAPES:
-        cases = [("", ONE_MACHINE), (cuts(shape)[1], FOUR_MACHINES)]
+        cases = [("", ONE_MACHINE), (decompositions(shape)[1], FOUR_MACHINES)]
         for storage in [("contiguous", "none"), *storages(shape)[:2]]:
             with stored_as(shape, *storage) as path:
                 file = Input(shape, *storage, path, SLOW)
@@ -225,7 +227,7 @@ def slow():
 def late_death():
     """a late silent death on slow storage"""
     for shape in SHAPES:
-        case = (cuts(shape)[1], FOUR_MACHINES)
+        case = (decompositions(shape)[1], FOUR_MACHINES)
         with stored_as(shape, "slice", "zlib") as path:
             file = Input(shape, "slice", "zlib", path, SLOW_FOR_EACH_MACHINE)
             calm, struck = alternate(

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""`make demo`: a census on stand-in machines, one of which dies midway with its disk."""
+"""`make demo`: a census on local machines, one of which dies midway with its disk."""
 
 import filecmp
 import json

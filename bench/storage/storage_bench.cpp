@@ -90,7 +90,7 @@ void time_ledger(Ledger& ledger, std::uint64_t& version) {
   const Task swap = [&] { advance(ledger, version); };
   time("first swap", 1, swap);
   time("swap", 300, swap);
-  time("swap beside a pulse", 300, swap, [&] { ledger.write_status(to_bytes(version)); });
+  time("swap beside a status", 300, swap, [&] { ledger.write_status(to_bytes(version)); });
   time("read of a known version", 1000, [&] {
     await<std::optional<Ledger::Entry>>([&](auto done) { ledger.read(version, done); });
   });

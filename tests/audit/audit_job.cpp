@@ -16,7 +16,7 @@
 #include <random>
 #include <thread>
 
-#include "diary.hpp"
+#include "history.hpp"
 
 namespace audit {
 namespace {
@@ -73,7 +73,7 @@ struct Cell {
     archive(ballast, lap, hops, is_hot, ring);
     if (!std::is_same_v<Archive, bw::Reader>) return;
     const auto takes = is_hot ? 600ms : 40ms;
-    Diary::write("restore", field("state", digest()) + field("takes_ms", takes.count()));
+    History::write("restore", field("state", digest()) + field("takes_ms", takes.count()));
     if (is_hot) std::ofstream(record + "/restoring");
     std::this_thread::sleep_for(takes);
   }
@@ -89,9 +89,9 @@ class Entry {
   }
 
   ~Entry() {
-    Diary::write(step_, field("block", block_.id().value) + field("round", block_.round().value) +
-                            field("lap", cell_.lap) + field("before", before_) +
-                            field("after", cell_.digest()) + field("rows", rows_));
+    History::write(step_, field("block", block_.id().value) + field("round", block_.round().value) +
+                              field("lap", cell_.lap) + field("before", before_) +
+                              field("after", cell_.digest()) + field("rows", rows_));
   }
 
   void add(Words row) {
@@ -332,7 +332,7 @@ void declare_group_merge(bw::Job<Cell>& job, const char* offered, const char* ta
   job.merge_along(std::move(axes), offer(offered), concatenate, receive, options);
 }
 
-// The diary has one word for each call, from which the checker works out its rows.
+// The history has one word for each call, from which the checker works out its rows.
 Rows table_rows(Cell& cell, const bw::Block& block) {
   const Word word = offer("emit")(cell, block)[0][1] >> 2;
   Rows rows;
@@ -369,7 +369,7 @@ void run(int argc, char** argv) {
   const bool is_one_off = options.arguments.at(2) == "one-off";
   is_fickle = options.arguments.at(2) == "fickle";
   if (options.arguments.size() > 3) blocks = std::stoull(options.arguments[3]);
-  Diary::keep_in(record);
+  History::keep_in(record);
 
   const bool has_windows = options.arguments.size() > 4;
   bw::Job<Cell> job(options, has_windows ? windowed_grid(laps) : ring_grid());

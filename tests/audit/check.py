@@ -9,7 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import histories
+import lineage
 import windows
 from record import Record
 
@@ -83,7 +83,7 @@ def check_rereadable_input_is_no_commit(record):
 
 
 def check_nothing_saved_runs_again(record, skew):
-    """A worker that was evicted may run on for a while. Its work is excused, unless status shows it alive again."""
+    """A worker that was evicted may run on for a while. Its work is exempt, unless status shows it alive again."""
     commits, last_alive = Commits(record), {}
     names = {machine["name"] for status in record.statuses() for machine in status["machines"]}
     for status in record.statuses():
@@ -105,9 +105,9 @@ def check_one_failure_never_pauses(record):
         # The copies of a commit were made after the one before it, which was not there yet at this time.
         earlier = [first for first in commits.firsts if committed(first) < committed(status)]
         since = earlier[-2]["asked"] if len(earlier) > 1 else 0
-        harmed = machines_in(fault for fault in faults if fault["time"] < status["time"] and fault["until"] > since)
-        if len(harmed & set(status["missing_held_by"])) < 2:
-            yield f"blocks were missing though only {sorted(harmed)} had been harmed: {status}"
+        faulted = machines_in(fault for fault in faults if fault["time"] < status["time"] and fault["until"] > since)
+        if len(faulted & set(status["missing_held_by"])) < 2:
+            yield f"blocks were missing though only {sorted(faulted)} had met a fault: {status}"
 
 
 def check_job_outlives_a_machine(record):
@@ -125,14 +125,14 @@ def check_result_has_two_copies(record):
     if not again:
         return
     faults = [fault for fault in faults_that_met_the_result(record) if fault["time"] < again[-1]["time"]]
-    harmed = machines_in(faults)
+    faulted = machines_in(faults)
     holders = {note["machine"] for note in again
                if '"delivered_by"' not in note["stdout"] and '"done"' in note["stdout"]}
     ruined = machines_in(faults, RUINS)
     holders |= ruined & {run["machine"] for run in record.of("launcher") if has_lost_the_result(run)}
     admitted = any("result has only one copy" in run["stderr"] for run in record.of("launcher"))
-    if len(holders) < 2 and not (admitted and {note["machine"] for note in again} - holders <= harmed):
-        yield f"only {sorted(holders)} could give the result again, and only {sorted(harmed)} had been harmed"
+    if len(holders) < 2 and not (admitted and {note["machine"] for note in again} - holders <= faulted):
+        yield f"only {sorted(holders)} could give the result again, and only {sorted(faulted)} had met a fault"
 
 
 def check_output_stays(record):
@@ -175,8 +175,8 @@ def check_launchers(record):
     for run in record.of("launcher"):
         if run["exit_status"] == 0 and run not in succeeded:
             yield f"exit status 0 without an outcome: {run}"
-        is_excused = run["exit_status"] == 1 and run["machine"] in ruined and has_lost_the_result(run)
-        if run["exit_status"] > 0 and not is_excused:
+        is_exempt = run["exit_status"] == 1 and run["machine"] in ruined and has_lost_the_result(run)
+        if run["exit_status"] > 0 and not is_exempt:
             yield f"a fault made a launcher fail: {run}"
     if not any(status["state"] == "done" for status in record.statuses()):
         yield "the faults ended, but the job did not"
@@ -186,11 +186,11 @@ def check_launchers(record):
 
 def check_processes(record):
     """The job would recover from a bug that ends one of its processes, and so hide it."""
-    harmed = machines_in(record.faults())
+    faulted = machines_in(record.faults())
     for run in record.of("launcher"):
         if run["survivors"]:
             yield f"processes outlived their launcher: {run}"
-        if run["exit_status"] == KILLED and run["machine"] not in harmed:
+        if run["exit_status"] == KILLED and run["machine"] not in faulted:
             yield f"a launcher was killed, but by no fault: {run}"
     for run in record.of("launcher") + record.of("no-status"):
         if run["exit_status"] not in [0, 1, 2, KILLED] or re.search(r"terminate called|\.[ch]pp:\d+", run["stderr"]):
@@ -198,7 +198,7 @@ def check_processes(record):
     for event in (event for event in record.events if event["event"] == "worker-ended"):
         if not re.search("Killed|has stopped", event["detail"]):
             yield f"a worker crashed: {event}"
-        elif "Killed" in event["detail"] and event["by"] not in harmed:
+        elif "Killed" in event["detail"] and event["by"] not in faulted:
             yield f"a worker was killed, but by no fault: {event}"
 
 
@@ -251,22 +251,22 @@ def check(record, skew=0):
     elif record.job["program"] == "drill":
         checks[1].append(check_drill(record))
     elif record.job["program"] == "windows":
-        surviving = histories.surviving(record)
-        checks[1] += [histories.check_merges(record, surviving), histories.check_gathered(record, surviving),
+        surviving = lineage.surviving(record)
+        checks[1] += [lineage.check_merges(record, surviving), lineage.check_gathered(record, surviving),
                       windows.check_group_merges(record, surviving), windows.check_bounds(record),
                       check_catalogs(record)]
-        checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
-        checks[3] += [histories.check_exchanges(surviving), histories.check_discarded_exchanges(record)]
+        checks[2] += [check_input_is_saved_first(record, surviving, skew), lineage.check_restores(record)]
+        checks[3] += [lineage.check_exchanges(surviving), lineage.check_discarded_exchanges(record)]
         checks[4].append(windows.check_complete(record, surviving))
     else:
-        surviving = histories.surviving(record)
+        surviving = lineage.surviving(record)
         checks[1] += [check(record, surviving) for check in
-                      [histories.check_merges, histories.check_scatter_arrays, histories.check_sums_and_conditions,
-                       histories.check_gathered]]
-        checks[2] += [check_input_is_saved_first(record, surviving, skew), histories.check_restores(record)]
-        checks[3] += [histories.check_exchanges(surviving), histories.check_discarded_exchanges(record),
-                      histories.check_quiet_loops(record), histories.check_ghosts(record, surviving)]
-        checks[4].append(histories.check_complete(record, surviving))
+                      [lineage.check_merges, lineage.check_scatter_arrays, lineage.check_sums_and_conditions,
+                       lineage.check_gathered]]
+        checks[2] += [check_input_is_saved_first(record, surviving, skew), lineage.check_restores(record)]
+        checks[3] += [lineage.check_exchanges(surviving), lineage.check_discarded_exchanges(record),
+                      lineage.check_quiet_loops(record), lineage.check_ghosts(record, surviving)]
+        checks[4].append(lineage.check_complete(record, surviving))
     found = {promise: [breach for one in its for breach in itertools.islice(one, 2)] for promise, its in checks.items()}
     return {promise: breaches for promise, breaches in sorted(found.items()) if breaches}
 

@@ -1,11 +1,11 @@
-"""The record of one job: a folder with the workers' diaries, and notes of what was seen and done from outside.
+"""The record of one job: a folder with the workers' histories, and notes of what was seen and done from outside.
 
 It knows nothing of where the machines are. From a shell, on any of them:
 
     record.py RECORD job audit 30 160 steady        or: job census BLOCKS INPUT --smooth 8
     record.py RECORD watch blockwork status DIR --json
     record.py RECORD launch m3 blockwork node --name m3 ...
-    record.py RECORD fault kill m3                  and later: mended kill m3
+    record.py RECORD fault kill m3                  and later: repaired kill m3
 """
 
 import hashlib
@@ -46,8 +46,8 @@ class Recorder:
         """Before it is done. `machines` are all that it may take away or damage."""
         self.note("fault", name=name, machines=machines)
 
-    def mended(self, name, *machines):
-        self.note("mended", name=name, machines=machines)
+    def repaired(self, name, *machines):
+        self.note("repaired", name=name, machines=machines)
 
     def launcher(self, machine, exit_status, stdout, stderr, cwd, survivors=()):
         self.note("launcher", machine=machine, exit_status=exit_status, stdout=stdout, stderr=stderr[-2000:],
@@ -80,8 +80,8 @@ def whole_lines(path):
 
 def spans(notes):
     """Each fault among the notes, with the time `until` which it lasted."""
-    mends = [note for note in notes if note["kind"] == "mended"]
-    return [{**fault, "until": next((note["time"] for note in mends if note["time"] >= fault["time"]
+    repairs = [note for note in notes if note["kind"] == "repaired"]
+    return [{**fault, "until": next((note["time"] for note in repairs if note["time"] >= fault["time"]
                                      and all(note[key] == fault[key] for key in ["name", "machines"])), float("inf"))}
             for fault in notes if fault["kind"] == "fault"]
 
@@ -101,7 +101,7 @@ class Record:
         self.catalogs = {path.name: path.resolve() for folder in folders for path in Path(folder).parent.glob("*")
                          if path.suffix in [".csv", ".nc"]}
         self.entries, self.restores = [], []
-        for lines in map(whole_lines, files("*.diary")):
+        for lines in map(whole_lines, files("*.history")):
             for entry in lines[1:]:
                 (self.restores if entry["step"] == "restore" else self.entries).append({**entry, "worker": lines[0]})
         self.job = self.of("job")[0]
@@ -116,7 +116,7 @@ class Record:
 
     def faults(self):
         """Those that this job can have met, each with the time `until` which it lasted."""
-        last = max(note["time"] for note in self.notes if note["kind"] not in ["fault", "mended", "left"])
+        last = max(note["time"] for note in self.notes if note["kind"] not in ["fault", "repaired", "left"])
         return [fault for fault in spans(self.notes) if fault["until"] >= self.job["time"] and fault["time"] <= last]
 
     def outcomes(self):
@@ -126,6 +126,6 @@ class Record:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 4 or sys.argv[2] not in ["job", "watch", "launch", "fault", "mended"]:
+    if len(sys.argv) < 4 or sys.argv[2] not in ["job", "watch", "launch", "fault", "repaired"]:
         sys.exit(__doc__)
     getattr(Recorder(sys.argv[1]), sys.argv[2])(*sys.argv[3:])

@@ -1,7 +1,7 @@
 """One machine's share of a series of recorded jobs. Start it on each with the same options; see README.md.
 
 It takes no orders: the jobs and the faults follow from the options and the clock. After a loss of power, start it
-again. A host that is not among the --hosts is a desk, which only watches.
+again. A host that is not among the --hosts is an observer, which only watches.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
-import harms  # noqa: E402
+import self_faults  # noqa: E402
 from harness import BLOCKWORK, Job, wait_until, words  # noqa: E402
 from record import Recorder, whole_lines  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS  # noqa: E402
@@ -30,7 +30,7 @@ WINDOWS_IN_A_LAP = 4
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
 LATECOMER_SECONDS = 4
-DESK_WAITS_SECONDS = 15
+OBSERVER_WAITS_SECONDS = 15
 
 
 def describe_census_of_files(options, turn, recovery):
@@ -74,7 +74,7 @@ class Share:
         self.options, self.name = options, f"{options.lane}-{number:03}"
         self.recorder = Recorder(options.record / self.name)
         self.home = options.disk / self.name
-        self.store, self.desk = self.home / "store", self.recorder.folder / "desk"
+        self.store, self.observer = self.home / "store", self.recorder.folder / "observer"
         self.home.mkdir(parents=True, exist_ok=True)
         self.program, self.about = describe_job(options, number, self.recorder.folder)
         self.launcher, self.appeared = None, set()
@@ -91,16 +91,16 @@ class Share:
         return words("setpriv --pdeathsig KILL", BLOCKWORK, "node --name", options.machine, "--store", store,
                      f"--listen {options.host}:{port} --ports {options.port + 1}:{options.last_port}",
                      f"--job {options.seed}-{self.name} --machines {count - count // 8} --processes 2",
-                     *options.node_options, "--logs", store.parent / "logs" if store == self.desk else
+                     *options.node_options, "--logs", store.parent / "logs" if store == self.observer else
                      self.recorder.folder / "logs", "--", *self.program, "--json")
 
     def ask_from_outside(self):
         """Status needs the job's description, which a launcher writes even if its node then finds its port taken."""
-        if not (self.desk / "job.json").exists():
+        if not (self.observer / "job.json").exists():
             with socket.create_server((self.options.host, 0)) as taken:
-                subprocess.run(self.command(self.desk, taken.getsockname()[1]), cwd=self.home, capture_output=True)
-            shutil.rmtree(self.desk / "logs", ignore_errors=True)
-        return self.ask(self.desk)
+                subprocess.run(self.command(self.observer, taken.getsockname()[1]), cwd=self.home, capture_output=True)
+            shutil.rmtree(self.observer / "logs", ignore_errors=True)
+        return self.ask(self.observer)
 
     def ask(self, store=None):
         """Empty unless it comes from the ledger."""
@@ -189,7 +189,7 @@ class Machine:
 
 def take_part(options):
     try:
-        harms.Harms(options).befall(Machine(options))
+        self_faults.SelfFaults(options).befall(Machine(options))
     except EOFError:
         for home in options.disk.glob(f"{options.lane}-*"):
             if (options.record / home.name).exists():
@@ -198,7 +198,7 @@ def take_part(options):
 
 
 def watch(options):
-    """The desk sees a job's end before the machines do, so it may turn to one more that none of them will begin.
+    """The observer sees a job's end before the machines do, so it may turn to one more that none of them will begin.
 
     It drops that one, unless it has waited for so long that the machines must have hung in the job before.
     """
@@ -206,7 +206,7 @@ def watch(options):
         turned_at, has_begun = time.time(), False
         while (status := share.ask_from_outside()).get("state") not in ["done", "failed"]:
             has_begun = has_begun or status.get("coordinator") is not None
-            if status and not has_begun and time.time() > options.until + DESK_WAITS_SECONDS:
+            if status and not has_begun and time.time() > options.until + OBSERVER_WAITS_SECONDS:
                 if time.time() - turned_at <= LONGEST_STALL_SECONDS:
                     shutil.rmtree(share.recorder.folder)
                 return
@@ -228,16 +228,16 @@ def parse_options():
     parser.add_argument("--inputs", type=Path, default=".", help="what bench/scale/inputs.sh has made")
     parser.add_argument("--file-ocean", default="24,8,512,1024", help="the size of the census of files")
     parser.add_argument("--gap-seconds", type=float, default=7, help="between the faults of one lane")
-    parser.add_argument("--without-cuts", action="store_true", help="where nft does not work")
+    parser.add_argument("--without-partitions", action="store_true", help="where nft does not work")
     parser.add_argument("node_options", nargs="+", help="after --: --secret, --ledger and its certificates")
     options = parser.parse_intermixed_args()
     options.port = options.first_port + ALL_LANES.index(options.lane) * PORTS_IN_A_LANE
     options.last_port = options.port + PORTS_IN_A_LANE - 1
-    options.machine = f"m{options.hosts.index(options.host)}" if options.host in options.hosts else "desk"
+    options.machine = f"m{options.hosts.index(options.host)}" if options.host in options.hosts else "observer"
     return options
 
 
 if __name__ == "__main__":
     given = parse_options()
     os.environ["AUDIT_MACHINE"] = given.machine
-    (watch if given.machine == "desk" else take_part)(given)
+    (watch if given.machine == "observer" else take_part)(given)

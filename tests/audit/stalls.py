@@ -1,8 +1,8 @@
 """How long a job got no further, in seconds that it cannot blame on its own `--commit N`.
 
 Such a job may save nothing before its commit is due, so faults that come faster than that throw its work away. Only
-the time spent on that work is excused, at the pace at which it was first done. Waiting and recovering count, and so
-does the last attempt: with one fault, nothing is excused.
+the time spent on that work is exempt, at the pace at which it was first done. Waiting and recovering count, and so
+does the last attempt: with one fault, nothing is exempt.
 """
 
 import itertools
@@ -59,7 +59,7 @@ def seconds_by_round(statuses):
 
 
 def wasted_work(record):
-    """(from, until, seconds excused) of each attempt that a fault undid before a commit was due."""
+    """(from, until, seconds exempt) of each attempt that a fault undid before a commit was due."""
     every, statuses = record.job.get("commit_every"), record.statuses()
     if not every:
         return  # it may commit whenever it likes

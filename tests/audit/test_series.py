@@ -30,9 +30,9 @@ def test_a_series_records_how_often_its_jobs_commit(tmp_path, monkeypatch, lane,
     ([None], 50, ["bulk-000"]),  # the machines hang in the job before
     (["m0", None], 20, ["bulk-000"]),  # the ledger has lost the job
 ])
-def test_the_desk_drops_a_last_job_only_if_no_machine_began_it(tmp_path, monkeypatch, coordinators, waited_seconds,
-                                                               recorded):
-    monkeypatch.setattr(sys, "argv", f"series.py bulk --host desk --hosts h0 --record {tmp_path}/record "
+def test_the_observer_drops_a_last_job_only_if_no_machine_began_it(tmp_path, monkeypatch, coordinators, waited_seconds,
+                                                                   recorded):
+    monkeypatch.setattr(sys, "argv", f"series.py bulk --host observer --hosts h0 --record {tmp_path}/record "
                                      f"--disk {tmp_path}/disk --until inf --seed 1 none".split())
     options = parse_options()
     statuses = iter([*({"state": "paused", "coordinator": coordinator} for coordinator in coordinators),

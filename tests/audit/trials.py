@@ -19,7 +19,7 @@ import disks  # noqa: E402
 import faults  # noqa: E402
 from check import check, committed  # noqa: E402
 from cluster import Cluster  # noqa: E402
-from harness import BLOCKWORK, PATIENCE_SECONDS, Jobs  # noqa: E402
+from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs  # noqa: E402
 from loads import Census  # noqa: E402
 from namespaces import why_unavailable  # noqa: E402
 from record import Record, Recorder  # noqa: E402
@@ -27,17 +27,17 @@ from record import Record, Recorder  # noqa: E402
 JOBS = list(itertools.product(["replay", "rollback"], ["steady", "fickle", "one-off", "census"]))
 JOBS += [("replay", "fickle"), ("replay", "one-off")]
 RUINS = [faults.empty_disk, faults.old_disk, faults.corrupt_disk]
-CUTS = [faults.cut_one_way, faults.cut_two_way, faults.cut_workers, faults.partition]
+PARTITIONS = [faults.partition_one_way, faults.partition_two_way, faults.partition_workers, faults.partition]
 ON_A_MACHINE = [faults.kill, faults.silent_death, faults.pause, faults.kill_worker, faults.stop_worker,
-                faults.cut_from_ledger, *CUTS, *CUTS[:2], *RUINS, *RUINS]
-LASTING = [*CUTS[:3], faults.cut_from_ledger, faults.pause]
+                faults.partition_from_ledger, *PARTITIONS, *PARTITIONS[:2], *RUINS, *RUINS]
+LASTING = [*PARTITIONS[:3], faults.partition_from_ledger, faults.pause]
 ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
 FAULTS_IN_A_JOB = 20
 LAPS = 160
 
 
 class Trial:
-    """One job. It stands in for the storm that faults.py expects."""
+    """One job. It takes the place of the trial that faults.py expects."""
 
     def __init__(self, jobs, seed, machines):
         self.cluster, self.random = Cluster(jobs), random.Random(seed)
@@ -45,7 +45,7 @@ class Trial:
         self.recorder = Recorder(jobs.folder / "record")
         self.recovery, self.variant = JOBS[seed % len(JOBS)]
         self.tally = collections.Counter([f"jobs: {self.variant}, {self.recovery}"])
-        self.active, self.backups = [], {}  # (when to mend it, the fault, its name and victims, its targets)
+        self.active, self.backups = [], {}  # (when to repair it, the fault, its name and victims, its targets)
         self.status = {"state": "starting", "committed_round": None, "commits": 0, "blocks_moved": 0, "recoveries": 0}
         self.may_ruin_at_commit = 0
         self.just_moved = False
@@ -58,7 +58,7 @@ class Trial:
                               [self.destroy_one, self.destroy_one, self.endure, self.endure, self.hide_every_disk]))
             while self.tally["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
                 probes.pop(self.tally["faults"], self.strike)()
-            self.mend(float("inf"))
+            self.repair(float("inf"))
             self.cluster.release()
             self.watch(lambda: False)
             self.come_back_late()
@@ -89,17 +89,17 @@ class Trial:
 
     def watch(self, condition, pace=0.1):
         """Records status until `condition()` or the end of the job. The census is short, so it goes at `pace`."""
-        deadline = time.monotonic() + PATIENCE_SECONDS
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while self.status["state"] not in ["done", "failed"]:
             assert time.monotonic() < deadline, f"the job hangs: {self.status}"
-            before, status = self.status, self.ask(self.cluster.desk)
+            before, status = self.status, self.ask(self.cluster.observer)
             if status["ledger_answers"]:
                 self.status = status
             self.just_moved = (self.status["blocks_moved"] > before["blocks_moved"]
                                and self.status["recoveries"] == before["recoveries"])
             if self.variant == "census" and self.random.random() < pace:
                 self.pace_the_census()
-            self.mend(time.monotonic())
+            self.repair(time.monotonic())
             if condition():
                 return
             time.sleep(0.03)
@@ -136,7 +136,7 @@ class Trial:
         else:
             may_ruin = self.status["commits"] >= self.may_ruin_at_commit and target in self.backups
             kind, targets = self.random.choice([one for one in ON_A_MACHINE if may_ruin or one not in RUINS]), [target]
-            fault, victims = kind(self, target), machines if kind in CUTS else targets
+            fault, victims = kind(self, target), machines if kind in PARTITIONS else targets
         label = [kind.__name__, *(machine.name for machine in victims)]
         self.note_fault(*label)
         next(fault, None)
@@ -145,15 +145,15 @@ class Trial:
             if machine not in self.backups or self.random.random() < 0.2:
                 self.backups[machine] = disks.back_up(machine.dir)
 
-    def mend(self, due_by):
+    def repair(self, due_by):
         for entry in [entry for entry in self.active if entry[0] <= due_by]:
             self.active.remove(entry)
             _, fault, label, targets = entry
             next(fault, None)
-            self.recorder.mended(*label)
+            self.recorder.repaired(*label)
             if label[0].endswith("_disk"):
                 self.ask(targets[0].host)  # it must not answer from what is on its disk
-                self.may_ruin_at_commit = (self.ask(self.cluster.desk) or self.status)["commits"] + 3
+                self.may_ruin_at_commit = (self.ask(self.cluster.observer) or self.status)["commits"] + 3
 
     def wait_for_commits(self, count):
         self.watch(lambda: True)
@@ -177,25 +177,25 @@ class Trial:
             before = self.status
             self.watch(lambda: committed(self.status) > committed(before) and not any(
                 member["alive"] for member in self.status["machines"] if member["name"] == machine.name))
-            self.ask(self.cluster.desk)
-            self.recorder.mended("destroy_one", machine.name)
+            self.ask(self.cluster.observer)
+            self.recorder.repaired("destroy_one", machine.name)
             self.may_ruin_at_commit = self.status["commits"] + 2
             plug_in()
             machine.start()
 
     def endure(self):
-        """A fault that heals soon excuses a job that merely waits. This one stays until there are new commits."""
+        """A fault that heals soon exempts a job that merely waits. This one stays until there are new commits."""
         if self.calm():
             machines = self.cluster.machines
             target = self.random.choice([machines[self.status["coordinator"]], self.random.choice([*self.cluster])])
             kind = self.random.choice(LASTING)
-            label = [f"lasting {kind.__name__}", *(machines if kind in CUTS else [target.name])]
+            label = [f"lasting {kind.__name__}", *(machines if kind in PARTITIONS else [target.name])]
             self.note_fault(*label)
             fault = kind(self, target)
             next(fault)
             self.wait_for_commits(4)
             next(fault, None)
-            self.recorder.mended(*label)
+            self.recorder.repaired(*label)
 
     def hide_every_disk(self):
         """Promise 4: all come back with empty disks, and must name every block. Then they get their disks back."""
@@ -207,13 +207,13 @@ class Trial:
                 disks.wipe(machine.dir)
                 machine.start()
             self.watch(lambda: self.status["missing_blocks"] and self.status["running"], pace=0)
-            self.recorder.mended("hide_every_disk", *self.cluster.machines)
+            self.recorder.repaired("hide_every_disk", *self.cluster.machines)
             self.kill_all()
             self.recorder.fault("give_disks_back", *self.cluster.machines)
             for machine, go_back in copies.items():
                 go_back(machine.dir)
                 machine.start()
-            self.recorder.mended("give_disks_back", *self.cluster.machines)
+            self.recorder.repaired("give_disks_back", *self.cluster.machines)
 
     def kill_all(self):
         for machine in self.cluster:

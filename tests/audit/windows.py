@@ -1,9 +1,9 @@
-"""Windows, merges along axes and the table, from the diaries of `audit_job ... windows`. See histories.py."""
+"""Windows, merges along axes and the table, from the histories of `audit_job ... windows`. See lineage.py."""
 
 import collections
 import re
 
-import histories
+import lineage
 
 SHAPE = (3, 5)  # of the blocks in one row of a window
 CELLS_IN_A_BLOCK = 2
@@ -26,7 +26,7 @@ def group_of(record, block, step):
     def key(one):
         return [index for axis, index in enumerate(position(one)) if axis not in AXES_OF[step]]
 
-    return [other for other in histories.order_of(record) if key(other) == key(block)]
+    return [other for other in lineage.order_of(record) if key(other) == key(block)]
 
 
 def check_complete(record, surviving):
@@ -34,7 +34,7 @@ def check_complete(record, surviving):
     for block, history in surviving.items():
         window = WINDOW % ("take-column " * (group_of(record, block, "take-column")[0] == block))
         plan = re.compile(f"load ({window}){{{window_count(record)}}}offer-last ")
-        if histories.answers(record) and not plan.fullmatch("".join(f"{entry['step']} " for entry in history)):
+        if lineage.answers(record) and not plan.fullmatch("".join(f"{entry['step']} " for entry in history)):
             yield f"the answer does not rest on block {block} having gone through every window once"
 
 
@@ -65,8 +65,8 @@ def check_group_merges(record, surviving):
 
 def check_table(record, path):
     """It holds the rows of the histories that the answer came from, and none of any work that was thrown away."""
-    surviving, steps = histories.surviving(record), collections.defaultdict(list)
-    for block in histories.order_of(record):
+    surviving, steps = lineage.surviving(record), collections.defaultdict(list)
+    for block in lineage.order_of(record):
         for step, entry in enumerate(entry for entry in surviving[block] if entry["step"] == "emit"):
             word = entry["rows"][0][1] >> 2
             steps[step] += [f"{block},{word + i}\n" for i in range(word % MAX_TABLE_ROWS)]

@@ -13,10 +13,10 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from ambush import Ambush
+from local_trial import LocalTrial
 from harness import Jobs
 from namespaces import why_unavailable
-from storm import OutputStorm, Storm
+from random_trial import OutputTrial, RandomTrial
 
 MOST_FAILURES = 10
 
@@ -39,11 +39,11 @@ def main():
     parser.add_argument("--faults", type=int, default=600, help="at least this many in all")
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--jobs", type=int, default=6, help="at the same time")
-    parser.add_argument("--stand-ins", action="store_true", help="in place of separate machines")
+    parser.add_argument("--local", action="store_true", help="in place of separate machines")
     parser.add_argument("--output", action="store_true", help="on jobs that write tables and fields as they run")
     options = parser.parse_args()
-    kind = Ambush if options.stand_ins else OutputStorm if options.output else Storm
-    if not options.stand_ins and (reason := why_unavailable()):
+    kind = LocalTrial if options.local else OutputTrial if options.output else RandomTrial
+    if not options.local and (reason := why_unavailable()):
         sys.exit(f"The campaign {reason}")
 
     tally, running, seed, failures = collections.Counter(), set(), options.first, 0

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from etcd_members import EtcdMembers
-from harness import BLOCKWORK, PATIENCE_SECONDS, blockwork, send_signal, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, send_signal, wait_until, words
 from namespaces import NODE_PORT, Network
 from shim import FOR_EVER, Shim
 
@@ -87,7 +87,7 @@ class Cluster:
         self.program = [*load.command, *words(load.commits, options, "--json")]
         assert blockwork("secret", self.jobs.folder / "secret").returncode == 0
         self.etcd = EtcdMembers(self.jobs, self.network)
-        self.desk = self.network.add_host()  # where an operator sits, whom no fault touches
+        self.observer = self.network.add_host()  # where an operator sits, whom no fault touches
         self.machines = {f"m{i}": Machine(self, f"m{i}") for i in range(machines)}
         return self
 
@@ -104,16 +104,16 @@ class Cluster:
 
     def command_on(self, host, name, *options):
         return subprocess.run(host.inside(BLOCKWORK, name, self.dir, *options), text=True,
-                              capture_output=True, timeout=PATIENCE_SECONDS)
+                              capture_output=True, timeout=TIMEOUT_SECONDS)
 
     def status(self):
         """None while the ledger does not answer. Checks that no commit is ever taken back."""
-        if not (self.desk.disk / "job").exists():
+        if not (self.observer.disk / "job").exists():
             described = wait_until(lambda: next((m for m in self if (m.dir / "job.json").exists()),
                                                 None), "a node to start")
-            (self.desk.disk / "job").mkdir()
-            shutil.copy(described.dir / "job.json", self.desk.disk / "job")
-        done = self.command_on(self.desk, "status", "--json")
+            (self.observer.disk / "job").mkdir()
+            shutil.copy(described.dir / "job.json", self.observer.disk / "job")
+        done = self.command_on(self.observer, "status", "--json")
         assert done.returncode == 0, done.stderr
         status = json.loads(done.stdout)
         if not status["ledger_answers"]:
@@ -128,7 +128,7 @@ class Cluster:
 
     def restart(self):
         """The operator's choice to load the input again. False if the job is not paused."""
-        restarted = self.command_on(self.desk, "restart").returncode == 0
+        restarted = self.command_on(self.observer, "restart").returncode == 0
         if restarted:
             self._committed = None
         return restarted

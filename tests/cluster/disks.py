@@ -1,4 +1,4 @@
-"""Harm to what a machine keeps on disk. The machine may be writing and deleting meanwhile."""
+"""Damage to what a machine keeps on disk. The machine may be writing and deleting meanwhile."""
 
 import contextlib
 import os

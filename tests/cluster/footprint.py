@@ -22,7 +22,7 @@ def _children(pid):
 
 
 class Footprint:
-    """Follows a launcher until it exits. Its stand-in machines each bear an equal part of it."""
+    """Follows a launcher until it exits. Its local machines each bear an equal part of it."""
 
     def __init__(self, process, machines=1):
         self._peaks = collections.Counter()

@@ -1,5 +1,5 @@
 // Merges a large value from each of 32 blocks, twice, and reports a sum that depends on the order.
-// Under `--schedule 32` they all go to one machine. test_crowding.py computes the same.
+// Under `--schedule 32` they all go to one machine. test_congestion.py computes the same.
 //
 //   funnel_job WORDS
 

@@ -1,4 +1,4 @@
-"""Starts real jobs, watches them through `blockwork status`, and does them harm."""
+"""Starts real jobs, watches them through `blockwork status`, and injects faults into them."""
 
 import functools
 import json
@@ -13,7 +13,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BLOCKWORK = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).resolve()
-PATIENCE_SECONDS = 120  # only a hang should reach it, even on two busy cores
+TIMEOUT_SECONDS = 120  # only a hang should reach it, even on two busy cores
 
 
 def words(*arguments):
@@ -24,7 +24,7 @@ def words(*arguments):
 def blockwork(*arguments, **popen):
     """Runs a command to its end."""
     return subprocess.run([BLOCKWORK, *words(*arguments)], capture_output=True, text=True,
-                          timeout=PATIENCE_SECONDS, **popen)
+                          timeout=TIMEOUT_SECONDS, **popen)
 
 
 @functools.cache
@@ -36,7 +36,7 @@ def drill_answer(options):
 
 def wait_until(condition, what):
     """Returns the first true value of `condition()`."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not (value := condition()):
         assert time.monotonic() < deadline, f"gave up waiting for {what() if callable(what) else what}"
         time.sleep(0.02)
@@ -148,7 +148,7 @@ class Job:
     def wait(self):
         """The exit status, once it is checked that nothing was left running."""
         try:
-            status = self.process.wait(PATIENCE_SECONDS)
+            status = self.process.wait(TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired:
             raise AssertionError(f"the job hangs: {self.status()}\n{self.stderr}") from None
         if status < 0:  # a launcher that was killed could not wait for its children

@@ -67,7 +67,7 @@ class Host(Namespace):
         return self.address
 
     def lose_unsent_packets(self):
-        """Behind a cut, its kernel keeps what dead processes had sent, and would deliver it later."""
+        """Behind a partition, its kernel keeps what dead processes had sent, and would deliver it later."""
         self.run("sysctl -qw net.ipv4.tcp_orphan_retries=1")
         wait_until(lambda: not any(row.unsent_bytes for row in self.sockets()), "dead connections to go")
 
@@ -100,15 +100,15 @@ class Network:
         self.hosts = []
         self._hub = Namespace()
         self._hub.run("ip link add name hub up type bridge")
-        self._cut_numbers = itertools.count()
+        self._partition_numbers = itertools.count()
 
     def add_host(self, disk_size="64m"):
         self.hosts.append(Host(self._hub, len(self.hosts) + 1, self.mount_point, disk_size))
         return self.hosts[-1]
 
-    def cut(self, these, those, one_way=False, workers_only=False, verdict="drop"):
+    def partition(self, these, those, one_way=False, workers_only=False, verdict="drop"):
         """Loses what `these` send to `those`, and the reverse. Returns the function that heals it."""
-        table = f"cut{next(self._cut_numbers)}"
+        table = f"partition{next(self._partition_numbers)}"
         # Two rules: nft 1.0.6 would merge two inequalities into one, which matches nearly all.
         spared = f"tcp sport {NODE_PORT} accept; tcp dport {NODE_PORT} accept" if workers_only else ""
         if verdict != "drop":
@@ -138,7 +138,7 @@ class Network:
             side.run("tc qdisc replace dev", device, cap)
 
     def isolate(self, host):
-        return self.cut([host], [other for other in self.hosts if other is not host])
+        return self.partition([host], [other for other in self.hosts if other is not host])
 
     def close(self):
         for namespace in [*self.hosts, self._hub]:

@@ -117,9 +117,9 @@ def census(jobs, *arguments, name="catalog.csv", layout="--processes 3"):
     return catalog
 
 
-def checked_census(jobs, ocean, options="", cuts=("",)):
-    """The rows of the catalog, which must be right for each cut."""
+def checked_census(jobs, ocean, options="", decompositions=("",)):
+    """The rows of the catalog, which must be right for each decomposition."""
     path = ocean.write(jobs.folder / "ocean.nc")
-    for cut in cuts:
-        rows = check(census(jobs, path, options, cut and f"--blocks {cut}"), path, options)
+    for decomposition in decompositions:
+        rows = check(census(jobs, path, options, decomposition and f"--blocks {decomposition}"), path, options)
     return rows

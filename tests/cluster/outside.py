@@ -1,4 +1,4 @@
-"""What a script from outside can do to a stand-in machine, given its entry in status."""
+"""What a script from outside can do to a local machine, given its entry in status."""
 
 import random
 import signal

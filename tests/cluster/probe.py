@@ -20,7 +20,7 @@ class Probe:
         return [PROGRAM, *words(*self.arguments, *options)]
 
     def set(self, switch):
-        """slow, hold or mended."""
+        """slow, hold or repaired."""
         self.input.with_suffix(f".{switch}").touch()
         return self
 

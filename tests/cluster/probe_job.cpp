@@ -65,7 +65,7 @@ void crawl(const std::string& input, const std::string& mischief, bw::BlockId bl
 void misbehave(const std::string& input, const std::string& mischief, bw::Outbox<Word>& outbox) {
   if (exists(input + ".hold")) std::ofstream(input + ".held").put('\n');
   while (exists(input + ".hold")) std::this_thread::sleep_for(10ms);
-  if (exists(input + ".mended")) return;
+  if (exists(input + ".repaired")) return;
   if (mischief == "throw") throw std::runtime_error("the sea is on fire");
   if (mischief == "stray") outbox.send(bw::BlockId(9), 0);
   if (mischief == "crash") std::abort();

@@ -6,7 +6,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import BLOCKWORK, PATIENCE_SECONDS, children, process_table, send_signal, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, children, process_table, send_signal, wait_until, words
 
 CONFIG = """
 ClusterName=test
@@ -85,7 +85,7 @@ class Slurm:
 
     def run(self, *command, check=True):
         done = subprocess.run(self._enter + words(*command), env=self._env, cwd=self.dir, text=True,
-                              capture_output=True, timeout=PATIENCE_SECONDS)
+                              capture_output=True, timeout=TIMEOUT_SECONDS)
         assert done.returncode == 0 or not check, done.stderr
         return done.stdout
 

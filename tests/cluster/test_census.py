@@ -11,17 +11,17 @@ REAL = ROOT.parent / "shared/data/nrt_global_allsat_phy_l4_20190223_20190226.nc"
 
 
 @pytest.mark.skipif(not REAL.exists(), reason="the satellite data is not here")
-@pytest.mark.parametrize("cut", ["", "--blocks 1,1,7,9", "--blocks 1,1,1,480"])
-def test_real_satellite_data(jobs, cut):
+@pytest.mark.parametrize("decomposition", ["", "--blocks 1,1,7,9", "--blocks 1,1,1,480"])
+def test_real_satellite_data(jobs, decomposition):
     names = "--u ugos --v vgos"
-    assert len(check(census(jobs, REAL, names, cut), REAL, names)) == 6289
+    assert len(check(census(jobs, REAL, names, decomposition), REAL, names)) == 6289
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("cut", ["", "1,1,1,1", "4,1,1,1", "1,3,1,1", "1,1,30,1", "1,1,1,44",
-                                 "3,2,4,5", "2,1,1,2", "4,3,15,11"])
-def test_any_cut(jobs, cut):
-    rows = checked_census(jobs, swirls(SHAPE), "--smooth 3", [cut])
+@pytest.mark.parametrize("decomposition", ["", "1,1,1,1", "4,1,1,1", "1,3,1,1", "1,1,30,1", "1,1,1,44",
+                                           "3,2,4,5", "2,1,1,2", "4,3,15,11"])
+def test_any_decomposition(jobs, decomposition):
+    rows = checked_census(jobs, swirls(SHAPE), "--smooth 3", [decomposition])
     assert len(rows) > len({row["track"] for row in rows}) > 10
 
 
@@ -46,7 +46,7 @@ def test_smoothing_in_stages(jobs, options):
     assert checked_census(jobs, ocean, options, ["1,1,1,1", "2,2,3,4", "5,3,1,2", "1,1,20,1"])
 
 
-def test_a_fine_cut_goes_in_batches_across_files_of_different_kinds(jobs):
+def test_a_fine_decomposition_goes_in_batches_across_files_of_different_kinds(jobs):
     whole = swirls((5, 3, 200, 300), size=4)
     whole.u[..., 50:90, 50:90] = whole.v[..., 50:90, 50:90] = 0
     paths = [Ocean(whole.u[a:b], whole.v[a:b], **FILES[kind]).write(jobs.folder / f"{kind}.nc")
@@ -60,7 +60,7 @@ def test_areas_beyond_the_range_of_a_float(jobs, metres):
     ocean = swirls(SHAPE, x=UNEVEN * metres, y=UNEVEN[:30] * metres, units=("m", "m"))
     ocean.u *= metres
     ocean.v *= metres
-    assert checked_census(jobs, ocean, cuts=["2,1,2,2"])
+    assert checked_census(jobs, ocean, decompositions=["2,1,2,2"])
 
 
 def test_a_threshold_may_follow_as_a_word_of_its_own(jobs):
@@ -88,7 +88,7 @@ UNEVEN = np.cumsum(1 + np.random.default_rng(1).random(44))
     dict(x=np.linspace(0, 360, 44)),  # the seam's longitude twice, and so not periodic
 ], ids=["falling", "date line", "tiny", "metres", "spelled out", "closed"])
 def test_coordinates(jobs, grid):
-    assert checked_census(jobs, swirls(SHAPE, **grid), cuts=["1,1,1,1", "2,3,3,4"])
+    assert checked_census(jobs, swirls(SHAPE, **grid), decompositions=["1,1,1,1", "2,3,3,4"])
 
 
 @pytest.mark.parametrize("axes, shape", [(("y", "x"), (1, 1)), (("time", "y", "x"), (3, 1)),
@@ -98,7 +98,7 @@ def test_coordinates(jobs, grid):
 def test_absent_axes(jobs, axes, shape, records, format):
     ocean = swirls((*shape, 12, 2000), axes=axes, records=records, format=format,
                    y=np.arange(12) * 0.18)
-    assert checked_census(jobs, ocean, cuts=[f"{shape[0]},{shape[1]},2,3"])
+    assert checked_census(jobs, ocean, decompositions=[f"{shape[0]},{shape[1]},2,3"])
 
 
 def packed(dtype, scale, offset=0.25, **how):
@@ -131,14 +131,14 @@ FILES = {
 @pytest.mark.filterwarnings("ignore:.*cannot be safely cast")
 @pytest.mark.parametrize("kind", FILES)
 def test_kinds_of_file(jobs, kind):
-    assert checked_census(jobs, swirls((4, 3, 29, 43), **FILES[kind]), cuts=["", "3,2,3,4"])
+    assert checked_census(jobs, swirls((4, 3, 29, 43), **FILES[kind]), decompositions=["", "3,2,3,4"])
 
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("how", [dict(storage=dict(chunksizes=(2, 2, 110, 170))),
                                  dict(dtype=">f8", storage=dict(endian="big"), records=True)])
 def test_chunks_large_enough_to_be_mapped(jobs, how):
-    assert checked_census(jobs, swirls((3, 3, 250, 400), size=4, **how), cuts=["", "2,2,3,5"])
+    assert checked_census(jobs, swirls((3, 3, 250, 400), size=4, **how), decompositions=["", "2,2,3,5"])
 
 
 def test_attributes_written_as_text(jobs):
@@ -153,8 +153,8 @@ def test_files_of_different_kinds_are_joined(jobs):
     parts = zip([0, 2, 3, 3, 6], [2, 3, 3, 6, 7], ["shuffled", "classic", "records", "cdf5", "nan"])
     paths = [Ocean(whole.u[a:b], whole.v[a:b], **FILES[kind]).write(jobs.folder / f"{kind}.nc")
              for a, b, kind in parts]
-    for cut in "", "--blocks 1,1,2,2", "--blocks 3,2,2,1":
-        assert {row["snapshot"] for row in check(census(jobs, *paths, cut), *paths)} == set("0123456")
+    for decomposition in "", "--blocks 1,1,2,2", "--blocks 3,2,2,1":
+        assert {row["snapshot"] for row in check(census(jobs, *paths, decomposition), *paths)} == set("0123456")
 
 
 @pytest.mark.parametrize("zlib", [False, True])
@@ -211,8 +211,8 @@ def test_many_files_keep_their_order_encodings_and_times(jobs):
 
 def test_a_long_track_through_many_files(jobs):
     one = swirls((1, 1, 20, 24), axes=("y", "x")).write(jobs.folder / "one.nc")
-    for cut in "", "--blocks 300,1,1,2", "--blocks 2,1,5,4":
-        rows = check(census(jobs, *[one] * 300, cut), *[one] * 300)
+    for decomposition in "", "--blocks 300,1,1,2", "--blocks 2,1,5,4":
+        rows = check(census(jobs, *[one] * 300, decomposition), *[one] * 300)
         assert len(rows) == 300 * len({row["track"] for row in rows}) > 0
 
 
@@ -225,7 +225,7 @@ def test_grids_with_hardly_an_interior(jobs, shape):
 @pytest.mark.parametrize("speed", [np.nan, 0, 1], ids=["all land", "still", "uniform"])
 def test_no_eddies(jobs, speed):
     field = np.full(SHAPE, float(speed))
-    assert checked_census(jobs, Ocean(field, field), cuts=["", "2,1,2,2"]) == []
+    assert checked_census(jobs, Ocean(field, field), decompositions=["", "2,1,2,2"]) == []
 
 
 def rotation(shape, noise):
@@ -279,7 +279,7 @@ def test_values_that_overflow(jobs, options):
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_random_grids_cuts_and_options(jobs, seed):
+def test_random_grids_decompositions_and_options(jobs, seed):
     random = np.random.default_rng(seed)
     shape = tuple(random.integers([1, 1, 3, 3], [7, 5, 50, 150]))
     how = dict(FILES[random.choice(["classic", "cdf5", "shuffled", "int32", "nan"])])
@@ -288,8 +288,8 @@ def test_random_grids_cuts_and_options(jobs, seed):
     ocean = swirls(shape, seed, size=random.uniform(0.3, 4), land=random.uniform(0, 0.4), **how)
     options = (f"--smooth {random.integers(12)} --sigma {random.random() ** 2} "
                f"--min-cells {random.integers(1, 9)}")
-    cut = ",".join(str(random.integers(1, min(cells, 9) + 1)) for cells in shape)
-    checked_census(jobs, ocean, options, [cut])
+    decomposition = ",".join(str(random.integers(1, min(cells, 9) + 1)) for cells in shape)
+    checked_census(jobs, ocean, options, [decomposition])
 
 
 @pytest.mark.parametrize("land", [0.15, 1])

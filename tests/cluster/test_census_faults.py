@@ -1,11 +1,11 @@
-"""For one cut, the catalog is the same to the byte whatever the layout, schedule or faults."""
+"""For one decomposition, the catalog is the same to the byte whatever the layout, schedule or faults."""
 
 import pytest
 from harness import BLOCKWORK, words
 from oceans import census, check, swirls
 from shim import FOR_EVER, Shim
 
-CUT = "--smooth 3 --blocks 4,1,4,4"
+DECOMPOSITION = "--smooth 3 --blocks 4,1,4,4"
 LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
 # The ghost swap, two rounds for sigma, three exchanges, one more for the tracks, the catalog's
 # rows, and the last merge with its three levels.
@@ -19,19 +19,19 @@ def ocean(jobs):
 
 @pytest.fixture
 def expected(jobs, ocean):
-    catalog = census(jobs, ocean, CUT, name="expected.csv", layout="--processes 1")
+    catalog = census(jobs, ocean, DECOMPOSITION, name="expected.csv", layout="--processes 1")
     assert check(catalog, ocean, "--smooth 3")
     return catalog.read_bytes()
 
 
-@pytest.mark.parametrize("cut, layouts", [
-    (CUT, ["--processes 7", "--machines 3 --processes 2 --commit every", "--schedule 64"]),
+@pytest.mark.parametrize("decomposition, layouts", [
+    (DECOMPOSITION, ["--processes 7", "--machines 3 --processes 2 --commit every", "--schedule 64"]),
     ("--blocks 3,2,5,3", ["--schedule 90", "--schedule 3,5,6", "--machines 2 --schedule 2,45"]),
     ("", ["--processes 5", "--machines 4 --processes 1"]),
 ])
-def test_layouts_and_schedules(jobs, ocean, cut, layouts):
+def test_layouts_and_schedules(jobs, ocean, decomposition, layouts):
     layouts = [each if "--processes" in each else f"{each} --processes 3" for each in layouts]
-    catalogs = {census(jobs, ocean, cut, layout=layout).read_bytes()
+    catalogs = {census(jobs, ocean, decomposition, layout=layout).read_bytes()
                 for layout in ["--processes 1", *layouts]}
     assert len(catalogs) == 1
 
@@ -41,7 +41,7 @@ def test_layouts_and_schedules(jobs, ocean, cut, layouts):
 @pytest.mark.parametrize("round", range(1, ROUNDS + 1))
 def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, round, victim, how):
     catalog = jobs.folder / "catalog.csv"
-    job = jobs.start("census", ocean, CUT, "-o", catalog, LAYOUT, how, f"--kill {victim}@{round}")
+    job = jobs.start("census", ocean, DECOMPOSITION, "-o", catalog, LAYOUT, how, f"--kill {victim}@{round}")
     assert job.outcome()["recoveries"] >= 1
     assert not (job.dir / victim).exists()
     assert catalog.read_bytes() == expected
@@ -50,7 +50,8 @@ def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, 
 
 
 def test_the_rounds_above_are_all_that_there_are(jobs, ocean):
-    job = jobs.start("census", ocean, CUT, "-o", jobs.folder / "catalog.csv", LAYOUT, f"--kill m2@{ROUNDS + 1}")
+    job = jobs.start("census", ocean, DECOMPOSITION, "-o", jobs.folder / "catalog.csv", LAYOUT,
+                     f"--kill m2@{ROUNDS + 1}")
     assert job.outcome()["recoveries"] == 0 and f"m2@{ROUNDS + 1} did nothing" in job.stderr
 
 
@@ -58,18 +59,18 @@ def test_the_rounds_above_are_all_that_there_are(jobs, ocean):
 def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
     ocean = swirls((6, 3, 40, 60), storage=dict(zlib=True, chunksizes=(2, 1, 40, 60)))
     path = ocean.write(jobs.folder / "ocean.nc")
-    assert check(census(jobs, path, CUT, layout=f"{LAYOUT} --kill m1@{round}"), path, "--smooth 3")
+    assert check(census(jobs, path, DECOMPOSITION, layout=f"{LAYOUT} --kill m1@{round}"), path, "--smooth 3")
 
 
 @pytest.mark.parametrize("how", ["", "--commit 7", "--commit 7 --recovery rollback"])
 @pytest.mark.parametrize("round", [2, 13, 25])
 def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
     """Each batch takes 13 ghost swaps and two rounds for sigma, so the last death is in the second batch."""
-    cut = "--smooth 50 --blocks 1,1,4,4 --batch 1"  # so that ghosts cross machines
-    expected = census(jobs, ocean, cut, name="expected.csv", layout="--processes 1")
+    decomposition = "--smooth 50 --blocks 1,1,4,4 --batch 1"  # so that ghosts cross machines
+    expected = census(jobs, ocean, decomposition, name="expected.csv", layout="--processes 1")
     assert check(expected, ocean, "--smooth 50")
     catalog = jobs.folder / "catalog.csv"
-    job = jobs.start("census", ocean, cut, "-o", catalog, "--machines 4 --processes 2", how,
+    job = jobs.start("census", ocean, decomposition, "-o", catalog, "--machines 4 --processes 2", how,
                      f"--kill m2@{round}")
     assert job.outcome()["recoveries"] >= 1 and job.status()["round"] > 3 * 15
     assert catalog.read_bytes() == expected.read_bytes()
@@ -100,7 +101,7 @@ def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
         shim = Shim.create(jobs.folder / f"{name}-dials")
         shim.allow(FOR_EVER)
         shim.slow_syncs(10, part_of_path)
-        command = [*shim.prefix, BLOCKWORK, *words("census", ocean, CUT, "--processes 1 --json -o", catalog)]
+        command = [*shim.prefix, BLOCKWORK, *words("census", ocean, DECOMPOSITION, "--processes 1 --json -o", catalog)]
         assert jobs.spawn([*command, "--dir", jobs.folder / name], jobs.folder / name).outcome()["eddies"] > 0
         catalog.unlink()
         return shim.syncs_delayed

@@ -26,8 +26,9 @@ def check(catalog, *arguments):
     return read_rows(catalog)
 
 
-def checked(jobs, files, options="", cut="", layout=LAYOUT):
-    return check(census(jobs, *files, options, cut and f"--blocks {cut}", layout=layout), *files, options)
+def checked(jobs, files, options="", decomposition="", layout=LAYOUT):
+    blocks = decomposition and f"--blocks {decomposition}"
+    return check(census(jobs, *files, options, blocks, layout=layout), *files, options)
 
 
 def write(jobs, grid, layout, flow=grid_fields.vortices):
@@ -62,8 +63,8 @@ def kilometres_between(row, vortex):
 @pytest.mark.parametrize("grid", grid_fields.GRIDS)
 def test_every_grid_and_layout_gives_the_true_vortices(jobs, grid, layout):
     dice = random.Random(grid + layout)
-    cut = ",".join(str(dice.randint(1, most)) for most in (2, 2, 7, 9))
-    rows = checked(jobs, write(jobs, grid, layout), cut=cut)
+    decomposition = ",".join(str(dice.randint(1, most)) for most in (2, 2, 7, 9))
+    rows = checked(jobs, write(jobs, grid, layout), decomposition=decomposition)
     truth = grid_fields.truth(grid_fields.GRIDS[grid])
     if (grid, layout) == ("ring0", "roms"):  # it lacks the face on the seam, which cuts a vortex in two
         truth = [vortex for vortex in truth if vortex not in truth[::3]]
@@ -88,7 +89,7 @@ def test_the_bending_of_a_grid_makes_no_eddy(jobs, grid, layout, flow):
     (0, "mom6-symmetric", "--smooth 0"), (2, "pop", "--smooth 60")])
 def test_blocks_one_cell_wide_at_the_seam(jobs, halo, layout, options):
     files = write(jobs, SmallRing(halo), layout, noise)
-    assert len(checked(jobs, files, f"{options} --min-cells 1", cut="1,2,3,48")) >= 4
+    assert len(checked(jobs, files, f"{options} --min-cells 1", decomposition="1,2,3,48")) >= 4
 
 
 @pytest.mark.parametrize("how", ["--kill m1@1", "--kill m0@3", "--freeze m2@2", "--kill m2@4 --commit every"])
@@ -118,7 +119,7 @@ def add_extras(path, shape, x="x", y="y"):
 def test_options_on_a_curvilinear_grid(jobs, grid, options):
     files = write(jobs, grid, "mom6", noise)
     add_extras(files[0], (grid_fields.GRIDS[grid].rows, grid_fields.GRIDS[grid].columns))
-    assert checked(jobs, files, options, cut="2,1,4,5")
+    assert checked(jobs, files, options, decomposition="2,1,4,5")
 
 
 @pytest.mark.sanitized
@@ -128,7 +129,7 @@ def test_options_on_a_curvilinear_grid(jobs, grid, options):
 def test_options_on_a_rectilinear_grid(jobs, x, options):
     path = swirls((2, 2, 60, 80), x=x, attributes=dict(units="cm/s")).write(jobs.folder / "ocean.nc")
     add_extras(path, (60, 80))
-    assert checked(jobs, [path], options, cut="2,1,3,7")
+    assert checked(jobs, [path], options, decomposition="2,1,3,7")
 
 
 def test_a_plane_with_holes_in_its_coordinates(jobs):
@@ -138,7 +139,7 @@ def test_a_plane_with_holes_in_its_coordinates(jobs):
         hole = (abs(j - 70) < 9) & (i < 30)
         grid_fields.put(file, "east", ["y", "x"], np.where(hole, -1, 3 * i + j ** 2 / 200), units="km")
         grid_fields.put(file, "north", ["y", "x"], np.where(hole, -1, 2e3 * j - 500 * i), units="m")
-    assert {row["polarity"] for row in checked(jobs, [path], "--x east --y north", cut="1,1,5,3")} == {""}
+    assert {row["polarity"] for row in checked(jobs, [path], "--x east --y north", decomposition="1,1,5,3")} == {""}
 
 
 def test_files_of_u_and_v_are_joined_each_in_their_own_order(jobs):
@@ -148,7 +149,7 @@ def test_files_of_u_and_v_are_joined_each_in_their_own_order(jobs):
     for path in later:
         with netCDF4.Dataset(path, "a") as file:
             file["time"].setncatts(dict(units="hours since 0001-02-30 06:00", calendar="360_day"))
-    rows = checked(jobs, [u, later[0], v, later[1]], cut="3,1,2,2")
+    rows = checked(jobs, [u, later[0], v, later[1]], decomposition="3,1,2,2")
     assert rows[-1]["date"] == "0001-02-30T07:00:00"
 
 
@@ -185,7 +186,7 @@ def test_a_synthetic_c_grid(jobs):
 
 
 @pytest.mark.skipif(not DATA.exists(), reason="the real files are not beside the repository")
-@pytest.mark.parametrize("pattern, options, cut, eddies", [
+@pytest.mark.parametrize("pattern, options, decomposition, eddies", [
     ("nrt_*.nc", "--ssh adt", "1,1,5,7", 6016),
     ("models/nemo-gyre/*.nc", "", "1,2,3,4", 2),
     ("models/nemo-gyre/*.nc", "--mask tmask", "", 2),
@@ -194,8 +195,8 @@ def test_a_synthetic_c_grid(jobs):
     ("models/mitgcm-curvilinear/*.nc", "--u V --v U", "3,2,11,2", 70),
     ("models/mitgcm-latlon/*.nc", "", "", 19),
 ])
-def test_real_files(jobs, pattern, options, cut, eddies):
-    assert len(checked(jobs, sorted(DATA.glob(pattern)), options, cut)) == eddies
+def test_real_files(jobs, pattern, options, decomposition, eddies):
+    assert len(checked(jobs, sorted(DATA.glob(pattern)), options, decomposition)) == eddies
 
 
 def edit(change):

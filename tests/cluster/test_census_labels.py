@@ -19,7 +19,7 @@ def labelled(jobs, files, options="", how="", layout="--processes 3"):
 @pytest.mark.sanitized
 @pytest.mark.parametrize("how", ["", "--blocks 5,3,4,4", "--blocks 2,2,7,11", "--blocks 1,1,3,2 --window 2 --batch 2",
                                  "--blocks 5,1,2,3 --window 3", "--blocks 1,2,1,60 --window 1"])
-def test_any_cut_gives_the_references_labels(jobs, how):
+def test_any_decomposition_gives_the_references_labels(jobs, how):
     ocean = swirls((5, 3, 40, 60))
     with labelled(jobs, [ocean.write(jobs.folder / "ocean.nc")], "--min-cells 9", how) as file:
         eddy = file["eddy"]

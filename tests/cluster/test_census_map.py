@@ -7,7 +7,7 @@ import sys
 import netCDF4
 import numpy as np
 import pytest
-from harness import PATIENCE_SECONDS, ROOT, blockwork
+from harness import TIMEOUT_SECONDS, ROOT, blockwork
 from matplotlib.image import imread
 from oceans import census, read_rows, swirls
 from scipy import ndimage
@@ -72,5 +72,5 @@ def test_a_missing_matplotlib_is_found_before_the_job_runs(tmp_path):
 
 def test_the_demo(tmp_path):
     subprocess.run([sys.executable, ROOT / "tools/demo.py", tmp_path], check=True,
-                   timeout=PATIENCE_SECONDS)
+                   timeout=TIMEOUT_SECONDS)
     assert read_rows(tmp_path / "catalog.csv") and imread(tmp_path / "map.png").size

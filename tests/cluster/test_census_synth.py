@@ -52,12 +52,12 @@ def test_eddies_drift_crowd_into_jets_and_cross_the_seam(jobs):
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("size, cut", [("3,5,70,130", "1,1,1,1"), ("3,5,70,130", "2,3,9,17"),
-                                       ("2,1,9,7", "1,1,3,7")])
-def test_each_block_makes_its_part_of_the_same_field(jobs, size, cut):
+@pytest.mark.parametrize("size, decomposition", [("3,5,70,130", "1,1,1,1"), ("3,5,70,130", "2,3,9,17"),
+                                                 ("2,1,9,7", "1,1,3,7")])
+def test_each_block_makes_its_part_of_the_same_field(jobs, size, decomposition):
     path = synth(jobs, size, "--seed 5")
-    from_file = census(jobs, path, "--blocks", cut, name="file.csv")
-    made = census(jobs, "--synthetic", size, "--seed 5 --blocks", cut)
+    from_file = census(jobs, path, "--blocks", decomposition, name="file.csv")
+    made = census(jobs, "--synthetic", size, "--seed 5 --blocks", decomposition)
     assert made.read_bytes() == from_file.read_bytes()
 
 

@@ -5,7 +5,7 @@ import random
 import pytest
 from oceans import census, check, swirls
 
-CUT = "--smooth 3 --blocks 7,1,3,2"
+DECOMPOSITION = "--smooth 3 --blocks 7,1,3,2"
 WINDOWS = "--window 3 --batch 2"
 # For each of two batches the ghost swap and sigma's two rounds. Then the sides, the collecting, the
 # links, one round for the tracks, and the catalog's rows.
@@ -20,24 +20,24 @@ def ocean(jobs):
 
 @pytest.fixture
 def expected(jobs, ocean):
-    catalog = census(jobs, ocean, CUT, "--window 7", name="expected.csv", layout="--processes 1")
+    catalog = census(jobs, ocean, DECOMPOSITION, "--window 7", name="expected.csv", layout="--processes 1")
     assert len({row["track"] for row in check(catalog, ocean, "--smooth 3")}) > 1
     return catalog.read_bytes()
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_random_cuts_windows_and_batches(jobs, seed):
+def test_random_decompositions_windows_and_batches(jobs, seed):
     draw = random.Random(seed)
     shape = (draw.randint(2, 23), draw.randint(1, 5), draw.randint(20, 40), draw.randint(20, 50))
     path = swirls(shape, seed, size=2.5).write(jobs.folder / "ocean.nc")
     criteria = draw.choice(["--smooth 1", "--smooth 2 --min-cells 1", "--smooth 55", "--threshold=-1e-14"])
     blocks = ",".join(str(draw.randint(1, most)) for most in (shape[0], shape[1], 3, 4))
-    cut = f"{criteria} --blocks {blocks}"
-    whole = census(jobs, path, cut, f"--window {shape[0]} --batch {shape[1]}", name="whole.csv")
+    decomposition = f"{criteria} --blocks {blocks}"
+    whole = census(jobs, path, decomposition, f"--window {shape[0]} --batch {shape[1]}", name="whole.csv")
     assert check(whole, path, criteria)
     for window in (1, draw.randint(2, shape[0]), draw.randint(2, 5)):
         division = f"--window {window} --batch {draw.randint(1, 3)}"
-        catalog = census(jobs, path, cut, division, layout="--machines 2 --processes 2")
+        catalog = census(jobs, path, decomposition, division, layout="--machines 2 --processes 2")
         assert catalog.read_bytes() == whole.read_bytes(), division
 
 
@@ -46,8 +46,8 @@ def test_a_track_through_every_window(jobs):
     ocean = swirls((37, 1, 30, 40))
     ocean.u[:], ocean.v[:] = still.u, still.v
     path = ocean.write(jobs.folder / "ocean.nc")
-    for cut in ("--blocks 37,1,2,1 --window 11", "--blocks 1,1,4,5 --window 18", "--window 5"):
-        rows = check(census(jobs, path, cut), path)
+    for decomposition in ("--blocks 37,1,2,1 --window 11", "--blocks 1,1,4,5 --window 18", "--window 5"):
+        rows = check(census(jobs, path, decomposition), path)
         assert {row["track"] for row in rows} == {row["id"] for row in rows if row["snapshot"] == "0"}
 
 
@@ -55,7 +55,7 @@ def test_a_track_through_every_window(jobs):
 @pytest.mark.parametrize("round", range(ROUNDS_IN_WINDOW, 2 * ROUNDS_IN_WINDOW + 2))
 def test_a_death_in_each_round_of_a_window_and_between_windows(jobs, ocean, expected, round, how):
     catalog = jobs.folder / "catalog.csv"
-    job = jobs.start("census", ocean, CUT, WINDOWS, "-o", catalog, "--machines 4 --processes 2", how,
+    job = jobs.start("census", ocean, DECOMPOSITION, WINDOWS, "-o", catalog, "--machines 4 --processes 2", how,
                      f"--kill m{round % 4}@{round}")
     outcome = job.outcome()
     assert outcome["windows"] == 3 and outcome["recoveries"] >= 1
@@ -75,7 +75,7 @@ def test_auto_commits_between_windows(jobs):
 def test_a_resume_goes_on_from_the_end_of_a_window(jobs, ocean, expected):
     catalog = jobs.folder / "catalog.csv"
     late = 2 * ROUNDS_IN_WINDOW + 3
-    job = jobs.start("census", ocean, CUT, WINDOWS, "-o", catalog, "--machines 2 --processes 2",
+    job = jobs.start("census", ocean, DECOMPOSITION, WINDOWS, "-o", catalog, "--machines 2 --processes 2",
                      f"--commit {ROUNDS_IN_WINDOW} --freeze m0@{late} --freeze m1@{late}")
     job.wait_for_commit(ROUNDS_IN_WINDOW)
     job.kill()

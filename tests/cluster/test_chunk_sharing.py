@@ -171,7 +171,7 @@ def test_a_reader_dies_while_others_wait_for_its_chunks(jobs, fault, victim):
     assert not [note for note in job.events() if note["event"].endswith("-differs")]
 
 
-@pytest.mark.parametrize("fault", ["cut", "one-way cut", "pause", "power loss"])
+@pytest.mark.parametrize("fault", ["partition", "one-way partition", "pause", "power loss"])
 def test_a_separate_reader_fails_while_others_wait_for_its_chunks(jobs, cluster, fault):
     """The victim can send nothing until the fault, so the others are waiting for it or have given up."""
     cluster.build(CompressedCensus(jobs.folder)).start()
@@ -185,9 +185,9 @@ def test_a_separate_reader_fails_while_others_wait_for_its_chunks(jobs, cluster,
     elif fault == "power loss":
         victim.lose_power()
     else:
-        cluster.network.cut([victim.host], cluster.hosts_besides(victim), one_way=fault != "cut")
-    # Both sides of a cut reach the ledger, so either may be the one that finishes the job.
-    cluster.finish(without=[] if fault.endswith("cut") else [victim])
+        cluster.network.partition([victim.host], cluster.hosts_besides(victim), one_way=fault != "partition")
+    # Both sides of a partition reach the ledger, so either may be the one that finishes the job.
+    cluster.finish(without=[] if fault.endswith("partition") else [victim])
 
 
 def test_a_recovery_reads_the_lost_chunks_once_and_no_others(jobs):

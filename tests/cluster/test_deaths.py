@@ -65,7 +65,7 @@ def test_no_connection_is_kept_to_a_machine_that_lost_power(cluster, drill):
     def connections():
         return [line for host in cluster.hosts_besides(dead) for line in host.connections_to_node(dead.host)]
 
-    assert len(connections()) > 1  # the coordinator's directives take one, and copies the others
+    assert len(connections()) > 1  # the coordinator's replies take one, and copies the others
     plug_in = dead.lose_power()
     wait_until(lambda: not connections(), connections)
     dead.host.lose_unsent_packets()
@@ -111,7 +111,7 @@ def test_a_second_death_during_recovery(cluster, load, victim):
     cluster.build(load, machines=5).start().wait_for_commit()
     first = cluster.follower()
     first.lose_power()
-    cluster.wait_until_lost(first)  # the lost blocks cannot catch up: their letters are held
+    cluster.wait_until_lost(first)  # the lost blocks cannot catch up: their envelopes are held
     second = victim(cluster)
     second = second if second is not first else cluster.machines["m4"]
     second.kill()

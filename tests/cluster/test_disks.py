@@ -13,8 +13,8 @@ from shim import FOR_EVER
 def lose_all_but(cluster, survivor):
     """Returns the paused status. One machine of three cannot have every block."""
     lost = [machine for machine in cluster if machine is not survivor]
-    heal = cluster.network.cut([survivor.host], [machine.host for machine in lost])
-    heal_ledger = cluster.network.cut(cluster.etcd.hosts, [machine.host for machine in lost])
+    heal = cluster.network.partition([survivor.host], [machine.host for machine in lost])
+    heal_ledger = cluster.network.partition(cluster.etcd.hosts, [machine.host for machine in lost])
     for machine in lost:
         machine.kill()
     for machine in lost:
@@ -31,11 +31,11 @@ def lose_all_but(cluster, survivor):
 def test_a_machine_returns_with_a_bad_disk_and_is_made_a_holder_again(cluster, load, disk):
     m0, m1, _ = cluster.build(load).start()
     cluster.wait_for_commit()
-    harm = {"old": disks.back_up(m1.dir), "empty": disks.wipe, "corrupt": disks.corrupt,
-            "truncated": disks.truncate}[disk]
+    damage = {"old": disks.back_up(m1.dir), "empty": disks.wipe, "corrupt": disks.corrupt,
+              "truncated": disks.truncate}[disk]
     cluster.wait_for_commit()
     m1.kill()
-    harm(m1.dir, random.Random(1))
+    damage(m1.dir, random.Random(1))
     m1.start()
     cluster.wait_for(lambda status: status["recoveries"] > 0 and len(alive(status)) == 3)
     cluster.wait_for_commit()

@@ -75,7 +75,7 @@ def test_a_job_that_is_done_shows_its_last_round(jobs, ledger):
     assert job.status()["round"] == last and f"done, round {last}," in job.stderr
 
 
-def test_states_and_letters_of_several_segments_are_copied_and_restored(jobs):
+def test_states_and_envelopes_of_several_segments_are_copied_and_restored(jobs):
     load = "--blocks 1,1,3 --rounds 3 --state-bytes 20000000 --ghost-bytes 10000000"
     job = jobs.start("drill", load, "--machines 3 --processes 1 --commit every --kill m1@3")
     outcome = job.outcome()

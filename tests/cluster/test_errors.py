@@ -4,7 +4,7 @@ import subprocess
 import tomllib
 
 import pytest
-from harness import BLOCKWORK, PATIENCE_SECONDS, ROOT, blockwork, drill_answer, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, ROOT, blockwork, drill_answer, words
 from probe import Probe
 
 pytestmark = pytest.mark.sanitized
@@ -64,7 +64,7 @@ def test_a_mistake_about_the_ledger_leaves_the_dir_fit_for_the_next_try(tmp_path
 def test_an_answer_that_cannot_be_printed_is_a_failure(tmp_path, options):
     with open("/dev/full", "w") as full:
         done = subprocess.run([BLOCKWORK, *words("drill --blocks 1,2,2 --processes 1 --dir job", options)],
-                              cwd=tmp_path, stdout=full, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_SECONDS)
+                              cwd=tmp_path, stdout=full, stderr=subprocess.PIPE, text=True, timeout=TIMEOUT_SECONDS)
     assert done.returncode == 1 and "standard output" in done.stderr
 
 
@@ -84,5 +84,5 @@ def test_three_crashes_fail_the_job_and_a_resume_reopens_it(jobs, machines):
     reason = job.outcome(exit_status=1)["reason"]
     assert "block 5" in reason and "round 3" in reason
     assert sum(note["event"] == "worker-ended" for note in job.events()) >= 3
-    probe.set("mended")
+    probe.set("repaired")
     assert jobs.resume(job).outcome()["answer"] == probe.answer()

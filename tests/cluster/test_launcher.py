@@ -1,4 +1,4 @@
-"""Status, progress, signals and resuming, on stand-in machines."""
+"""Status, progress, signals and resuming, on local machines."""
 
 import json
 import os
@@ -192,7 +192,7 @@ def test_a_long_callback_and_strangers_harm_nothing(jobs):
     strangers = [socket.create_connection(("127.0.0.1", port)) for _, port in places * 4]
     for stranger in strangers[len(places):]:
         stranger.send(os.urandom(1000))
-    time.sleep(5)  # longer than any timeout for a death or a cut
+    time.sleep(5)  # longer than any timeout for a death or a partition
     probe.clear("hold")
     outcome = job.outcome()
     assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)

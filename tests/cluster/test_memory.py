@@ -166,8 +166,9 @@ def test_the_census_stays_within_the_limit_and_gives_the_same_catalog(jobs, shap
     job = jobs.start(*census, f"--memory {limit}M -o", jobs.folder / "limited.csv")
     peak = Footprint(job.process, machines).peak_mb()
     blocks = job.outcome()["blocks"]
-    cut = [] if "--blocks" in census else ["--blocks", blocks]
-    assert blockwork(*census, *cut, "-o", jobs.folder / "free.csv", "--dir", jobs.folder / "free").returncode == 0
+    decomposition = [] if "--blocks" in census else ["--blocks", blocks]
+    free = blockwork(*census, *decomposition, "-o", jobs.folder / "free.csv", "--dir", jobs.folder / "free")
+    assert free.returncode == 0
     assert (jobs.folder / "limited.csv").read_bytes() == (jobs.folder / "free.csv").read_bytes()
     assert peak <= limit
 

@@ -6,7 +6,7 @@ import stat
 import subprocess
 
 import pytest
-from harness import BLOCKWORK, PATIENCE_SECONDS, blockwork, drill_answer, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, drill_answer, wait_until, words
 from probe import Probe
 
 LAYOUT = "--machines 2 --processes 1"
@@ -16,7 +16,7 @@ NAMES = ["ash", "birch", "cedar"]
 def in_shell(script, *arguments, cwd):
     """Runs blockwork where the script says "$@"."""
     return subprocess.run(["sh", "-c", script, "sh", BLOCKWORK, *words(*arguments)], cwd=cwd, text=True,
-                          capture_output=True, timeout=PATIENCE_SECONDS)
+                          capture_output=True, timeout=TIMEOUT_SECONDS)
 
 
 @pytest.fixture

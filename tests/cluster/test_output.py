@@ -21,7 +21,7 @@ def run(jobs, load, *options):
 
 
 def start_held(jobs, load, *options):
-    """On stand-in machines, whose workers send only as many letters as the shim allows."""
+    """On local machines, whose workers send only as many envelopes as the shim allows."""
     shim = Shim.create(jobs.folder / "dials")
     dir = jobs.folder / "job"
     return jobs.spawn([*shim.prefix, *load.command, *words(*options, "--json --dir", dir)], dir), shim

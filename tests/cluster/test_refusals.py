@@ -115,7 +115,7 @@ def test_garbage_and_silent_connections_harm_nothing(cluster, load):
         ports = [str(socket.port) for socket in machine.host.sockets() if socket.listens]
         assert str(NODE_PORT) in ports and len(ports) == 3
         stranger = cluster.jobs.spawn(
-            cluster.desk.inside(sys.executable, "-c", STRANGER, machine.host.address, *ports), "")
+            cluster.observer.inside(sys.executable, "-c", STRANGER, machine.host.address, *ports), "")
         wait_until(lambda: stranger.stdout or stranger.stderr, "the stranger")
         assert stranger.stderr == ""
     cluster.follower().kill()  # so that new connections must be made among the strangers'

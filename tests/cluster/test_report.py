@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 
-from harness import BLOCKWORK, PATIENCE_SECONDS, blockwork, wait_until
+from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, wait_until
 
 CHROMIUM = """chromium --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
     --disable-component-update --disable-sync --hide-scrollbars --window-size=1200,2000""".split()
@@ -49,7 +49,7 @@ def look(tmp_path):
         page.write_text(page.read_text().replace("</body>", PROBE))
         command = [*CHROMIUM, f"--user-data-dir={tmp_path}/browser", "--dump-dom", page.as_uri()]
         dom = subprocess.run(command + ["--no-sandbox"] * (os.geteuid() == 0), capture_output=True, text=True,
-                             timeout=PATIENCE_SECONDS, check=True).stdout
+                             timeout=TIMEOUT_SECONDS, check=True).stdout
         seen = json.loads(html.unescape(re.search("<output>(.*)</output>", dom)[1]))
         assert seen["drawn"] == "yes"
         return seen

@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, PATIENCE_SECONDS, Jobs, blockwork, drill_answer, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, drill_answer, wait_until, words
 from probe import Probe
 
 STRANGER = 65534  # as a user and as a group
@@ -43,7 +43,7 @@ def as_stranger(program, *arguments, groups=()):
     with open(program) as file:
         return subprocess.run([f"/proc/self/fd/{file.fileno()}", *map(str, arguments)], pass_fds=[file.fileno()],
                               user=STRANGER, group=STRANGER, extra_groups=groups, cwd="/",
-                              capture_output=True, text=True, timeout=PATIENCE_SECONDS)
+                              capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
 
 def readable_by_stranger(dir, groups=()):

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from harness import PATIENCE_SECONDS, ROOT
+from harness import TIMEOUT_SECONDS, ROOT
 
 import blockwork as bw
 
@@ -39,7 +39,7 @@ def test_the_guide(tmp_path):
         (tmp_path / file.name).symlink_to(file)
     text = (ROOT / "docs/model-grids.md").read_text()
     command, said = re.search(r"^```console\n\$ (.*)\n(.*)\n```", text, re.MULTILINE).groups()
-    how = dict(cwd=tmp_path, check=True, capture_output=True, text=True, timeout=PATIENCE_SECONDS,
+    how = dict(cwd=tmp_path, check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
                env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"})
     assert said in subprocess.run(["bash", "-c", f"{command} --processes 2"], **how).stderr
     script = re.search(r"^# composite.py\n(.*?)^```", text, re.DOTALL | re.MULTILINE)[1]

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, PATIENCE_SECONDS, ROOT
+from harness import BLOCKWORK, TIMEOUT_SECONDS, ROOT
 
 EXAMPLES = sorted([*ROOT.glob("examples/*.py"), *ROOT.glob("examples/*.cpp")])
 BUILD = BLOCKWORK.parents[1]
@@ -39,7 +39,7 @@ def test_the_tutorial(tmp_path):
     for language, code in blocks:
         if language == "sh":
             subprocess.run(["bash", "-ec", code], cwd=tmp_path, env=environment, check=True,
-                           timeout=PATIENCE_SECONDS)
+                           timeout=TIMEOUT_SECONDS)
             unused -= set(code.split())
         else:
             name = re.match(r"(?:#|//) (\w+\.\w+)", code)[1]

@@ -141,7 +141,7 @@ def test_arrays_are_merged_in_order_whether_split_or_not(run, split):
     whole = job.merge_arrays((5, 7), "2i8", maps_of, compose, split=split)
     largest = job.merge_arrays((5, 7, 2), "f4", maps_of, np.add, np.max, split=split)
     job.scatter_arrays((5, 7), "2i8", maps_of, compose, lambda state, first, share: (first, share),
-                      split=split)
+                       split=split)
     shares = gather(job)
     result = run(job, machines=3, kill="m2@1")
 

@@ -61,7 +61,7 @@ def test_a_lazy_variable_is_read_again_after_a_kill(run, tmp_path, ocean, kind, 
     {"blocks": (2, 11, 3)},  # ten chunks of five rows cover the eleven blocks
     {"blocks": (1, 3, 2), "boundaries": ([], [1, 48], [69])},
 ])
-def test_any_cut_can_be_written(run, tmp_path, ocean, grid):
+def test_any_decomposition_can_be_written(run, tmp_path, ocean, grid):
     run(doubling(ocean, tmp_path / "out.zarr", **grid))
     check(tmp_path / "out.zarr", ocean)
 

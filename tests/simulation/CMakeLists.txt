@@ -35,7 +35,7 @@ if(BLOCKWORK_SANITIZE)
   set(filter -Scale.*)
 else()
   # In 9 of 16, no link is crowded and no fault waits for a gathering. That makes 20,000 whose faults
-  # land anywhere, and which the checker of recoveries does not excuse for crowding.
+  # land anywhere, and which the checker of recoveries does not relax for congestion.
   set(campaign --seeds 36000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
   set(windows_campaign --seeds 10000)
   set(bad_machine_campaign --seeds 5000)

@@ -1,18 +1,18 @@
 #include "faults.hpp"
 
 #include "core/require.hpp"
-#include "harms.hpp"
+#include "fault_kinds.hpp"
 
 namespace bw::sim {
 namespace {
 
 // Each run has only some kinds, so that rare pairs of them meet often.
-std::vector<const Harm*> draw_urn(Random& random) {
+std::vector<const FaultKind*> draw_urn(Random& random) {
   const std::uint32_t one_in = random.pick({1, 3, 6});
-  std::vector<const Harm*> urn;
+  std::vector<const FaultKind*> urn;
   while (urn.empty()) {
-    for (const Harm& harm : all_harms()) {
-      if (harm.weight > 0 && random.one_in(one_in)) urn.insert(urn.end(), harm.weight, &harm);
+    for (const FaultKind& kind : all_fault_kinds()) {
+      if (kind.weight > 0 && random.one_in(one_in)) urn.insert(urn.end(), kind.weight, &kind);
     }
   }
   return urn;
@@ -39,15 +39,15 @@ bool is_defect(std::string_view kind) {
 }
 
 FaultPlan draw_faults(Random& random, Duration job_time) {
-  const std::vector<const Harm*> urn = draw_urn(random);
+  const std::vector<const FaultKind*> urn = draw_urn(random);
   FaultPlan plan(random.pick({0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6, 10}));
   for (Fault& fault : plan) {
-    const Harm& harm = *random.pick(urn);
-    fault.kind = harm.name;
+    const FaultKind& kind = *random.pick(urn);
+    fault.kind = kind.name;
     fault.wait = random.between(0s, job_time / plan.size() + random.pick<Duration>({50ms, 500ms}));
     if (random.one_in(2)) draw_trigger(random, fault);
     fault.aim = random.pick({Aim::anyone, Aim::coordinator, Aim::actor, Aim::holder});
-    if (harm.may_last && random.one_in(is_death(harm.name) ? 3 : 8)) continue;
+    if (kind.may_last && random.one_in(is_death(kind.name) ? 3 : 8)) continue;
     fault.lasts = random.between(0s, random.pick<Duration>({100ms, 1s, 3s, 3s, 12s}));
   }
   return plan;
@@ -93,15 +93,15 @@ void Faults::triggered(Machine* actor) {
 
 void Faults::strike(Machine* actor) {
   const Fault& fault = plan_[next_++];
-  const auto harm = std::ranges::find(all_harms(), fault.kind, &Harm::name);
-  BW_REQUIRE(harm != all_harms().end());
+  const auto kind = std::ranges::find(all_fault_kinds(), fault.kind, &FaultKind::name);
+  BW_REQUIRE(kind != all_fault_kinds().end());
   Machine& victim = choose_victim(fault, actor);
   struck_.push_back(fault.kind);
   victims_.insert(victim.index);
   last_struck_ = last_change_ = world_.now();
   world_.event("fault:" + fault.kind, &victim);
 
-  Action undo = harm->inflict(world_, victim);
+  Action undo = kind->inflict(world_, victim);
   if (fault.lasts) {
     ++healing_;
     world_.timeline.after(*fault.lasts, [this, undo, &fault, &victim] {

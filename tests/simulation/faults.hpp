@@ -13,7 +13,7 @@ enum class Aim : std::uint8_t {
 };
 
 struct Fault {
-  std::string kind;  // from the table in harms.cpp
+  std::string kind;  // from the table in fault_kinds.cpp
   // Counted from the fault before: it strikes when `trigger` has matched `skip` + 1 events, or
   // after `wait` if that is sooner. A trigger matches the events that begin with it.
   Duration wait{};
@@ -34,7 +34,7 @@ bool is_death(std::string_view kind);
 // The machine runs, but is bad for the job.
 bool is_defect(std::string_view kind);
 
-// Carries out a plan, and remembers what it did so that checkers know what to excuse.
+// Carries out a plan, and remembers what it did so that checkers know what to allow.
 class Faults : public Observer {
  public:
   Faults(World& world, FaultPlan plan);

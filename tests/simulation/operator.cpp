@@ -9,7 +9,7 @@ bool can_finish(Machine& machine) {
          machine.disk.full == 0 && machine.defect == Defect::none;
 }
 
-// Only a cut excuses the job from using a machine that is sound.
+// Only a partition exempts the job from using a machine that is sound.
 bool has_only_bad_machines(World& world) {
   const Record* record = world.ledger.record();
   const auto is_bad = [](const Machine& machine) { return machine.defect != Defect::none; };
@@ -21,7 +21,8 @@ bool has_only_bad_machines(World& world) {
          std::ranges::none_of(record->view->members, is_of_use);
 }
 
-// An answer has to be written somewhere. Only a cut excuses the job from using a machine with room.
+// An answer has to be written somewhere. Only a partition exempts the job from using a machine with
+// room.
 bool is_out_of_space(World& world) {
   const Record* record = world.ledger.record();
   const auto is_full = [&](const Member& member) {

@@ -83,7 +83,7 @@ void aim_at_the_gathering(Random& random, FaultPlan& faults) {
 }
 
 // It mostly stays bad for good, so that the job has to end in spite of it. In half of the runs it
-// is the only fault, and then the checkers excuse next to nothing.
+// is the only fault, and then the checkers allow next to nothing.
 void add_bad_machine(Random& random, Scenario& scenario) {
   Fault fault{.kind = random.pick<const char*>(
                   {"flapping-machine", "crashing-machine", "unreadable-input", "hanging-machine"})};

@@ -5,4 +5,4 @@ set -e
 audit=$(dirname "$0")/../audit
 [ $# -gt 0 ] || BLOCKWORK_TIMED=1 /usr/bin/python3 -m pytest -q "$audit/../cluster/test_limits.py"
 /usr/bin/python3 "$audit/trials.py" "$@"
-[ $# -gt 0 ] || /usr/bin/python3 "$audit/rehearsal.py"
+[ $# -gt 0 ] || /usr/bin/python3 "$audit/local_series.py"

@@ -1,4 +1,4 @@
-"""Random model files, options and cuts, each checked against the reference: model_grids.py FIRST END."""
+"""Random model files, options and decompositions, each checked against the reference: model_grids.py FIRST END."""
 
 import os
 import subprocess
@@ -74,13 +74,13 @@ def trial(seed, folder):
     if "--ssh=zos" in options:  # the reference cannot mask a height with several levels
         options = [option.replace("wet", "top") for option in options]
     shape = 2, 1 if "--ssh=zos" in options else 2, min(grid.rows, 9), 12
-    cut = ",".join(str(random.integers(1, most + 1)) for most in shape)
+    decomposition = ",".join(str(random.integers(1, most + 1)) for most in shape)
     ours, theirs = (subprocess.run(command, cwd=folder, capture_output=True, text=True) for command in (
-        [BLOCKWORK, "census", *files, *options, "--blocks", cut, "--processes=2", "-o", "c.csv"],
+        [BLOCKWORK, "census", *files, *options, "--blocks", decomposition, "--processes=2", "-o", "c.csv"],
         [sys.executable, ROOT / "reference/census_grids.py", *files, *options, "--check", "c.csv"]))
     if ours.returncode == theirs.returncode and ours.returncode in (0, 2):
         return None
-    return f"seed {seed}, {layout}, {options}, {cut}: {ours.stderr[-300:]}{theirs.stderr[-300:]}"
+    return f"seed {seed}, {layout}, {options}, {decomposition}: {ours.stderr[-300:]}{theirs.stderr[-300:]}"
 
 
 if __name__ == "__main__":

@@ -164,12 +164,12 @@ TEST(CensusWeights, FollowTheSeaAndTheSizeOfEachBlock) {
 }
 
 TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
-  const bw::Coords desk{16, 16, 1024, 2048};
-  EXPECT_TRUE(Stages::choose(desk, {16, 1, 8, 8}, 8).single);
-  EXPECT_FALSE(Stages::choose(desk, {1, 1, 64, 64}, 8).single);
+  const bw::Coords standard{16, 16, 1024, 2048};
+  EXPECT_TRUE(Stages::choose(standard, {16, 1, 8, 8}, 8).single);
+  EXPECT_FALSE(Stages::choose(standard, {1, 1, 64, 64}, 8).single);
   for (const std::int64_t smooth : {48, 65, 66, 200, 10'000}) {
     for (const std::int64_t cut : {1, 8, 1024}) {
-      const Stages stages = Stages::choose(desk, {16, 1, cut, cut}, smooth);
+      const Stages stages = Stages::choose(standard, {16, 1, cut, cut}, smooth);
       const std::int64_t last_passes = smooth - stages.early_swaps * stages.ghost_width;
       EXPECT_LE(stages.ghost_width,
                 std::max<std::int64_t>(std::min<std::int64_t>(512 / cut, 17), 4));

@@ -86,7 +86,7 @@ class Tcp : public testing::Test {
   std::optional<std::string> broken_;
 };
 
-TEST_F(Tcp, WaitsForABusyPeerBeforeTheGreetingAndWithAFullWindow) {
+TEST_F(Tcp, WaitsForABusyPeerBeforeTheHandshakeAndWithAFullWindow) {
   dial(secret_, "worker");
   our_io_.run_for(1500ms);
   listen();
@@ -110,9 +110,9 @@ TEST_F(Tcp, BacksOffForTwoSecondsAtMost) {
   EXPECT_EQ(bounded, 1);
 }
 
-// A lag makes a stream patient enough to outlive a cut. It must not then lie idle for as long
+// A lag makes a stream patient enough to outlive a partition. It must not then lie idle for as long
 // again.
-TEST_F(Tcp, IsStillTryingOftenWhenALongCutHeals) {
+TEST_F(Tcp, IsStillTryingOftenWhenALongPartitionHeals) {
   if (longest_timeout_ms(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
   gauge_.allow_for({.lag_ms = 20'000});
   listen();
@@ -166,7 +166,7 @@ TEST_F(Tcp, AThrottledOneHandsTheKernelLittleAndLosesNothing) {
   EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), large}));
 }
 
-TEST_F(Tcp, DialsAgainInSilenceIfItsGreetingIsDropped) {
+TEST_F(Tcp, DialsAgainInSilenceIfItsHandshakeIsDropped) {
   dial(secret_, "worker");
   while (!Fd(accept(listening_.get(), nullptr, nullptr))) our_io_.run_for(1ms);
   listen();

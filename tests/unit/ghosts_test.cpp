@@ -28,25 +28,28 @@ std::int64_t number_of(const Grid& grid, const Coords& cell) {
   return number;
 }
 
-std::vector<Tile> load(const Decomposition& cut) {
+std::vector<Tile> load(const Decomposition& decomposition) {
   std::vector<Tile> tiles;
-  for (const BlockId block : blocks_of(cut)) {
-    const Box box = cut.ghost_bounds(block);
+  for (const BlockId block : blocks_of(decomposition)) {
+    const Box box = decomposition.ghost_bounds(block);
     Tile& tile = tiles.emplace_back(Tile{Array(box, untouched), Array<std::int8_t>(box, -1)});
-    for (const Coords& cell : cells_of(cut.bounds(block))) {
-      tile.wide[cell] = number_of(cut.grid(), cell);
+    for (const Coords& cell : cells_of(decomposition.bounds(block))) {
+      tile.wide[cell] = number_of(decomposition.grid(), cell);
       tile.narrow[cell] = static_cast<std::int8_t>(tile.wide[cell]);
     }
   }
   return tiles;
 }
 
-void swap_ghosts(const Decomposition& cut, Neighbors neighbors, std::vector<Tile>& tiles) {
-  const detail::GhostSwap swap(cut, neighbors);
+void swap_ghosts(const Decomposition& decomposition, Neighbors neighbors,
+                 std::vector<Tile>& tiles) {
+  const detail::GhostSwap swap(decomposition, neighbors);
   const MergedValues none;
-  const auto as_block = [&](BlockId block) { return Block(cut, block, Round(1), {none, 0}); };
+  const auto as_block = [&](BlockId block) {
+    return Block(decomposition, block, Round(1), {none, 0});
+  };
   std::vector<std::vector<detail::Envelope>> envelopes(tiles.size());
-  for (const BlockId block : blocks_of(cut)) {
+  for (const BlockId block : blocks_of(decomposition)) {
     const std::span<const BlockId> targets = swap.links().targets(block);
     std::vector<Bytes> bodies(targets.size());
     detail::OutboxBuffers drafts(targets, bodies);
@@ -56,7 +59,7 @@ void swap_ghosts(const Decomposition& cut, Neighbors neighbors, std::vector<Tile
       envelopes[targets[i].value].push_back({Round(1), block, targets[i], bodies[i]});
     }
   }
-  for (const BlockId block : blocks_of(cut)) {
+  for (const BlockId block : blocks_of(decomposition)) {
     swap.receive(as_block(block), tiles[block.value].arrays(), envelopes[block.value]);
   }
 }
@@ -64,15 +67,15 @@ void swap_ghosts(const Decomposition& cut, Neighbors neighbors, std::vector<Tile
 TEST(GhostSwap, EveryGhostCellMirrorsItsOwner) {
   std::mt19937 random(5);
   for (int trial = 0; trial < 600; ++trial) {
-    const Decomposition cut(random_grid(random));
+    const Decomposition decomposition(random_grid(random));
     const Neighbors neighbors = trial % 2 == 0 ? Neighbors::faces : Neighbors::all;
-    std::vector<Tile> tiles = load(cut);
-    swap_ghosts(cut, neighbors, tiles);
-    for (const BlockId block : blocks_of(cut)) {
-      const Box bounds = cut.bounds(block);
-      for (const Coords& cell : cells_of(cut.ghost_bounds(block))) {
+    std::vector<Tile> tiles = load(decomposition);
+    swap_ghosts(decomposition, neighbors, tiles);
+    for (const BlockId block : blocks_of(decomposition)) {
+      const Box bounds = decomposition.bounds(block);
+      for (const Coords& cell : cells_of(decomposition.ghost_bounds(block))) {
         const bool filled = neighbors == Neighbors::all || axes_outside(bounds, cell) <= 1;
-        const std::int64_t expected = filled ? number_of(cut.grid(), cell) : untouched;
+        const std::int64_t expected = filled ? number_of(decomposition.grid(), cell) : untouched;
         ASSERT_EQ(tiles[block.value].wide[cell], expected) << "trial " << trial;
         ASSERT_EQ(tiles[block.value].narrow[cell], static_cast<std::int8_t>(expected));
       }
@@ -81,10 +84,10 @@ TEST(GhostSwap, EveryGhostCellMirrorsItsOwner) {
 }
 
 TEST(GhostSwap, RefusesAnArrayWithoutItsGhostLayer) {
-  const Decomposition cut({.cells = 8, .blocks = 2, .ghost = 1});
-  std::vector<Tile> tiles = load(cut);
-  tiles[0].narrow = Array<std::int8_t>(cut.bounds(BlockId(0)));
-  EXPECT_THAT([&] { swap_ghosts(cut, Neighbors::all, tiles); },
+  const Decomposition decomposition({.cells = 8, .blocks = 2, .ghost = 1});
+  std::vector<Tile> tiles = load(decomposition);
+  tiles[0].narrow = Array<std::int8_t>(decomposition.bounds(BlockId(0)));
+  EXPECT_THAT([&] { swap_ghosts(decomposition, Neighbors::all, tiles); },
               testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("ghost_bounds")));
 }
 

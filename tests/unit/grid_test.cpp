@@ -11,19 +11,20 @@ namespace {
 TEST(Decomposition, BlocksTileTheGrid) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 500; ++trial) {
-    const Decomposition cut(random_grid(random));
+    const Decomposition decomposition(random_grid(random));
     std::int64_t covered = 0;
-    for (const BlockId block : blocks_of(cut)) {
-      ASSERT_EQ(cut.block_at(cut.position(block)), block);
-      ASSERT_GT(cut.bounds(block).cells(), 0);
-      for (Coords cell : cells_of(cut.bounds(block))) {
-        ASSERT_EQ(cut.owner(cell), block);
-        if (cut.grid().periodic[0]) cell[0] += pick(random, -3, 3) * cut.grid().cells[0];
-        ASSERT_EQ(cut.owner(cell), block);
+    for (const BlockId block : blocks_of(decomposition)) {
+      ASSERT_EQ(decomposition.block_at(decomposition.position(block)), block);
+      ASSERT_GT(decomposition.bounds(block).cells(), 0);
+      for (Coords cell : cells_of(decomposition.bounds(block))) {
+        ASSERT_EQ(decomposition.owner(cell), block);
+        if (decomposition.grid().periodic[0])
+          cell[0] += pick(random, -3, 3) * decomposition.grid().cells[0];
+        ASSERT_EQ(decomposition.owner(cell), block);
         ++covered;
       }
     }
-    ASSERT_EQ(covered, cut.grid().cells.product());
+    ASSERT_EQ(covered, decomposition.grid().cells.product());
   }
 }
 
@@ -59,9 +60,9 @@ TEST(Decomposition, SaysWhatIsWrongWithAGrid) {
 }
 
 TEST(Decomposition, NoBlockOwnsACellPastAClosedEdge) {
-  const Decomposition cut({.cells = 8, .blocks = 2});
-  EXPECT_THROW(cut.owner(8), std::out_of_range);
-  EXPECT_THROW(cut.block_at(-1), std::out_of_range);
+  const Decomposition decomposition({.cells = 8, .blocks = 2});
+  EXPECT_THROW(decomposition.owner(8), std::out_of_range);
+  EXPECT_THROW(decomposition.block_at(-1), std::out_of_range);
 }
 
 TEST(Decomposition, ABlockPastTheLastIsTheCallersMistake) {
@@ -80,16 +81,16 @@ TEST(Box, AnIntersectionHoldsTheCellsThatAreInBoth) {
 TEST(MortonOrder, SortsByInterleavedBits) {
   std::mt19937 random(2);
   for (int trial = 0; trial < 300; ++trial) {
-    const Decomposition cut({.blocks = random_grid(random).cells});
-    std::vector<BlockId> expected = blocks_of(cut);
+    const Decomposition decomposition({.blocks = random_grid(random).cells});
+    std::vector<BlockId> expected = blocks_of(decomposition);
     std::ranges::sort(expected, {}, [&](BlockId block) {
       std::int64_t key = 0;
       for (int bit = 7; bit >= 0; --bit) {
-        for (const std::int64_t at : cut.position(block)) key = key * 2 + (at >> bit & 1);
+        for (const std::int64_t at : decomposition.position(block)) key = key * 2 + (at >> bit & 1);
       }
       return key;
     });
-    ASSERT_EQ(morton_order(cut), expected);
+    ASSERT_EQ(morton_order(decomposition), expected);
   }
 }
 

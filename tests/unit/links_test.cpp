@@ -12,13 +12,14 @@ namespace {
 using testing::ElementsAreArray;
 
 // The owners of the cells just outside a block.
-std::set<BlockId> touching(const Decomposition& cut, BlockId block, Neighbors neighbors,
+std::set<BlockId> touching(const Decomposition& decomposition, BlockId block, Neighbors neighbors,
                            const std::vector<int>& axes) {
-  const Box inside = cut.bounds(block);
+  const Box inside = decomposition.bounds(block);
   Box around = inside;
   for (const int axis : axes) {
-    if (cut.grid().periodic[axis] || inside.lower[axis] > 0) --around.lower[axis];
-    if (cut.grid().periodic[axis] || inside.upper[axis] < cut.grid().cells[axis]) {
+    if (decomposition.grid().periodic[axis] || inside.lower[axis] > 0) --around.lower[axis];
+    if (decomposition.grid().periodic[axis] ||
+        inside.upper[axis] < decomposition.grid().cells[axis]) {
       ++around.upper[axis];
     }
   }
@@ -26,7 +27,7 @@ std::set<BlockId> touching(const Decomposition& cut, BlockId block, Neighbors ne
   for (const Coords& cell : cells_of(around)) {
     const int outside = axes_outside(inside, cell);
     if (outside == 1 || (outside > 1 && neighbors == Neighbors::all))
-      owners.insert(cut.owner(cell));
+      owners.insert(decomposition.owner(cell));
   }
   return owners;
 }
@@ -34,16 +35,17 @@ std::set<BlockId> touching(const Decomposition& cut, BlockId block, Neighbors ne
 TEST(Links, AdjacentBlocksAreThoseThatTouch) {
   std::mt19937 random(3);
   for (int trial = 0; trial < 400; ++trial) {
-    const Decomposition cut(random_grid(random));
+    const Decomposition decomposition(random_grid(random));
     const Neighbors neighbors = trial % 2 == 0 ? Neighbors::faces : Neighbors::all;
-    std::vector<int> axes(cut.axes());
+    std::vector<int> axes(decomposition.axes());
     std::iota(axes.begin(), axes.end(), 0);
     std::ranges::shuffle(axes, random);
-    axes.resize(pick(random, 1, cut.axes()));
+    axes.resize(pick(random, 1, decomposition.axes()));
     const Links links =
-        Links::adjacent(cut, neighbors, std::ssize(axes) == cut.axes() ? std::vector<int>() : axes);
-    for (const BlockId block : blocks_of(cut)) {
-      const std::set<BlockId> expected = touching(cut, block, neighbors, axes);
+        Links::adjacent(decomposition, neighbors,
+                        std::ssize(axes) == decomposition.axes() ? std::vector<int>() : axes);
+    for (const BlockId block : blocks_of(decomposition)) {
+      const std::set<BlockId> expected = touching(decomposition, block, neighbors, axes);
       ASSERT_THAT(links.targets(block), ElementsAreArray(expected));
       ASSERT_THAT(links.partners(block), ElementsAreArray(expected));
     }

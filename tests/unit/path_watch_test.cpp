@@ -5,7 +5,8 @@
 namespace bw {
 namespace {
 
-// A packet has just been sent at each look. Returns how many looks it takes to call that a cut.
+// A packet has just been sent at each look. Returns how many looks it takes to call that a
+// partition.
 std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_acknowledged) {
   CongestionGauge gauge;
   PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);
@@ -21,7 +22,7 @@ std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_
   return std::nullopt;
 }
 
-TEST(PathWatch, ASenderThatLooksJustAfterEachSendSeesNoCutUnlessThereIsOne) {
+TEST(PathWatch, ASenderThatLooksJustAfterEachSendSeesNoPartitionUnlessThereIsOne) {
   for (const Duration poll_interval : {250ms, 270ms, 2000ms}) {
     EXPECT_EQ(looks_until_unreachable(poll_interval, true), std::nullopt);
     EXPECT_EQ(looks_until_unreachable(poll_interval, false), 12);

@@ -16,7 +16,7 @@ class Outcomes : public Checker {
     if (before != nullptr && before->outcome) {
       expect(to_bytes(before->outcome) == to_bytes(after.outcome), "the ending was changed");
     } else if (after.outcome) {
-      judge(*after.outcome, *after.view);
+      check_outcome(*after.outcome, *after.view);
       expect(after.outcome->kind != OutcomeKind::done || !after.commit ||
                  after.outcome->round >= after.commit->round,
              "the job ends before its last commit");
@@ -43,7 +43,7 @@ class Outcomes : public Checker {
     });
   }
 
-  void judge(const Outcome& outcome, const View& view) {
+  void check_outcome(const Outcome& outcome, const View& view) {
     if (outcome.kind != OutcomeKind::done && !failed_on_.empty()) {
       expect(failed_on_.size() > 1 || !has_another_machine(view),
              "the job is blamed for what failed on one machine: {}", outcome.reason);

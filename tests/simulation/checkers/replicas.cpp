@@ -11,7 +11,7 @@ class Replicas : public Checker {
   explicit Replicas(const Truth& truth) : Checker(truth, "copies") {}
 
  private:
-  // A swap cannot be called back and may land late, so its excuse is judged when it is sent.
+  // A swap cannot be called back and may land late, so its exemption is decided when it is sent.
   void on_proposal(const Record& next) override {
     if (!next.outcome || next.outcome->kind != OutcomeKind::done) return;
     const Shard& result = next.outcome->result;

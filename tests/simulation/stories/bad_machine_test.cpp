@@ -137,7 +137,7 @@ DeclaredJob job_with_slow_blocks(const JobShape& shape, Mischief& mischief) {
 TEST(BadMachine, BlocksThatAreSlowEverywhereCostOneRecovery) {
   Scenario scenario = plain_job(3, 1s);
   scenario.declare = job_with_slow_blocks;
-  // A fault that is not over keeps the checkers from setting a time limit, and excuses the
+  // A fault that is not over keeps the checkers from setting a time limit, and allows the
   // eviction.
   scenario.faults = {{.kind = "clock-jump", .lasts = 2h}};
   run_seeds(scenario, [](const Record& record, RunResult& outcome) {

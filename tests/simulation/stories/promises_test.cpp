@@ -25,9 +25,10 @@ Scenario one_block_each(std::size_t machines, Declare declare, Duration job_time
   return scenario;
 }
 
-// For a story that does its own harm: the checkers then excuse evictions, and set no time limit.
+// For a story that injects its own faults: the checkers then allow evictions, and set no time
+// limit.
 constexpr Duration long_after = 2h;
-const Fault excuse{.kind = "clock-jump", .lasts = long_after};
+const Fault exemption{.kind = "clock-jump", .lasts = long_after};
 
 const Record& finish(sim::Run& run) {
   const RunResult outcome = run.finish();
@@ -64,7 +65,8 @@ TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
     const std::vector<Duration> gaps = gaps_between_commits(seconds_to_save, 200s);
     ASSERT_GE(gaps.size(), 3);
     EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 50s);
-    EXPECT_LE(std::ranges::max(gaps), seconds_to_save * 55s + 3s);  // and three laps for the cut
+    EXPECT_LE(std::ranges::max(gaps),
+              seconds_to_save * 55s + 3s);  // and three laps for the checkpoint
   }
 }
 
@@ -78,7 +80,7 @@ TEST(Promise, AutoCommitsOnceAMinuteUnlessThatCostsATenthOfTheRun) {
   const std::vector<Duration> gaps = gaps_between_commits(20, 20min);
   ASSERT_GE(gaps.size(), 3);
   EXPECT_GE(std::ranges::min(gaps), 180s);
-  EXPECT_LE(std::ranges::max(gaps), 200s + 15s);  // and two laps for the cut
+  EXPECT_LE(std::ranges::max(gaps), 200s + 15s);  // and two laps for the checkpoint
 }
 
 // The job needs 20 s, and its commits are priced so that it would otherwise make none.
@@ -87,7 +89,7 @@ void expect_progress_under(const std::function<Machine&(World&, int nth)>& choos
   scenario.job.ballast_bytes = 10'000;
   scenario.settings.save_bytes_per_second = 10'000;
   scenario.settings.recovery = Recovery::rollback;
-  scenario.faults = {excuse};
+  scenario.faults = {exemption};
   for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
     sim::Run run(scenario, false);
     World& world = run.world();
@@ -115,7 +117,7 @@ TEST(Promise, AJobFinishesThoughItsCoordinatorRestartsEveryEightSeconds) {
 TEST(Promise, AutoCommitsEveryTenMinutesWhateverItCosts) {
   const std::vector<Duration> gaps = gaps_between_commits(1000, 1h);
   ASSERT_GE(gaps.size(), 3);
-  EXPECT_LE(std::ranges::max(gaps), 10min + 40s);  // and two laps for the cut
+  EXPECT_LE(std::ranges::max(gaps), 10min + 40s);  // and two laps for the checkpoint
 }
 
 DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
@@ -163,7 +165,7 @@ TEST(Promise, ThereIsNoBarrier) {
 // Once every connection is made, each machine's link holds what comes in for 9.9 s.
 TEST(Promise, AJobFinishesWithRoundTripsOfNearly20Seconds) {
   Scenario scenario = one_block_each(4, long_job, 20s);
-  scenario.faults = {excuse};
+  scenario.faults = {exemption};
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
     scenario.settings.commit_every = scenario.seed % 2 * 10;
     sim::Run run(scenario, false);
@@ -180,7 +182,7 @@ TEST(Promise, AJobFinishesWithRoundTripsOfNearly20Seconds) {
 
 TEST(Promise, OfTwoHalvesTheCoordinatorsGoesOn) {
   Scenario scenario = one_block_each(4, long_job, 20s);
-  scenario.faults = {excuse};
+  scenario.faults = {exemption};
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     sim::Run run(scenario, false);
     World& world = run.world();
@@ -188,7 +190,7 @@ TEST(Promise, OfTwoHalvesTheCoordinatorsGoesOn) {
     Action heal;
     world.timeline.at(Time() + 3s, nullptr, [&] {
       first = world.ledger.record()->view->coordinator.name;
-      heal = world.network.cut([](const Process& from, const Machine& to, const Process*) {
+      heal = world.network.partition([](const Process& from, const Machine& to, const Process*) {
         return from.machine.index / 2 != to.index / 2;
       });
     });
@@ -247,7 +249,7 @@ TEST(Promise, AJobRefusesALedgerThatHasGoneBackInTime) {
 
 TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   Scenario scenario = one_block_each(3, long_job, 20s);
-  scenario.faults = {excuse};
+  scenario.faults = {exemption};
   sim::Run run(scenario, false);
   World& world = run.world();
   world.timeline.at(Time() + 3s, nullptr, [&] {

@@ -67,7 +67,7 @@ TEST(Story, AWorkerDeadlocksAsTheJobResumesAfterEveryMachineWasKilled) {
   EXPECT_EQ(run_seeds(scenario, 20)["worker-blocked"], 20);
 }
 
-TEST(Story, TwoDamagedCopiesMendEachOther) {
+TEST(Story, TwoDamagedCopiesRepairEachOther) {
   Scenario scenario = job_with_one_commit(2, 8);
   scenario.hardware.fixed_ports = false;
   scenario.faults = {{.kind = "corrupt-disk", .wait = 1s, .machine = 0, .lasts = 1s},
@@ -110,7 +110,7 @@ TEST(Story, ALinkThatStaysCongestedCostsOneRecoveryAtMost) {
   }
 }
 
-TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
+TEST(Story, TheOnlyTwoDisksThatWorkArePartitionedFromEachOther) {
   Scenario scenario = plain_job(3, 6);
   scenario.settings.commit_every = 1;
   scenario.faults = {{.kind = "full-disk", .wait = 100ms, .machine = 0},
@@ -118,9 +118,9 @@ TEST(Story, TheOnlyTwoDisksThatWorkAreCutOffFromEachOther) {
   EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
 }
 
-// A first run shows when the result would be left with one copy. In a second, the cut heals just
-// before the last try, when the machine behind it has been given up on.
-TEST(Story, ACutHealsBeforeTheLastTryForASecondCopy) {
+// A first run shows when the result would be left with one copy. In a second, the partition heals
+// just before the last try, when the machine behind it has been given up on.
+TEST(Story, APartitionHealsBeforeTheLastTryForASecondCopy) {
   Scenario scenario = plain_job(3, 6);
   int given_up = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
@@ -139,7 +139,7 @@ TEST(Story, ACutHealsBeforeTheLastTryForASecondCopy) {
   EXPECT_GT(given_up, 0);
 }
 
-TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
+TEST(Story, CopiesGoAroundAPartitionThatHasCostARecoveryOnce) {
   Scenario scenario = plain_job(4, 4);
   scenario.declare = unchanging_job;
   scenario.job_time = 300s;
@@ -152,7 +152,7 @@ TEST(Story, CopiesGoAroundACutThatHasCostARecoveryOnce) {
   }
 }
 
-TEST(Story, ACoordinatorCutFromBothHoldersGivesWayToOneThatReachesThem) {
+TEST(Story, ACoordinatorPartitionedFromBothHoldersGivesWayToOneThatReachesThem) {
   struct : Observer {
     void on_stuck(const CoordinatorStatus& /*coordinator status*/) override {
       ADD_FAILURE() << "it stays paused";
@@ -182,8 +182,8 @@ Scenario as_first_found(std::uint64_t seed) {
   return scenario;
 }
 
-// Two worker cuts and a full disk get one of two machines given up on, and all of them heal. It
-// takes ten faults, so this is the seed that found it.
+// Two worker partitions and a full disk get one of two machines given up on, and all of them heal.
+// It takes ten faults, so this is the seed that found it.
 TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
   sim::Run run(as_first_found(524514), false);
   EXPECT_FALSE(run.finish().violation);
@@ -215,9 +215,9 @@ TEST(Story, AnOutcomeLandsLate) {
   EXPECT_GT(watcher.late_by, 1s);
 }
 
-// One holder dies, and the other's copy rots. A later cut writes the same states again, which makes
-// that copy whole. It takes four faults, so this is the seed that found it.
-TEST(Story, ALaterCutMendsADamagedCopy) {
+// One holder dies, and the other's copy rots. A later checkpoint writes the same states again,
+// which makes that copy whole. It takes four faults, so this is the seed that found it.
+TEST(Story, ALaterCheckpointRepairsADamagedCopy) {
   const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
   EXPECT_FALSE(outcome.violation);
   EXPECT_TRUE(outcome.events.contains("copy-damaged"));

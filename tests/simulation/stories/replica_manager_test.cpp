@@ -1,4 +1,4 @@
-// Stories that need only one machine's keeper.
+// Stories that need only one machine's replica manager.
 
 #include "protocol/node/replica_manager.hpp"
 
@@ -49,7 +49,7 @@ struct Surroundings : NodeHost, Store {
   Time now() override { return {}; }
   void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
 
-  // A keeper has no use for the rest.
+  // A replica manager has no use for the rest.
   std::uint64_t random() override { std::abort(); }
   Ledger& ledger() override { std::abort(); }
   Congestion take_measured_congestion() override { std::abort(); }
@@ -88,8 +88,8 @@ Hash add_shard(Blobs& blobs, const std::vector<Bytes>& states) {
   return blobs.emplace(hash_of(manifest), manifest).first->first;
 }
 
-// The keeper's copy of the commit lacks a state. A block that has not changed is saved as the same
-// blob, so a later cut brings that state back.
+// The replica manager's copy of the commit lacks a state. A block that has not changed is saved as
+// the same blob, so a later checkpoint brings that state back.
 class DamagedCopy : public testing::Test {
  protected:
   DamagedCopy() {
@@ -131,25 +131,25 @@ class DamagedCopy : public testing::Test {
   ReplicaManager replica_manager{context, [] {}};
 };
 
-TEST_F(DamagedCopy, IsMendedByACutThatItsOwnWorkersSave) {
+TEST_F(DamagedCopy, IsRepairedByACheckpointThatItsOwnWorkersSave) {
   ASSERT_FALSE(is_held_in_the_end());
   save_later_checkpoint();
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsMendedByACutThatIsFetched) {
+TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsFetched) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsMendedByACutThatIsSavedWhileItIsBeingChecked) {
+TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsSavedWhileItIsBeingChecked) {
   answer_one();  // its manifest
   save_later_checkpoint();
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsMendedByACutThatIsOnlyPartlyFetched) {
+TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsOnlyPartlyFetched) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
   host.elsewhere.erase(hash_of(later.back()));
@@ -157,7 +157,7 @@ TEST_F(DamagedCopy, IsMendedByACutThatIsOnlyPartlyFetched) {
 }
 
 // As when the other holder has come back with an empty disk.
-TEST_F(DamagedCopy, IsMendedWhileAnErrandAsksForItInVain) {
+TEST_F(DamagedCopy, IsRepairedWhileARequestAsksForItInVain) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{committed, {other}}});
   ASSERT_FALSE(is_held_in_the_end());
@@ -165,7 +165,8 @@ TEST_F(DamagedCopy, IsMendedWhileAnErrandAsksForItInVain) {
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-// What a keeper says that it holds must stay true for as long as the coordinator may count on it.
+// What a replica manager says that it holds must stay true for as long as the coordinator may count
+// on it.
 class HeldCopy : public testing::Test {
  protected:
   HeldCopy() {

@@ -57,7 +57,7 @@ TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
   worker.flush();
   ASSERT_EQ(host.progress.limit, Round(5));
 
-  // Others have heard of the cut, and have passed it.
+  // Others have heard of the checkpoint, and have passed it.
   worker.on_peer_message({epoch, other, ValueWanted{Round(6)}});
   worker.on_peer_message({epoch, other, ValueGiven{Round(6), to_bytes(1)}});
   config.view = nullptr;
@@ -108,10 +108,10 @@ struct SlowCallbacks : testing::Test {
     });
   }
 
-  void run(std::uint32_t blocks, Checkpoint cut, int steps) {
+  void run(std::uint32_t blocks, Checkpoint checkpoint, int steps) {
     Worker worker(job.plan(), Settings{}, IncarnationId(1), 0, host);
     worker.on_node_message(WorkerConfig{
-        view_of_one_worker(IncarnationId(1), blocks), Generation(1), std::nullopt, {}, cut});
+        view_of_one_worker(IncarnationId(1), blocks), Generation(1), std::nullopt, {}, checkpoint});
     for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) worker.flush();
     worker.flush();
   }

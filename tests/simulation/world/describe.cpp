@@ -30,10 +30,10 @@ std::string show(const Shard& shard) {
                 machines(shard.holders));
 }
 
-std::string show(const Checkpoint& cut) {
+std::string show(const Checkpoint& checkpoint) {
   constexpr std::array stages{"none", "never", "asking", "saving"};
-  return format("cut={}@{}{}", stages.at(static_cast<std::size_t>(cut.stage)), cut.round.value,
-                flag(cut.hold, "hold"));
+  return format("cut={}@{}{}", stages.at(static_cast<std::size_t>(checkpoint.stage)),
+                checkpoint.round.value, flag(checkpoint.hold, "hold"));
 }
 
 std::string show(const Progress& progress) {

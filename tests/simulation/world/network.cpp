@@ -53,7 +53,7 @@ void Connection::pump() {
   if (!packets_.empty()) pump_at(packets_.front().due);
 }
 
-// TCP rides out a short cut, and gives up on a long one.
+// TCP rides out a short partition, and gives up on a long one.
 void Connection::stall() {
   if (!gives_up_) gives_up_ = world_.now() + world_.random.between(2s, 5s);
   if (world_.now() < *gives_up_ && from_.machine.powered()) {
@@ -94,13 +94,13 @@ Connection& Network::connect(Process& from, Machine& to, Connection::Dial dial, 
   return connections_.emplace_back(world_, from, to, std::move(dial), std::move(on_broken));
 }
 
-Action Network::cut(Checkpoint cut) {
-  partitions_[++partitions_made_] = std::move(cut);
+Action Network::partition(Partition drops) {
+  partitions_[++partitions_made_] = std::move(drops);
   return [this, number = partitions_made_] { partitions_.erase(number); };
 }
 
 bool Network::passes(const Process& from, const Machine& to, const Process* receiver) const {
-  const auto drops = [&](const auto& cut) { return cut.second(from, to, receiver); };
+  const auto drops = [&](const auto& entry) { return entry.second(from, to, receiver); };
   return to.powered() && std::ranges::none_of(partitions_, drops);
 }
 

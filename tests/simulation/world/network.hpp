@@ -56,7 +56,7 @@ class Connection {
 class Network {
  public:
   // Whether what the process sends to the machine is dropped.
-  using Checkpoint =
+  using Partition =
       std::function<bool(const Process& from, const Machine& to, const Process* receiver)>;
 
   explicit Network(World& world) : world_(world) {}
@@ -65,7 +65,7 @@ class Network {
   std::deque<Connection>& connections() { return connections_; }
 
   // Returns what heals it.
-  Action cut(Checkpoint cut);
+  Action partition(Partition drops);
   std::size_t count_checkpoints() const { return partitions_.size(); }
   bool passes(const Process& from, const Machine& to, const Process* receiver) const;
 
@@ -78,7 +78,7 @@ class Network {
  private:
   World& world_;
   std::deque<Connection> connections_;
-  std::map<std::uint64_t, Checkpoint> partitions_;
+  std::map<std::uint64_t, Partition> partitions_;
   std::uint64_t partitions_made_ = 0;
 };
 

@@ -28,7 +28,7 @@ inline std::string field(const std::string& name, const auto& value) {
   return ",\"" + name + "\":" + json(value);
 }
 
-class Diary {
+class History {
  public:
   // Before any fork.
   static void keep_in(const std::string& folder) {
@@ -55,7 +55,7 @@ class Diary {
     const char* named = std::getenv("AUDIT_MACHINE");
     const std::string host = named != nullptr ? named : "here";
     const std::string born = std::to_string(born_);
-    const std::string path = folder_ + "/" + host + "-" + json(getpid()) + "-" + born + ".diary";
+    const std::string path = folder_ + "/" + host + "-" + json(getpid()) + "-" + born + ".history";
     file_ = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
     append("{\"born\":" + born + ",\"host\":\"" + host + "\"" + field("pid", getpid()) + "}\n");
   }

@@ -14,10 +14,10 @@ PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-support", "re
          "copy-damaged", "store-failing", "swap-unknown", "commit"]
 
 
-class Storm:
+class RandomTrial:
     def __init__(self, jobs, random, tally):
         self.cluster, self.random, self.tally = Cluster(jobs), random, tally
-        self.active = []  # (when to mend it, the fault, what it has to itself)
+        self.active = []  # (when to repair it, the fault, what it has to itself)
         self.backups, self.ruined = {}, set()
         self.most_ruined = self.random.choice([1, 1, 5])  # with one, no commit can be lost
         self.pace = 0.15
@@ -81,12 +81,12 @@ class Storm:
             lasts = self.random.choice([0.1, 0.5, 1.5, 3, 6]) * self.random.uniform(0.7, 1.3)
             self.active.append((time.monotonic() + lasts, (name, fault), targets or everything))
 
-    def mend(self, due_by):
+    def repair(self, due_by):
         for entry in [entry for entry in self.active if entry[0] <= due_by]:
             self.active.remove(entry)
             name, fault = entry[1]
             next(fault, None)
-            self.note(f"mended {name}")
+            self.note(f"repaired {name}")
 
     def rage(self):
         """Until the job is done, or has had its share. It is let go for the last few faults."""
@@ -102,11 +102,11 @@ class Storm:
             if self.random.random() < 0.1:
                 machine = self.random.choice([*self.cluster])
                 self.backups[machine] = disks.back_up(machine.dir)
-            self.mend(time.monotonic())
+            self.repair(time.monotonic())
             if time.monotonic() >= strike_at and len(self.active) < MOST_FAULTS_AT_ONCE:
                 self.strike(status)
                 strike_at = time.monotonic() + self.random.expovariate(1 / 1.5)
-        self.mend(float("inf"))
+        self.repair(float("inf"))
 
     def is_over(self, status):
         """A pause may stand only if every holder of the missing blocks has had its disk ruined."""
@@ -140,7 +140,7 @@ class Storm:
         return False
 
 
-class OutputStorm(Storm):
+class OutputTrial(RandomTrial):
     """The same faults, on a job that writes a table and a field in every window, and rolls dice for them."""
 
     def draw_load(self):

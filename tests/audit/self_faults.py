@@ -1,6 +1,6 @@
 """The faults that a machine of series.py does to itself. Each touches only the processes and ports of one lane.
 
-Time is cut into slots. All machines draw the same fault for a slot, and so know without a word whose turn it is.
+Time is divided into slots. All machines draw the same fault for a slot, and so know without a word whose turn it is.
 Few of those meet a move, so one machine spends the rest of each slot waiting for one, with an extra fault.
 In the lane `files`, the extra fault is for the machine that writes the output.
 """
@@ -23,23 +23,24 @@ INTO_A_MOVE_SECONDS = 0.05  # any sooner, and the clocks' skew could hide that t
 LASTS_SECONDS = [0.3, 1, 1, 2, 2, 3, 4, 4, 15]
 RUINS = ["empty_disk", "old_disk", "old_disk", "corrupt_disk", "gone_for_good"]
 OTHERS = ["kill", "silent_death", "silent_death", "pause", "pause", "kill_worker", "stop_worker", "two_deaths"]
-CUTS = ["cut_one_way", "cut_one_way", "cut_two_way", "cut_two_way", "cut_workers", "partition"]
+PARTITIONS = ["partition_one_way", "partition_one_way", "partition_two_way", "partition_two_way",
+              "partition_workers", "partition"]
 
 
-class Harms:
-    """Each method that is named above does its harm, yields, and mends it."""
+class SelfFaults:
+    """Each method that is named above injects its fault, yields, and repairs it."""
 
     def __init__(self, options):
         self.options, self.table = options, f"audit{options.port}"
         self.names = [f"m{index}" for index in range(len(options.hosts))]
-        self.kinds = OTHERS if options.without_cuts else OTHERS + CUTS
+        self.kinds = OTHERS if options.without_partitions else OTHERS + PARTITIONS
         self.recorder = Recorder(options.record / f"faults-{options.lane}")
-        if not options.without_cuts:
+        if not options.without_partitions:
             self.nft(f"add table ip {self.table}\ndelete table ip {self.table}")
         notes = [note for path in self.recorder.folder.glob("*.notes") for note in whole_lines(path)]
         for fault in spans(sorted(notes, key=lambda note: note["time"])):
             if fault["until"] == float("inf"):  # a loss of power cut it short
-                self.recorder.mended(fault["name"], *fault["machines"])
+                self.recorder.repaired(fault["name"], *fault["machines"])
 
     def befall(self, machine):
         self.machine, gap = machine, self.options.gap_seconds
@@ -139,7 +140,7 @@ class Harms:
     def strike(self, name, slot, label=None):
         rest = [other for other in self.names if other not in self.side]
         some = self.random.sample(rest, self.random.choice([1, 3, len(rest) // 2, len(rest)]))
-        self.others = rest if name == "partition" else some if name.startswith("cut") else []
+        self.others = rest if name == "partition" else some if name.startswith("partition_") else []
         self.share, lasts = self.machine.share, self.random.choice(LASTS_SECONDS)
         self.workers = children(*children(self.share.launcher.process.pid)) if name.endswith("worker") else None
         if self.workers == []:
@@ -152,11 +153,11 @@ class Harms:
                 self.machine.wait(time.time() + lasts)
         finally:
             next(fault, None)
-            self.recorder.mended(label or name, *machines)
+            self.recorder.repaired(label or name, *machines)
 
-    def kill(self, harm=lambda store, random: None):
+    def kill(self, damage=lambda store, random: None):
         self.share.kill()
-        harm(self.share.store, self.random)
+        damage(self.share.store, self.random)
         yield
         self.share.start()
 
@@ -181,8 +182,8 @@ class Harms:
     def stop_worker(self):
         yield from self.kill_worker(signal.SIGSTOP)
 
-    def empty_disk(self, harm=disks.wipe):
-        yield from self.kill(harm)
+    def empty_disk(self, damage=disks.wipe):
+        yield from self.kill(damage)
         self.share.ask()  # it must not answer from what is on its disk
 
     def old_disk(self):
@@ -200,7 +201,7 @@ class Harms:
         self.share.start()
         yield from ()
 
-    def cut_two_way(self, ways=("input", "output"), spared_ports=0):
+    def partition_two_way(self, ways=("input", "output"), spared_ports=0):
         hosts = ", ".join(socket.gethostbyname(self.options.hosts[self.names.index(name)]) for name in self.others)
         ports = f"{self.options.port + spared_ports}-{self.options.last_port}"
         rules = [f"add table ip {self.table}"]
@@ -212,13 +213,13 @@ class Harms:
         yield
         self.nft(f"delete table ip {self.table}")
 
-    partition = cut_two_way
+    partition = partition_two_way
 
-    def cut_one_way(self):
-        yield from self.cut_two_way([self.random.choice(["input", "output"])])
+    def partition_one_way(self):
+        yield from self.partition_two_way([self.random.choice(["input", "output"])])
 
-    def cut_workers(self):
-        yield from self.cut_two_way(self.random.sample(["input", "output"], self.random.randint(1, 2)), 1)
+    def partition_workers(self):
+        yield from self.partition_two_way(self.random.sample(["input", "output"], self.random.randint(1, 2)), 1)
 
     @staticmethod
     def nft(rules):

@@ -1,4 +1,4 @@
-"""The run on separate machines, rehearsed in network namespaces: series.py on each, and then judge.py.
+"""The run on separate machines, imitated in network namespaces: series.py on each, and then check_series.py.
 
 What only an outsider can do is done from here: caps on the links, and killing a whole machine or etcd.
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
-import judge  # noqa: E402
+import check_series  # noqa: E402
 from etcd_members import EtcdMembers  # noqa: E402
 from harness import Jobs, blockwork, wait_until, words  # noqa: E402
 from namespaces import Network, why_unavailable  # noqa: E402
@@ -25,7 +25,7 @@ SECONDS_BETWEEN_FAULTS = 25
 QUEUE_BYTES = 1 << 20
 
 
-class Rehearsal:
+class LocalSeries:
     def __init__(self, folder, options):
         self.options, self.jobs, self.gathered = options, Jobs(folder), folder / "gathered"
         self.network = Network(folder / "disk")
@@ -73,7 +73,7 @@ class Rehearsal:
             time.sleep(chance.choice([0.5, 3]))
             for host in victims:
                 self.start(host)
-            recorder.mended(*label)
+            recorder.repaired(*label)
 
     def run(self):
         try:
@@ -85,7 +85,7 @@ class Rehearsal:
         finally:
             self.jobs.end_all()
             self.network.close()
-            kept = judge.report(self.gathered, 0, 4, self.options.least)
+            kept = check_series.report(self.gathered, 0, 4, self.options.least)
         return kept
 
 
@@ -100,12 +100,12 @@ def main():
     parser.add_argument("--series", default="", help="more options for series.py")
     parser.add_argument("--keep", action="store_true", help="the record, even if every promise was kept")
     options = parser.parse_args()
-    options.least = judge.LEAST if options.seconds >= parser.get_default("seconds") else {}
+    options.least = check_series.LEAST if options.seconds >= parser.get_default("seconds") else {}
     if reason := why_unavailable():
         sys.exit(f"The audit {reason}")
-    folder = Path(tempfile.mkdtemp(prefix="blockwork-rehearsal-"))
+    folder = Path(tempfile.mkdtemp(prefix="blockwork-series-"))
     print(folder, flush=True)
-    if not Rehearsal(folder, options).run():
+    if not LocalSeries(folder, options).run():
         sys.exit(1)
     if not options.keep:
         shutil.rmtree(folder)

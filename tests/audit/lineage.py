@@ -1,4 +1,4 @@
-"""Promises 1 and 3, from the diaries of audit_job.cpp. Each check yields what it finds wrong.
+"""Promises 1 and 3, from the histories of audit_job.cpp. Each check yields what it finds wrong.
 
 Callbacks run again after a fault, and may then do something else. So the answer is traced back, digest by
 digest, to the one history of each block that it came from, and these histories must agree with each other.
@@ -175,10 +175,10 @@ def check_quiet_loops(record):
 
 def check_discarded_exchanges(record):
     """Even in work that was thrown away later, what came from a block is all that one run of it sent for that round."""
-    letters = {(occasion(entry), *((entry["block"], *row) for row in entry["rows"] if row[0] == to))
-               for entry in record.entries if entry["step"] in SENDER_OF.values() for to, *_ in entry["rows"]}
+    envelopes = {(occasion(entry), *((entry["block"], *row) for row in entry["rows"] if row[0] == to))
+                 for entry in record.entries if entry["step"] in SENDER_OF.values() for to, *_ in entry["rows"]}
     for entry in (entry for entry in record.entries if entry["step"] in SENDER_OF):
         for sender in {row[0] for row in entry["rows"]}:
             rows = [tuple(row) for row in entry["rows"] if row[0] == sender]
-            if (occasion(entry), *rows) not in letters or rows[0][1] != entry["block"]:
+            if (occasion(entry), *rows) not in envelopes or rows[0][1] != entry["block"]:
                 yield f"block {sender} never sent this in that round: {entry}"

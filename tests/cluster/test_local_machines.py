@@ -12,7 +12,7 @@ LAYOUT = "--machines 4 --processes 2"
 
 
 class Paced:
-    """A job on stand-in machines, held at a chosen moment."""
+    """A job on local machines, held at a chosen moment."""
 
     def __init__(self, jobs, load, moment, options=""):
         self.jobs, self.load, self.shim = jobs, load, Shim.create(jobs.folder / "dials")
@@ -48,19 +48,19 @@ moments = pytest.mark.parametrize("moment", ["start", "middle", "end"])
 
 @moments
 @pytest.mark.parametrize("victim", [0, 3])
-@pytest.mark.parametrize("harm", [destroy, kill_the_node_alone, stop, wipe_under_it, corrupt_under_it])
-def test_one_machine(jobs, load, harm, victim, moment):
+@pytest.mark.parametrize("fault", [destroy, kill_the_node_alone, stop, wipe_under_it, corrupt_under_it])
+def test_one_machine(jobs, load, fault, victim, moment):
     paced = Paced(jobs, load, moment)
-    harm(paced.status["machines"][victim])
+    fault(paced.status["machines"][victim])
     paced.finish()
 
 
 @moments
-@pytest.mark.parametrize("harm", [destroy, stop])
-def test_two_machines_at_once(jobs, load, harm, moment):
+@pytest.mark.parametrize("fault", [destroy, stop])
+def test_two_machines_at_once(jobs, load, fault, moment):
     paced = Paced(jobs, load, moment)
     for machine in paced.status["machines"][:2]:  # neighbors never hold each other's copies
-        harm(machine)
+        fault(machine)
     assert paced.finish()["recoveries"] > 0
 
 
@@ -90,23 +90,23 @@ def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
     paced.finish()
 
 
-@pytest.mark.parametrize("harm", [wipe_under_it, corrupt_under_it])
-def test_a_death_after_the_other_copy_was_ruined_pauses_the_job(jobs, drill, harm):
+@pytest.mark.parametrize("fault", [wipe_under_it, corrupt_under_it])
+def test_a_death_after_the_other_copy_was_ruined_pauses_the_job(jobs, drill, fault):
     paced = Paced(jobs, drill, "middle")
     _, m1, _, m3 = paced.status["machines"]
     stop(m1)
-    harm(m3)
+    fault(m3)
     paced.job.wait_for(lambda status: status["missing_blocks"])
     go_on(m1)
     paced.finish()
 
 
 @pytest.mark.parametrize("ledger", ["dir", "etcd"])
-@pytest.mark.parametrize("harm", [wipe_under_it, corrupt_under_it])
-def test_everything_is_killed_and_one_store_ruined_before_a_resume(jobs, load, ledger, harm):
+@pytest.mark.parametrize("fault", [wipe_under_it, corrupt_under_it])
+def test_everything_is_killed_and_one_store_ruined_before_a_resume(jobs, load, ledger, fault):
     paced = Paced(jobs, load, "middle", f"--ledger {ledger}")
     paced.job.kill()
-    harm(paced.status["machines"][1])
+    fault(paced.status["machines"][1])
     resumed = jobs.spawn([*paced.shim.prefix, BLOCKWORK, "resume", paced.job.dir, "--json"],
                          paced.job.dir)
     status = resumed.wait_for(lambda status: status["recoveries"] > paced.status["recoveries"])

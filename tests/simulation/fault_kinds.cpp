@@ -1,4 +1,4 @@
-#include "harms.hpp"
+#include "fault_kinds.hpp"
 
 namespace bw::sim {
 namespace {
@@ -154,7 +154,7 @@ Action clock_jump(World& world, Machine& victim) {
 // ---- The network
 
 Action partition_between(World& world, std::vector<bool> side, bool outward, bool inward) {
-  return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
+  return world.network.partition([=](const Process& from, const Machine& to, const Process*) {
     const bool leaves = side[from.machine.index];
     return leaves != side[to.index] && (leaves ? outward : inward);
   });
@@ -174,8 +174,9 @@ Action two_way_partition(World& world, Machine& victim) {
   return partition_between(world, side_of(world, victim), true, true);
 }
 
-// Without acknowledgements, TCP stops the other way too in the end. A job must get past one cut
-// without that help; two can leave no machines that hear each other, yet none that seems dead.
+// Without acknowledgements, TCP stops the other way too in the end. A job must get past one
+// partition without that help; two can leave no machines that hear each other, yet none that seems
+// dead.
 void block_both_ways_later(World& world, const std::vector<bool>& side,
                            const std::shared_ptr<Action>& heal) {
   world.timeline.after(20s, [&world, side, heal] {
@@ -205,7 +206,7 @@ Action partition_from_all(World& world, Machine& victim) {
 // Both still reach everyone else.
 Action pair_partition(World& world, Machine& victim) {
   const std::set<const Machine*> pair{&victim, &any_machine(world)};
-  return world.network.cut([=](const Process& from, const Machine& to, const Process*) {
+  return world.network.partition([=](const Process& from, const Machine& to, const Process*) {
     return &from.machine != &to && pair.contains(&from.machine) && pair.contains(&to);
   });
 }
@@ -213,7 +214,7 @@ Action pair_partition(World& world, Machine& victim) {
 Action worker_partition(World& world, Machine& victim) {
   const std::set<const Process*> pair{any_worker(world, victim),
                                       any_worker(world, any_machine(world))};
-  return world.network.cut([=](const Process& from, const Machine&, const Process* receiver) {
+  return world.network.partition([=](const Process& from, const Machine&, const Process* receiver) {
     return receiver != nullptr && pair.contains(&from) && pair.contains(receiver);
   });
 }
@@ -266,43 +267,43 @@ Action save_soon(World& /*world*/, Machine& victim) {
   return nothing;
 }
 
-constexpr std::array harms{
-    Harm{"loud-death", 4, true, loud_death},
-    Harm{"silent-death", 6, true, silent_death},
-    Harm{"empty-disk", 3, true, empty_disk},
-    Harm{"corrupt-disk", 2, true, corrupt_disk},
-    Harm{"old-disk", 2, false, old_disk},
-    Harm{"blackout", 2, false, blackout},
-    Harm{"worker-crash", 3, false, worker_crash},
-    Harm{"flapping-machine", 0, true, flapping_machine},
-    Harm{"crashing-machine", 0, true, crashing_machine},
-    Harm{"unreadable-input", 0, true, unreadable_input},
-    Harm{"hanging-machine", 0, true, hanging_machine},
-    Harm{"slow-processor", 0, true, slow_processor},
-    Harm{"machine-pause", 3, true, machine_pause},
-    Harm{"node-pause", 1, true, node_pause},
-    Harm{"worker-pause", 2, true, worker_pause},
-    Harm{"worker-deadlock", 0, false, worker_deadlock},
-    Harm{"clock-jump", 1, false, clock_jump},
-    Harm{"two-way-cut", 2, true, two_way_partition},
-    Harm{"one-way-cut", 2, true, one_way_partition},
-    Harm{"cut-from-all", 2, true, partition_from_all},
-    Harm{"pair-cut", 1, true, pair_partition},
-    Harm{"worker-cut", 2, true, worker_partition},
-    Harm{"connection-reset", 3, false, connection_reset},
-    Harm{"congestion", 2, false, congestion},
-    Harm{"crowded-link", 0, false, congested_link},
-    Harm{"ledger-cut", 1, true, ledger_partition},
-    Harm{"ledger-down", 1, false, ledger_down},
-    Harm{"ledger-flaky", 3, false, ledger_flaky},
-    Harm{"full-disk", 2, true, full_disk},
-    Harm{"slow-disk", 1, true, slow_disk},
-    Harm{"disk-rot", 1, false, disk_rot},
-    Harm{"save-soon", 1, false, save_soon},
+constexpr std::array fault_kinds{
+    FaultKind{"loud-death", 4, true, loud_death},
+    FaultKind{"silent-death", 6, true, silent_death},
+    FaultKind{"empty-disk", 3, true, empty_disk},
+    FaultKind{"corrupt-disk", 2, true, corrupt_disk},
+    FaultKind{"old-disk", 2, false, old_disk},
+    FaultKind{"blackout", 2, false, blackout},
+    FaultKind{"worker-crash", 3, false, worker_crash},
+    FaultKind{"flapping-machine", 0, true, flapping_machine},
+    FaultKind{"crashing-machine", 0, true, crashing_machine},
+    FaultKind{"unreadable-input", 0, true, unreadable_input},
+    FaultKind{"hanging-machine", 0, true, hanging_machine},
+    FaultKind{"slow-processor", 0, true, slow_processor},
+    FaultKind{"machine-pause", 3, true, machine_pause},
+    FaultKind{"node-pause", 1, true, node_pause},
+    FaultKind{"worker-pause", 2, true, worker_pause},
+    FaultKind{"worker-deadlock", 0, false, worker_deadlock},
+    FaultKind{"clock-jump", 1, false, clock_jump},
+    FaultKind{"two-way-cut", 2, true, two_way_partition},
+    FaultKind{"one-way-cut", 2, true, one_way_partition},
+    FaultKind{"cut-from-all", 2, true, partition_from_all},
+    FaultKind{"pair-cut", 1, true, pair_partition},
+    FaultKind{"worker-cut", 2, true, worker_partition},
+    FaultKind{"connection-reset", 3, false, connection_reset},
+    FaultKind{"congestion", 2, false, congestion},
+    FaultKind{"crowded-link", 0, false, congested_link},
+    FaultKind{"ledger-cut", 1, true, ledger_partition},
+    FaultKind{"ledger-down", 1, false, ledger_down},
+    FaultKind{"ledger-flaky", 3, false, ledger_flaky},
+    FaultKind{"full-disk", 2, true, full_disk},
+    FaultKind{"slow-disk", 1, true, slow_disk},
+    FaultKind{"disk-rot", 1, false, disk_rot},
+    FaultKind{"save-soon", 1, false, save_soon},
 };
 
 }  // namespace
 
-std::span<const Harm> all_harms() { return harms; }
+std::span<const FaultKind> all_fault_kinds() { return fault_kinds; }
 
 }  // namespace bw::sim

@@ -1,4 +1,4 @@
-"""One job on stand-in machines at full speed, harmed at random moments from its start to its end."""
+"""One job on local machines at full speed, with faults at random moments from its start to its end."""
 
 import time
 
@@ -8,13 +8,13 @@ from loads import Census, Drill
 
 FOR_GOOD = [outside.kill, outside.kill_the_node_alone, outside.destroy, outside.stop,
             outside.wipe_under_it, outside.corrupt_under_it]
-HARMS = [*FOR_GOOD, outside.kill_a_worker, outside.stop_a_worker, outside.stop, outside.go_on]
+FAULTS = [*FOR_GOOD, outside.kill_a_worker, outside.stop_a_worker, outside.stop, outside.go_on]
 
 
-class Ambush:
+class LocalTrial:
     def __init__(self, jobs, random, tally):
         self.jobs, self.random, self.tally = jobs, random, tally
-        self.harmed = set()
+        self.faulted = set()
 
     def run(self):
         choice = self.random.choice
@@ -41,25 +41,25 @@ class Ambush:
         status = job.status()
         if not status["running"] or status["state"] == "done":
             return
-        machine, harm = status["machines"][victim], self.random.choice(HARMS)
+        machine, fault = status["machines"][victim], self.random.choice(FAULTS)
         if machine["pids"][0] not in job.processes():
             return
         with (self.jobs.folder / "faults.log").open("a") as log:
-            print(f"{time.time():.3f} {harm.__name__} {machine['name']}", file=log)
+            print(f"{time.time():.3f} {fault.__name__} {machine['name']}", file=log)
         ours = job.processes()  # the pid of a dead worker may be someone else's by now
-        harm(machine | {"pids": [pid for pid in machine["pids"] if pid in ours]})
-        self.harmed |= {machine["name"]} if harm in FOR_GOOD else set()
-        self.tally.update(["faults", f"faults: {harm.__name__}", f"struck while: {status['state']}"])
+        fault(machine | {"pids": [pid for pid in machine["pids"] if pid in ours]})
+        self.faulted |= {machine["name"]} if fault in FOR_GOOD else set()
+        self.tally.update(["faults", f"faults: {fault.__name__}", f"struck while: {status['state']}"])
 
     def is_over(self, job):
-        """A pause may stand only if both holders of the missing blocks have been harmed."""
+        """A pause may stand only if both holders of the missing blocks have met a fault."""
         holders = set(job.status()["missing_held_by"])
-        if len(holders) > 1 and holders <= self.harmed:
+        if len(holders) > 1 and holders <= self.faulted:
             self.tally["jobs: restarted by the operator"] |= blockwork("restart", job.dir).returncode == 0
         return job.process.poll() is not None
 
     def check(self, job, load):
-        if job.wait() == 1 and len(self.harmed) > 1 and "no longer in a store" in job.stderr:
+        if job.wait() == 1 and len(self.faulted) > 1 and "no longer in a store" in job.stderr:
             self.tally["jobs: without an answer, its copies ruined"] += 1
         else:
             assert load.check(job.outcome(), self.jobs.folder)

@@ -12,7 +12,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
 from check import check  # noqa: E402
-from harms import LANES_WITHOUT_MOVES  # noqa: E402
+from self_faults import LANES_WITHOUT_MOVES  # noqa: E402
 from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS, longest_stall  # noqa: E402
@@ -39,7 +39,7 @@ def tell_story(record):
              if event["event"] not in ROUTINE]
     for fault in record.faults():
         lines += [(fault["time"], f"FAULT {fault['name']} {' '.join(fault['machines'])}"),
-                  (fault["until"], f"MENDED {fault['name']}")]
+                  (fault["until"], f"REPAIRED {fault['name']}")]
     for shown, statuses in itertools.groupby(record.statuses(), lambda one: (one["state"], one["missing_held_by"])):
         first = next(statuses)
         lines.append((first["time"], f"STATUS {shown}, round {first['round']}"))
@@ -94,7 +94,7 @@ def check_series_job(record):
             yield f"no machine noted '{kind}'"
 
 
-def judge(names, gathered, skew):
+def check_jobs(names, gathered, skew):
     """The tally of some jobs, the faults that they met, their slowest figures, and their breaches."""
     tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
     with tempfile.TemporaryDirectory() as scratch:
@@ -122,13 +122,13 @@ def report(gathered, skew, processes, least=LEAST):
     batches += [[name] for name in names if lane_of(name) not in LANES_WITHOUT_MOVES]
     tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
     with futures.ProcessPoolExecutor(processes) as pool:
-        for part in pool.map(judge, batches, itertools.repeat(gathered), itertools.repeat(skew)):
+        for part in pool.map(check_jobs, batches, itertools.repeat(gathered), itertools.repeat(skew)):
             tally, met, worst, trouble = tally + part[0], met | part[1], worst | part[2], trouble + part[3]
     for name, in_move in met.values():
         tally.update(["faults", f"faults: {name}"])
         tally.update(["struck while: blocks were moving", f"struck while blocks moved: {name}"] * in_move)
     trouble += ["no job was recorded"] * (not names)
-    trouble += [f"too few of '{name}' to judge by" for name in least if tally[name] < least[name]]
+    trouble += [f"too few of '{name}' to be sure" for name in least if tally[name] < least[name]]
     print(*(f"{count:8} {name}" for name, count in sorted(tally.items())),
           f"{worst.pop('wait for status', 0):8.1f} s, the longest wait for status",
           *(f"{seconds:8.1f} s, the longest {name}" for name, seconds in worst.most_common(5)),

@@ -1,4 +1,4 @@
-"""Cuts between separate machines, and between them and the ledger. Most are never healed."""
+"""Partitions between separate machines, and between them and the ledger. Most are never healed."""
 
 import signal
 import time
@@ -12,11 +12,11 @@ either_victim = pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.
 
 @either_victim
 @pytest.mark.parametrize("way", ["both", "mute", "deaf"])
-def test_a_machine_is_cut_from_the_others_while_all_reach_the_ledger(cluster, load, victim, way):
+def test_a_machine_is_partitioned_from_the_others_while_all_reach_the_ledger(cluster, load, victim, way):
     cluster.build(load).start().wait_for_commit()
     alone = victim(cluster)
     sides = [[alone.host], cluster.hosts_besides(alone)]
-    cluster.network.cut(*(reversed(sides) if way == "deaf" else sides), one_way=way != "both")
+    cluster.network.partition(*(reversed(sides) if way == "deaf" else sides), one_way=way != "both")
     before = cluster.wait_for(lambda s: alone.name not in alive(s) and len(alive(s)) == 2 and
                               s["recoveries"] > 0)
     # Sides that kept evicting each other would never commit again.
@@ -27,42 +27,42 @@ def test_a_machine_is_cut_from_the_others_while_all_reach_the_ledger(cluster, lo
 def test_two_halves_do_not_evict_each_other_for_ever(cluster, load):
     m0, m1, m2, m3 = cluster.build(load, machines=4).start()
     cluster.wait_for_commit()
-    cluster.network.cut([m0.host, m1.host], [m2.host, m3.host])  # each half has every block
+    cluster.network.partition([m0.host, m1.host], [m2.host, m3.host])  # each half has every block
     assert alive(cluster.finish()) in [["m0", "m1"], ["m2", "m3"]]
 
 
 @pytest.mark.parametrize("how", [{}, {"one_way": True}, {"verdict": "reject with tcp reset"}],
                          ids=["two-way", "one-way", "reset"])
-def test_only_the_workers_of_two_machines_are_cut(cluster, load, how):
+def test_only_the_workers_of_two_machines_are_partitioned(cluster, load, how):
     m0, m1, _ = cluster.build(load).start()
     cluster.wait_for_commit()
-    cluster.network.cut([m0.host], [m1.host], workers_only=True, **how)
+    cluster.network.partition([m0.host], [m1.host], workers_only=True, **how)
     assert cluster.finish()["recoveries"] > 0
     assert any("cut off" in note["detail"] for note in cluster.events("replay", "rollback"))
 
 
-def test_a_cut_is_noticed_by_letters_that_were_queued_before_it(cluster, load):
+def test_a_partition_is_noticed_by_envelopes_that_were_queued_before_it(cluster, load):
     m0, m1, m2 = cluster.build(load).start()
     cluster.wait_for_commit()
     cluster.wait_for_commit()
-    time.sleep(1)  # for every connection to be seen idle, while letters wait in their workers
-    cluster.network.cut([m0.host], [m1.host, m2.host], workers_only=True)
+    time.sleep(1)  # for every connection to be seen idle, while envelopes wait in their workers
+    cluster.network.partition([m0.host], [m1.host, m2.host], workers_only=True)
     assert cluster.finish()["recoveries"] > 0
 
 
 def test_two_followers_lose_each_other(cluster, load):
     cluster.build(load).start().wait_for_commit()
     one, other = cluster.hosts_besides(cluster.coordinator())
-    cluster.network.cut([one], [other])
+    cluster.network.partition([one], [other])
     assert cluster.finish()["recoveries"] > 0
 
 
-def test_a_coordinator_is_cut_from_both_holders_whom_another_machine_reaches(cluster, load):
+def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_reaches(cluster, load):
     machines = list(cluster.build(load, machines=4).start())
     cluster.wait_for_commit()
     first = cluster.coordinator()
     holders = machines[1 - machines.index(first) % 2::2]  # copies go halfway round the roster
-    cluster.network.cut([first.host], [holder.host for holder in holders])
+    cluster.network.partition([first.host], [holder.host for holder in holders])
     assert cluster.finish()["coordinator"] != first.name
     assert cluster.events("pause")
 
@@ -80,7 +80,7 @@ def test_a_healed_machine_comes_back(cluster, load):
 def test_a_coordinator_that_loses_only_the_ledger_is_replaced(cluster, load):
     cluster.build(load).start().wait_for_commit()
     first = cluster.coordinator()
-    heal = cluster.network.cut([first.host], cluster.etcd.hosts)
+    heal = cluster.network.partition([first.host], cluster.etcd.hosts)
     cluster.wait_for(lambda status: status["coordinator"] != first.name)
     cluster.wait_for_commit()
     heal()
@@ -98,7 +98,7 @@ def test_the_larger_side_never_reports_without_the_ledger(cluster, load):
     cluster.build(load).start().wait_for_commit()
     alone = cluster.follower()
     majority = [machine for machine in cluster if machine is not alone]
-    heal = cluster.network.cut([m.host for m in majority], [alone.host, *cluster.etcd.hosts])
+    heal = cluster.network.partition([m.host for m in majority], [alone.host, *cluster.etcd.hosts])
     cluster.release()
     status = cluster.wait_for(lambda s: s["coordinator"] == alone.name and
                               (s["state"] == "done" or s["missing_blocks"]))
@@ -139,7 +139,7 @@ def test_each_etcd_member_is_lost_in_turn(cluster, load):
 def test_a_death_while_there_is_no_quorum(cluster, load):
     cluster.build(load).start().wait_for_commit()
     dead = cluster.coordinator()
-    heal = cluster.network.cut(cluster.etcd.hosts[:1], cluster.etcd.hosts[1:])
+    heal = cluster.network.partition(cluster.etcd.hosts[:1], cluster.etcd.hosts[1:])
     cluster.etcd.kill(cluster.etcd.hosts[1])
     dead.lose_power()
     cluster.release()
@@ -150,12 +150,12 @@ def test_a_death_while_there_is_no_quorum(cluster, load):
 
 @either_victim
 @pytest.mark.parametrize("way", ["input", "output"])
-def test_a_black_hole_for_large_packets_is_not_taken_for_a_crowd(cluster, drill, victim, way):
+def test_a_black_hole_for_large_packets_is_not_taken_for_congestion(cluster, drill, victim, way):
     """As when jumbo frames are set on some ports only. Heartbeats and new connections get through."""
     cluster.build(drill, machines=5).start().wait_for_commit()
-    harmed = victim(cluster)
-    peers = ", ".join(host.address for host in cluster.hosts_besides(harmed))
-    harmed.host.run("nft -f -", input=f"""table ip hole {{
+    faulted = victim(cluster)
+    peers = ", ".join(host.address for host in cluster.hosts_besides(faulted))
+    faulted.host.run("nft -f -", input=f"""table ip hole {{
         chain large {{
             type filter hook {way} priority 0
             ip {"saddr" if way == "input" else "daddr"} {{ {peers} }} meta length > 1000 drop

@@ -1,3 +1,0 @@
-#!/bin/bash
-# Random faults on stand-in machines at full speed, through the pids and stores that status names.
-exec "$(dirname "$0")/faults.sh" --stand-ins "$@"
