@@ -11,13 +11,16 @@ namespace bw {
 
 // Names what Job::gather brings together.
 template <class T>
-struct Gathered {};
+struct Gathered {
+  std::uint32_t index = 0;  // among the job's gathers
+};
 
 // A complete answer, and how the run went.
 struct Result {
   MergedValues values;
-  std::vector<Bytes> pieces;  // each block's gathered list, unless empty, in the declared order
-  double read_seconds = 0;    // the longest that any worker spent loading
+  // Of each block that gave anything, in the declared order: a serialized list for each gather.
+  std::vector<Bytes> pieces;
+  double read_seconds = 0;                            // the longest that any worker spent loading
   std::vector<std::vector<std::uint32_t>> schedules;  // for each merge in the plan that ran
   std::vector<MergeStats> merges;                     // the same ones, at more length
   std::uint64_t commits = 0;
@@ -43,10 +46,12 @@ struct Result {
   }
 
   template <class T>
-  std::vector<T> get(Gathered<T> /*gathered*/) const {
+  std::vector<T> get(Gathered<T> gathered) const {
     std::vector<T> all;
     for (const Bytes& piece : pieces) {
-      for (T& item : from_bytes<std::vector<T>>(piece)) all.push_back(std::move(item));
+      const Bytes list = from_bytes<std::vector<Bytes>>(piece).at(gathered.index);
+      if (list.empty()) continue;
+      for (T& item : from_bytes<std::vector<T>>(list)) all.push_back(std::move(item));
     }
     return all;
   }

@@ -98,6 +98,17 @@ bool Plan::reads_after_loading() const {
 
 bool Plan::has_windows() const { return std::ranges::any_of(steps, is_over_windows); }
 
+std::uint32_t Plan::add_gather(Gather list_of) {
+  gathered_lists.push_back(std::move(list_of));
+  gather = [all = gathered_lists](void* state, const Block& block) {
+    std::vector<Bytes> lists;
+    lists.reserve(all.size());
+    for (const Gather& one : all) lists.push_back(one(state, block));
+    return std::ranges::all_of(lists, &Bytes::empty) ? Bytes() : to_bytes(lists);
+  };
+  return gathered_lists.size() - 1;
+}
+
 std::uint32_t Plan::open_windows() {
   const auto is_around = [](const Step& step) {
     return is_over_windows(step) && is_open<Loop>(step);

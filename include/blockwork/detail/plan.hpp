@@ -25,6 +25,7 @@ struct PlacementHints {
 namespace detail {
 
 using State = std::shared_ptr<void>;
+using Gather = std::function<Bytes(void* state, const Block&)>;
 using Condition = std::function<bool(const PlanContext&)>;
 
 struct Work {
@@ -119,6 +120,9 @@ struct Plan {
   void add(auto step) { steps.emplace_back(std::move(step)); }
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
+  // Returns its index. `list_of` gives a block's serialized list, or nothing if that is empty.
+  std::uint32_t add_gather(Gather list_of);
+
   // Returns its index, which is the same each time. BadInput if another output has its path.
   std::uint32_t add_output(const std::shared_ptr<Output>& output);
 
@@ -153,7 +157,8 @@ struct Plan {
   std::vector<Step> steps;
   std::uint32_t merge_count = 0;
   // If set, it follows the last step: a block's piece of the result, which may be empty.
-  std::function<Bytes(void* state, const Block&)> gather;
+  Gather gather;
+  std::vector<Gather> gathered_lists;  // of which `gather` is made
   std::vector<std::shared_ptr<Output>> outputs;
 
   // For an interpreter, which must be made ready for a fork. The first runs in the launcher and
