@@ -1,6 +1,6 @@
 """Block-parallel analysis that survives dead machines. Start reading at `Job`."""
 
-from ._block import Block, Merged, PlanContext, Outbox, RoutedOutbox
+from ._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._census import census
 from ._datasets import Dataset, Variable, open
 from ._engine import Links
@@ -12,7 +12,7 @@ from ._options import arguments
 from ._outputs import Table
 
 __all__ = [
-    "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
+    "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
     "Dataset", "Variable", "open",

@@ -40,6 +40,17 @@ class Merged(Generic[T]):
         return holder.parts(self._index)
 
 
+class Answer(Generic[T]):
+    """Names what a step leaves for the script, which reads it with `Result.get`. Callbacks cannot."""
+
+    def __init__(self, grid: Grid, read: Callable[[Any], T]) -> None:
+        self._grid = grid
+        self._read = read  # from the engine's result
+
+    def __repr__(self) -> str:
+        return "<the answer of a step: read it with job.run().get(...)>"
+
+
 class PlanContext:
     """What is the same for every block at one point of the plan."""
 
@@ -55,6 +66,8 @@ class PlanContext:
 
     def get(self, merged: Merged[T]) -> T:
         """The latest result of a merge. Its arrays are shared between blocks, and read-only."""
+        if isinstance(merged, Answer):
+            raise BadInput("only the script can read that, with job.run().get(...); a callback can read a merge")
         if merged not in self._values:
             parts = merged._parts(self._declared_grid, self._lent)
             self._values[merged] = _pickling.unpack([memoryview(p).toreadonly() for p in parts])

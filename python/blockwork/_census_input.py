@@ -14,7 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from ._xarray import _NOT_RECOGNISED, _array_in_file, _require
+from ._lazy import NOT_RECOGNISED, require
+from ._xarray import _array_in_file
 
 # The names that the census looks for by itself: see docs/spec/grids.md.
 _VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
@@ -42,13 +43,13 @@ def _file_behind(array: Any, name: str) -> tuple[str, tuple[int, ...]]:
     """The path and shape, if the array is all of one file's variable of that name."""
     while type(array).__name__ in _DECODERS:
         if hasattr(array, "key"):
-            _require(all(isinstance(part, slice) and part.indices(size) == (0, size, 1)
-                         for part, size in zip(array.key.tuple, array.array.shape, strict=True)))
+            require(all(isinstance(part, slice) and part.indices(size) == (0, size, 1)
+                        for part, size in zip(array.key.tuple, array.array.shape, strict=True)))
         array = array.array
     path, stored_name = _array_in_file(array)
     if stored_name is None:  # an array of a Zarr store
         path, stored_name = os.path.split(path)
-    _require(stored_name == name)
+    require(stored_name == name)
     return path, array.shape
 
 
@@ -66,12 +67,12 @@ def _files_behind(variable: Any, name: str) -> list[str]:
             (key,) = needs[key]
         roots += [key] if key not in roots[-1:] else []
         is_stacked = graph[key].ndim < variable.ndim  # on a new axis, which `getitem` adds
-        _require(steps in ([["concatenate", "getitem", "open_dataset"]] if is_stacked else
-                           [["open_dataset"], ["concatenate", "open_dataset"]]))
+        require(steps in ([["concatenate", "getitem", "open_dataset"]] if is_stacked else
+                          [["open_dataset"], ["concatenate", "open_dataset"]]))
     paths, shapes = zip(*(_file_behind(graph[root], name) for root in roots))
     shapes = [(1,) * (variable.ndim - len(shape)) + shape for shape in shapes]
-    _require(sum(shape[0] for shape in shapes) == variable.shape[0])
-    _require({shape[1:] for shape in shapes} == {variable.shape[1:]})
+    require(sum(shape[0] for shape in shapes) == variable.shape[0])
+    require({shape[1:] for shape in shapes} == {variable.shape[1:]})
     return list(paths)
 
 
@@ -86,27 +87,27 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
         files = {path: stack.enter_context(xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None))
                  for path in {files[0] for files in lazy.values()}}
         for file in files.values():
-            _require(set(_used_names(file, named)) <= set(used))
+            require(set(_used_names(file, named)) <= set(used))
         for name in used:
             ours = dataset.variables[name]
             holders = [path for path in paths if path in files and name in files[path].variables]
-            _require(holders)
+            require(holders)
             theirs = files[holders[0]].variables[name]
-            _require(theirs.dims == ours.dims[ours.ndim - theirs.ndim:])
-            _require(all(ours.attrs.get(key) == theirs.attrs.get(key) for key in ("units", "standard_name")))
+            require(theirs.dims == ours.dims[ours.ndim - theirs.ndim:])
+            require(all(ours.attrs.get(key) == theirs.attrs.get(key) for key in ("units", "standard_name")))
             if name in lazy:
                 # The census joins a field over every file that has it, and takes all else from the first.
                 is_field = name in named or _VELOCITIES.fullmatch(name)
-                _require(set(holders) <= set(lazy[name]) if is_field else holders[0] == lazy[name][0])
-                _require(lazy[name] == [path for path in paths if path in lazy[name]])
+                require(set(holders) <= set(lazy[name]) if is_field else holders[0] == lazy[name][0])
+                require(lazy[name] == [path for path in paths if path in lazy[name]])
             else:  # of a joined axis, the first file has only the start
-                _require(theirs.equals(ours[:theirs.shape[0]] if ours.dims == (name,) else ours))
+                require(theirs.equals(ours[:theirs.shape[0]] if ours.dims == (name,) else ours))
     return paths
 
 
 def files_of(dataset: Any, named: Collection[str]) -> list[str] | None:
     """The files that hold just this Dataset, or None. `named` are the variables that options name."""
-    with contextlib.suppress(OSError, *_NOT_RECOGNISED), warnings.catch_warnings():
+    with contextlib.suppress(OSError, *NOT_RECOGNISED), warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening them has to say, it has said once
         return _find_files(dataset, named) or None
     return None

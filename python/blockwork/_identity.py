@@ -1,5 +1,6 @@
 """What decides a Python job's answer besides its plan: its code, and its input."""
 
+import concurrent.futures
 import hashlib
 import os
 import sys
@@ -14,7 +15,8 @@ import numpy as np
 from ._errors import BadInput
 
 # Every worker looks at each of these. A rewritten Zarr store shows in its topmost entries.
-_MOST_ENTRIES_OF_A_STORE = 256
+_MAX_ENTRIES_OF_A_STORE = 256
+_CHECKSUM_PIECE_BYTES = 16 << 20
 
 
 def _code_files() -> Iterator[Path]:
@@ -51,7 +53,7 @@ def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
 def _topmost_entries(path: str) -> list[str]:
     entries: list[str] = []
     waiting = deque([path])
-    while waiting and len(entries) < _MOST_ENTRIES_OF_A_STORE:
+    while waiting and len(entries) < _MAX_ENTRIES_OF_A_STORE:
         entries.append(waiting.popleft())
         if os.path.isdir(entries[-1]):
             waiting.extend(sorted(entry.path for entry in os.scandir(entries[-1])))
@@ -90,11 +92,11 @@ def _paths_of_leaf(lazy: Any) -> Iterator[str]:
         yield file
 
 
-def _paths_of(source: Any) -> set[str]:
+def paths_of(source: Any) -> set[str]:
     if isinstance(source, (str, os.PathLike)):
         return {os.fspath(source)}
     if hasattr(source, "data_vars"):
-        return set().union(*map(_paths_of, source.data_vars.values()))
+        return set().union(*map(paths_of, source.data_vars.values()))
     if not hasattr(source, "shape"):
         raise BadInput(f"rereadable takes paths and arrays, not {type(source).__name__}")
     if not hasattr(source, "variable"):
@@ -107,7 +109,7 @@ def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str
     """The files behind paths and arrays, of which one in memory has none. An array's are left out
     if they are in `without`, or are the Zarr store around one of those."""
     covered = {each for path in without for each in (path, os.path.dirname(path))}
-    paths = {path for source in sources for path in map(os.path.abspath, _paths_of(source))
+    paths = {path for source in sources for path in map(os.path.abspath, paths_of(source))
              if path not in covered or isinstance(source, (str, os.PathLike))}
     return [entry for path in sorted(paths) for entry in _topmost_entries(path)]
 
@@ -115,10 +117,11 @@ def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str
 def checksum_in_memory(source: Any) -> int | None:
     """Of an array of numbers with no file behind it, which each machine and resume makes anew."""
     array = getattr(getattr(source, "variable", None), "_data", source)
-    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or _paths_of(source):
+    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or paths_of(source):
         return None
-    checksum = 0
-    for part in np.nditer(np.ma.filled(array), ["external_loop", "buffered", "zerosize_ok"],
-                          order="C"):
-        checksum = zlib.crc32(part.tobytes(), checksum)
-    return checksum
+    array = np.ma.filled(array)
+    pieces = np.array_split(array.reshape(-1) if array.flags.c_contiguous else array,
+                            array.nbytes // _CHECKSUM_PIECE_BYTES + 1)
+    with concurrent.futures.ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 8)) as pool:
+        checksums = pool.map(lambda piece: zlib.crc32(np.ascontiguousarray(piece).view(np.uint8)), pieces)
+        return zlib.crc32(repr(list(checksums)).encode())

@@ -3,7 +3,7 @@
 import itertools
 import math
 import operator
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from . import _engine, _fields, _identity
 from ._datasets import Dataset, Variable
 from ._dimensions import names_of
 from ._errors import BadInput
+from ._lazy import Corner, View
 from ._xarray import Files
 
 
@@ -50,13 +51,24 @@ class Input:
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be cut anywhere at no cost."""
         self._files.add([variable])
-        view = self._files.view_of(variable)
-        if stored := variable._raw if isinstance(variable, Variable) else getattr(view, "stored", None):
-            axes = range(len(variable.shape)) if stored.is_compressed() else []
-            return [stored.chunk_boundaries(axis) for axis in axes]
+        if view := View(variable._raw, ()) if isinstance(variable, Variable) else self._files.view_of(variable):
+            return view.chunk_boundaries()[:len(variable.shape)]
         chunks = getattr(variable, "chunks", None) or ()  # Dask gives all lengths, and Zarr one
         return [list(itertools.accumulate(along[:-1])) if isinstance(along, tuple)
                 else list(range(along, length, along)) for along, length in zip(chunks, variable.shape)]
+
+    def read_box(self, source: Any, lower: Corner, upper: Corner) -> np.ndarray:
+        """In the order of the source's own axes. The result may be a view that must not be changed."""
+        if (view := self._files.view_of(source)) and all(map(operator.lt, lower, upper)):
+            return view.read(lower, upper)
+        # An xarray variable is quicker to index without its coordinates.
+        return _fields.unmasked(getattr(source, "variable", source)[tuple(map(slice, lower, upper))])
+
+    def prefetch(self, source: Any, lower: Corner, upper: Corner) -> None:
+        if isinstance(source, Variable) and source.dims:
+            source._raw.prefetch(lower, upper)
+        elif view := self._files.view_of(source):
+            view.prefetch(lower, upper)
 
     def read(self, source: Any, order: list[int], bounds: Sequence[slice], ghost: Sequence[int],
              fill: Any) -> np.ndarray:
@@ -78,12 +90,8 @@ class Input:
             array = padded(source.dtype)
             source._transposed(order)._read_into(array, list(map(operator.sub, lower, widths)), lower, upper)
             return array
-        if (view := self._files.view_of(source)) and all(map(operator.lt, lower, upper)):
-            own = view.transpose(order).read(lower, upper)
-        else:
-            along = dict(zip(order, bounds))
-            index = tuple(along.get(position, slice(None)) for position in range(len(order)))
-            own = _fields.unmasked(source[index]).transpose(order)
+        own = self.read_box(source, *([corner[order.index(axis)] for axis in range(len(order))]
+                                      for corner in (lower, upper))).transpose(order)
         array = padded(own.dtype)
         array[tuple(slice(width, -width or None) for width in ghost)] = own
         return array
@@ -98,24 +106,43 @@ def _template(source: Any) -> Any:
     return source
 
 
-def grid_like(reader: Input, source: Any, blocks: Mapping[str, int] | None,
-              ghost: int | Mapping[str, int], periodic: str | Iterable[str],
-              windows: str | None, run_options: Any) -> dict[str, Any]:
-    """The arguments of `Grid` for `Job.like`, except that "windows" is the number of blocks in one."""
+def template_of(source: Any) -> Any:
+    """The variable whose grid `Job.like` takes."""
     variable = _template(source)
-    if not hasattr(variable, "shape") or not (dims := names_of(variable)):
+    if not hasattr(variable, "shape") or not names_of(variable):
         raise BadInput("Job.like takes a variable or a dataset with named dimensions; for other "
                        "arrays, call bw.Job(cells=array.shape, blocks=...)")
-    if not isinstance(blocks or {}, Mapping):
-        raise BadInput(f"give blocks by the names of dimensions, as in {{{dims[0]!r}: 16}}")
+    return variable
 
-    def by_name(counts: Mapping[Any, int]) -> dict[str, int]:
-        return {str(name): operator.index(count) for name, count in counts.items()}
 
+def counts_by_name(counts: Any, what: str, dims: Sequence[Hashable], least: int) -> dict[str, int]:
+    """Checks an argument such as `blocks={"time": 16}`."""
+    if not isinstance(counts, Mapping):
+        raise BadInput(f"give {what} by the names of dimensions, as in {{{dims[0]!r}: 2}}, and not as {counts!r}")
+    for name, count in counts.items():
+        if isinstance(count, bool) or not isinstance(count, (int, np.integer)) or count < least:
+            raise BadInput(f"{what} along {name} must be a whole number, {least} or more, and not {count!r}")
+    return {str(name): int(count) for name, count in counts.items()}
+
+
+def names_in(dims: Hashable | Iterable[Hashable] | None) -> list[Hashable]:
+    """Of an argument that is one dimension's name, or several."""
+    is_several = isinstance(dims, Iterable) and not isinstance(dims, str)
+    return list(dims) if is_several else [] if dims is None else [dims]
+
+
+def grid_like(sizes: Mapping[Hashable, int], chunk_boundaries: list[list[int]],
+              blocks: Mapping[str, int] | None, ghost: int | Mapping[str, int],
+              periodic: str | Iterable[str], windows: Hashable | None, run_options: Any) -> dict[str, Any]:
+    """The arguments of `Grid` for `Job.like`, except that "windows" is the number of blocks in one."""
+    dims = list(sizes)
+    counts = counts_by_name(blocks or {}, "blocks", dims, 1)
+    for name, length in sizes.items():
+        if counts.get(str(name), 0) > length:
+            raise BadInput(f"{name} has {length} cells, which is too few for {counts[str(name)]} blocks")
     chosen = _engine.grid_like(
-        list(map(str, dims)), variable.shape, [] if blocks else reader.chunk_boundaries(variable),
-        run_options, by_name(blocks or {}),
-        by_name(ghost if isinstance(ghost, Mapping) else dict.fromkeys(dims, ghost)),
-        [periodic] if isinstance(periodic, str) else list(map(str, periodic)), windows or "")
+        list(map(str, dims)), list(sizes.values()), [] if counts else chunk_boundaries, run_options, counts,
+        counts_by_name(ghost if isinstance(ghost, Mapping) else dict.fromkeys(dims, ghost), "ghost", dims, 0),
+        list(map(str, names_in(periodic))), "" if windows is None else str(windows))
     return dict(zip(["blocks", "ghost", "periodic", "boundaries", "windows"], chosen),
-                cells=variable.shape, dims=dims)
+                cells=list(sizes.values()), dims=dims)

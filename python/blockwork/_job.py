@@ -7,8 +7,9 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _options, _outputs, _pickling,
-               _state)
-from ._block import Merged, PlanContext, Outbox, RoutedOutbox, finder_of, with_block
+               _sources, _state)
+from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
+from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._random import Generators
@@ -32,8 +33,12 @@ class Result:
         self.notes: dict[str, str | int | float] = {}
         """The script's own fields for the outcome that --json prints; set them in `finish`."""
 
-    def get(self, merged: Merged[T]) -> T:
-        """The last result of a merge."""
+    def get(self, merged: Merged[T] | Answer[T]) -> T:
+        """The last result of a merge, a gathered list, or the answer of one of the library's steps."""
+        if isinstance(merged, Answer):
+            if merged._grid is not self._grid:
+                raise LookupError("that answer is another job's; read it from that job's result")
+            return merged._read(self._result)
         parts = merged._parts(self._grid, self._result)
         return _pickling.unpack([bytearray(part) for part in parts])
 
@@ -60,6 +65,7 @@ class Job:
         self._identity: list[str] = []
         self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
+        self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
         self._open_scopes = 0
         self._unused_scopes = 0
@@ -83,10 +89,15 @@ class Job:
             options: run options, such as `machines=3`. They bear on the choice of blocks, and are
                 the defaults of `run`.
         """
-        reader = _input.Input()
-        grid = _input.grid_like(reader, source, blocks, ghost, periodic, windows,
-                                _options.run_options(options))
-        grid["windows"] = Windows(windows, grid["windows"]) if windows else None
+        reader, variable = _input.Input(), _input.template_of(source)
+        grid = _input.grid_like(dict(zip(names_of(variable), variable.shape)), reader.chunk_boundaries(variable),
+                                blocks, ghost, periodic, windows, _options.run_options(options))
+        return cls._with_reader(reader, grid, windows, options)
+
+    @classmethod
+    def _with_reader(cls, reader: _input.Input, grid: dict[str, Any], windows: Hashable | None,
+                     options: dict[str, Any]) -> "Job":
+        grid["windows"] = None if windows is None else Windows(windows, grid["windows"])
         job = cls(**grid)
         job.grid._input, job._options = reader, options
         return job
@@ -264,9 +275,9 @@ class Job:
             _merging.hints(schedule, split)))
 
     def scatter_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
-                      combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
-                      keep: Callable[..., Any], *, schedule: Sequence[int] = (),
-                      split: bool | None = None) -> None:
+                       combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
+                       keep: Callable[..., Any], *, schedule: Sequence[int] = (),
+                       split: bool | None = None) -> None:
         """As `merge_arrays`, but the flattened result is left spread evenly over the blocks.
 
         `keep(state, first, share)` gets a block's share and the index of its first element.
@@ -278,6 +289,30 @@ class Job:
 
         self._merge_arrays(elements, value_of, combine, keeper, True,
                            _merging.hints(schedule, split))
+
+    def gather(self, list_of: Callable[..., Any]) -> Answer:
+        """Joins `list_of(state)` of every block, in the declared order, for the script to read.
+
+        It is much quicker than a merge for a long list. A job may have several, and wherever they are
+        declared they run after its last step.
+
+        Args:
+            list_of: returns a list, a NumPy array, a DataFrame, or None. All blocks give the same kind.
+
+        Returns:
+            What `Result.get` takes. That gives one list, array (joined along its first axis) or
+            DataFrame; an empty list if every block gave None.
+
+        Example:
+            >>> peaks = job.gather(lambda tile: np.argwhere(tile > 30))  # doctest: +SKIP
+            >>> job.run().get(peaks)  # doctest: +SKIP
+        """
+        if self._open_scopes > 0:
+            raise BadInput("gather runs once, after the last step: declare it outside loops and conditions, or "
+                           "write each iteration's rows with write_table")
+        call = self._callback(list_of, 1)
+        index = self._plan.gather(lambda state, lent: _merging.checked_list(call(lent, state)))
+        return Answer(self.grid, lambda result: _merging.joined_lists(result.gathered(index)))
 
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
@@ -377,10 +412,11 @@ class Job:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(self._options | options)
         _node.claim()
-        checksums = list(map(_identity.checksum_in_memory, self._inputs))
+        inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
+        checksums = list(map(_identity.checksum_in_memory, inputs))
         named = self._variables.values()
         self._generators.find(named)
-        rereadable = self.grid._input.prepare(self._inputs, named)
+        rereadable = self.grid._input.prepare(inputs, named)
         identity = repr((_identity.hash_of_code(), checksums, self._identity,
                          _identity.seed_of_hash(named)))
         results = []
@@ -399,6 +435,18 @@ class Job:
         _forking.flush_streams()
         self._plan.run(run_options, identity, rereadable, start_worker, deliver)
         return results[0]
+
+    def _source(self, cells: Any) -> Any:
+        """The engine's Source for a step of the library: a variable, or an array in the state."""
+        if hasattr(cells, "shape"):
+            return _engine.Source(self._field(cells))
+        self._variables.check(cells)
+        return _sources.in_state(cells, self.grid)
+
+    def _field(self, variable: Any) -> Any:
+        """The engine's Input, from which C++ reads any box of a variable, broadcast to the grid."""
+        self._sources.append(variable)
+        return _sources.input_of(variable, self.grid)
 
     def _callback(self, callback: Callable, others: int) -> Callable:
         self._variables.check(callback)

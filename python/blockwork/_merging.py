@@ -80,6 +80,27 @@ def _digest(value: Any) -> list[int]:
             for part in _pickling.pack(value)]
 
 
+def checked_list(given: Any) -> Any:
+    """A block's part of a gathered list."""
+    if given is None or isinstance(given, (list, tuple)) or (hasattr(given, "shape") and np.ndim(given) > 0):
+        return given
+    raise TypeError(f"gather needs a list, an array, a DataFrame or None, and not a {type(given).__name__}")
+
+
+def joined_lists(parts: list[Any]) -> Any:
+    """Empty parts are left out, since their type is often not what was meant."""
+    parts = [part for part in parts if len(part) > 0] or parts[:1]
+    if parts and all(hasattr(part, "iloc") for part in parts):
+        import pandas
+
+        return pandas.concat(parts, ignore_index=True)
+    if parts and all(isinstance(part, np.ndarray) for part in parts):
+        return np.concatenate(parts)
+    if any(hasattr(part, "columns") for part in parts):
+        raise BadInput("some blocks gave a DataFrame to gather, and others did not")
+    return [item for part in parts for item in part]
+
+
 class Elements:
     """The shape and type of a merge's arrays. The dtype "4f4" makes four numbers one element."""
 

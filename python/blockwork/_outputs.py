@@ -127,11 +127,11 @@ class Table:
         return len(arrays[0]), arrays
 
 
-def _add_coordinates(file: Any, like: Any) -> None:
+def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
     """As xarray would store them: times become numbers with units."""
     import xarray
 
-    for name, coordinate in like.coords.items():
+    for name, coordinate in coords.items():
         stored = xarray.conventions.encode_cf_variable(coordinate.variable.to_base_variable().drop_encoding(),
                                                        name=name)
         values = np.asarray(stored.values)
@@ -139,6 +139,17 @@ def _add_coordinates(file: Any, like: Any) -> None:
             values = np.char.encode(values.astype(str), "utf-8")
         file.coordinate(str(name), list(map(str, stored.dims)), _type_of(values.dtype),
                         _plain(values).tobytes(), _attributes(stored.attrs))
+
+
+def new_field(grid: Grid, path: str | os.PathLike, dims: Sequence[Any], coords: Mapping[Any, Any],
+              name: str, attrs: Attributes) -> Any:
+    """The engine's field with one variable, which takes the type of the cells that it is given."""
+    if name in coords or name in dims:
+        raise BadInput(f"the output's variable is named {name}, and so is a coordinate: rename that")
+    file = _engine.Field(absolute(path), grid._decomposition, list(map(str, dims)), {})
+    file.variable(name, _attributes(attrs))
+    add_coordinates(file, coords)
+    return file
 
 
 def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attributes | None,
@@ -165,7 +176,7 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
         file.variable(name, _attributes(field_attrs))
         finders[name] = finder_of(field)
     if like is not None:
-        _add_coordinates(file, like)
+        add_coordinates(file, like.coords)
 
     def arrays_of(state: Any, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         arrays = []

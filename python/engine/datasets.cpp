@@ -68,6 +68,8 @@ void bind_variable(nb::module_& module) {
                        const Numbers& upper) { return self.slice(box_of(lower, upper)); })
       .def_static("join", &Self::join)
       .def("rereadable", &Self::rereadable, without_gil)
+      .def("prefetch", [](const Self& self, const Numbers& lower,
+                          const Numbers& upper) { self.prefetch(box_of(lower, upper)); })
       .def("read_unpacked",
            [](const Self& self, const Target& array, const Numbers& first, const Numbers& lower,
               const Numbers& upper) {

@@ -12,10 +12,16 @@
 namespace engine {
 
 using Value = Pickled<Views::copied>;
-using Job = bw::Job<State>;
 using Callback = const nb::callable&;
 
+struct Job : bw::Job<State> {
+  using bw::Job<State>::Job;
+
+  std::uint32_t slot_count = 0;  // see Slot
+};
+
 void bind_datasets(nb::module_& module);
+void bind_fields(nb::module_& module);
 void bind_grid(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);

@@ -69,6 +69,14 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
            [](const bw::Result& result, std::uint32_t merge) {
              return owners_of(result.get(bw::Merged<Parts>{merge}));
            })
+      .def("gathered",
+           [](const bw::Result& result, std::uint32_t gather) {
+             nb::list parts;
+             for (const Value& part : result.get(bw::Gathered<Value>{gather})) {
+               parts.append(part.object);
+             }
+             return parts;
+           })
       .def_ro("read_seconds", &bw::Result::read_seconds)
       .def_ro("schedules", &bw::Result::schedules)
       .def_ro("commits", &bw::Result::commits)

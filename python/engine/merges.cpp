@@ -41,6 +41,15 @@ void merge_along(Job& job, const std::vector<int>& axes, Callback value_of, Call
                   {to_all ? bw::Receivers::all : bw::Receivers::first, ways});
 }
 
+// A block's part of the list is one pickled object, or none.
+std::uint32_t gather(Job& job, Callback part_of) {
+  const auto list_of = [part_of](State& state, const bw::Block& block) {
+    const nb::object part = call_for(block, part_of, state.object());
+    return part.is_none() ? std::vector<Value>() : std::vector{Value{part}};
+  };
+  return job.gather(list_of).index;
+}
+
 nb::object to_python(const bw::Bytes& bytes) { return nb::bytearray(bytes.data(), bytes.size()); }
 
 bw::Bytes from_python(nb::handle array) {
@@ -95,6 +104,7 @@ void bind_merges(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::MergeHints>(module, "MergeHints")
       .def(nb::init<std::vector<std::uint32_t>, bw::Split>());
   job.def("merge", merge)
+      .def("gather", gather)
       .def("merge_along", merge_along)
       .def("scan", scan, "value_of"_a, "initial"_a.none(), "combine"_a, "receive"_a, "hints"_a)
       .def("merge_arrays", merge_arrays);

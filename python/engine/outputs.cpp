@@ -59,15 +59,17 @@ struct Arrays {
   std::vector<bw::FieldCells> cells;
 };
 
-struct Field : bw::FieldOutput {
-  using FieldOutput::FieldOutput;
+// What Job::write_field asks of a field whose variables are NumPy arrays.
+struct NumpyField : bw::FieldOutput {
   static const std::vector<bw::FieldCells>& cells_of(const Arrays& arrays) { return arrays.cells; }
 };
+
+using Field = bw::FieldOutput;
 
 // `arrays_of` is given the shapes without and with ghosts. It returns the names of the axes, and
 // for each variable its bytes, its type, and whether it has ghosts.
 void write_field(Job& job, const Field& field, Callback arrays_of) {
-  job.write_field(field, [arrays_of](State& state, const bw::Block& block) {
+  job.write_field(NumpyField{field}, [arrays_of](State& state, const bw::Block& block) {
     const auto shape_of = [](const bw::Box& box) {
       const bw::Coords shape = box.shape();
       return std::vector(shape.begin(), shape.end());

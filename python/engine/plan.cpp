@@ -139,8 +139,10 @@ nb::class_<Job> bind_plan(nb::module_& module) {
            [](Job& job, const std::vector<float>& weights, std::uint32_t stripe) {
              job.placement_hints({weights, stripe});
            })
-      .def("block_memory", &Job::block_memory)
+      .def("block_memory", [](Job& job, std::uint64_t bytes) { job.block_memory(bytes); })
       .def("load", load, "make"_a, "files"_a.none())
+      .def("load_nothing",
+           [](Job& job) { job.load([] { return State(nb::none()); }, bw::Rereadable()); })
       .def("each", [](Job& job, Callback work) { job.each(worker(work)); })
       .def("read", [](Job& job, Callback work) { job.read(worker(work)); })
       .def("exchange", exchange)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "native_values.hpp"
 #include "pickled.hpp"
 
 namespace engine {
@@ -18,10 +19,13 @@ class State {
   // hundred references of a state are looked at.
   void set(nb::object object);
 
-  void serialize(auto& archive) { archive(pickled_); }
+  NativeValues& native() { return native_; }
+
+  void serialize(auto& archive) { archive(pickled_, native_); }
 
  private:
   Pickled<Views::kept> pickled_;
+  NativeValues native_;
   // How many objects still seemed shared in the last copy, such as the members of an enum.
   std::size_t shared_in_copy_ = 0;
 };

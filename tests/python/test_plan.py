@@ -217,3 +217,23 @@ def test_each_worker_has_its_own_offset_in_a_file_that_was_open(run, tmp_path):
         letters = job.merge(lambda state: file.read(3), operator.add)
         assert run(job).get(letters) == b"cde"
         assert file.tell() == 2
+
+
+def test_a_job_gathers_several_lists_through_a_death(run):
+    import pandas
+
+    job = bw.Job(blocks=12)
+    job.load(lambda block: block.id, rereadable=True)
+    words = job.gather(lambda number: [str(number)] * (number % 3))
+    pairs = job.gather(lambda number: np.full((number % 2, 2), number))
+    table = job.gather(lambda number: pandas.DataFrame({"n": [number]}) if number > 9 else None)
+    nothing = job.gather(lambda number: None)
+    job.merge(lambda number: number, max)
+    job.each(lambda number: number + 1)
+    result = run(job, machines=3, kill="m1@1")
+    assert result.get(words) == [str(n) for n in range(1, 13) for _ in range(n % 3)]
+    assert result.get(pairs).tolist() == [[n, n] for n in range(1, 13, 2)]
+    assert result.get(table).equals(pandas.DataFrame({"n": [10, 11, 12]}))
+    assert result.get(nothing) == []
+    with job.repeat(2), pytest.raises(bw.BadInput, match="outside loops"):
+        job.gather(list)

@@ -1,0 +1,332 @@
+"""Translates a Dask array into a lazy array, so that the engine's reader reads the files beneath it.
+
+Slicing, transposing, joining and functions that work cell by cell are translated, and need Dask no
+more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
+xarray's. Either way, a small result of a large computation, such as the mean in
+`sst - sst.mean("time")`, is computed once before the job, since every block would need it.
+
+This looks at Dask's private parts, so whatever it does not recognise is left to Dask.
+"""
+
+import bisect
+import concurrent.futures
+import contextlib
+import functools
+import itertools
+import math
+import operator
+import os
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from . import _fields
+from ._datasets import selection_of
+from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
+
+Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
+Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they are known
+
+_OPERATORS = [getattr(operator, name) for name in (
+    "abs add and_ eq floordiv ge gt invert le lt mod mul ne neg or_ pow sub truediv xor".split())]
+_REARRANGEMENTS = {"broadcast_to", "concatenate", "getitem", "rechunk-merge", "transpose"}
+
+# Limits on what is computed before the job: any array, one that is in memory already, and the
+# result of a reduction.
+_MAX_TINY_BYTES = 1 << 12
+_MAX_COPIED_BYTES = 64 << 20
+_MAX_REDUCED_BYTES = 256 << 20
+_MIN_REDUCTION_FACTOR = 4
+
+
+def _kind(name: str) -> str:
+    return name.rpartition("-")[0]
+
+
+def _is_elementwise(function: Any) -> bool:
+    if isinstance(function, np.ufunc):
+        return function.nout == 1 and function.signature is None
+    return function in [*_OPERATORS, np.where, np.clip]
+
+
+def _elementwise_function(layer: Any) -> Callable | None:
+    """That of a layer which works cell by cell."""
+    from dask.array import chunk
+
+    task = getattr(layer, "task", None)
+    function = getattr(task, "func", None)
+    is_typed = getattr(function, "__name__", "") == "_enforce_dtype"
+    if function is chunk.astype or (is_typed and _is_elementwise(task.kwargs["enforce_dtype_function"])):
+        return functools.partial(function, **task.kwargs)
+    return function if _is_elementwise(function) and not task.kwargs and not layer.new_axes else None
+
+
+def _bytes_of(layer: Any) -> float:
+    """NaN unless the layer is known to be a plain array."""
+    about = getattr(layer, "collection_annotations", None) or {}
+    if not about.get("chunk_type", "").endswith("numpy.ndarray"):
+        return math.nan
+    return math.prod(about["shape"]) * about["dtype"].itemsize
+
+
+def _joined(chunks: dict[tuple[int, ...], np.ndarray]) -> tuple[np.ndarray, Chunks]:
+    """One array from those at a box of positions."""
+    first, last = min(chunks), max(chunks)
+    axes = [range(start, end + 1) for start, end in zip(first, last)]
+
+    def nested(position: tuple[int, ...]) -> Any:
+        return chunks[position] if len(position) == len(axes) else [
+            nested((*position, i)) for i in axes[len(position)]]
+
+    lengths = tuple(tuple(chunks[(*first[:axis], i, *first[axis + 1:])].shape[axis] for i in along)
+                    for axis, along in enumerate(axes))
+    return np.asarray(chunks[first]) if len(chunks) == 1 else np.block(nested(())), lengths
+
+
+class _ForGetter:
+    """Stands in a graph for an array that xarray has opened."""
+
+    def __init__(self, view: View | Picked, dtype: np.dtype, otherwise: Any) -> None:
+        self._view, self._otherwise = view, otherwise
+        self.shape, self.ndim, self.dtype = view.shape, len(view.shape), dtype
+
+    def __getitem__(self, key: Any) -> np.ndarray:
+        try:
+            dropped = tuple(0 if isinstance(item, (int, np.integer)) else slice(None) for item in key)
+            part = Picked.of(self._view, [[item] if isinstance(item, (int, np.integer)) else item for item in key])
+        except NOT_RECOGNISED:
+            return self._otherwise[key]
+        return np.asarray(part.read([0] * len(part.shape), part.shape)[dropped])
+
+    def __dask_tokenize__(self) -> int:
+        return id(self)
+
+
+class _ComputedByDask(LazyArray):
+    """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
+    next box is likely to lie in them too."""
+
+    def __init__(self, array: Any) -> None:
+        import dask
+
+        optimized, = dask.optimize(array)
+        self._tasks, self._name = dict(optimized.__dask_graph__()), optimized.name
+        self.shape = array.shape
+        self._starts = [list(itertools.accumulate(lengths, initial=0)) for lengths in array.chunks]
+        self._kept: dict[tuple[int, ...], np.ndarray] = {}
+
+    def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+        import dask
+        from dask.optimization import cull
+
+        wanted = list(itertools.product(*[
+            range(bisect.bisect(starts, start) - 1, bisect.bisect_left(starts, end))
+            for starts, start, end in zip(self._starts, lower, upper)]))
+        self._kept = {position: self._kept[position] for position in wanted if position in self._kept}
+        if keys := [(self._name, *position) for position in wanted if position not in self._kept]:
+            computed = dask.get(cull(self._tasks, keys)[0], keys)
+            self._kept |= {key[1:]: _fields.unmasked(chunk) for key, chunk in zip(keys, computed)}
+
+        def part(position: tuple[int, ...]) -> np.ndarray:
+            return self._kept[position][tuple(slice(max(start - starts[i], 0), end - starts[i]) for
+                                              starts, i, start, end in zip(self._starts, position, lower, upper))]
+
+        return _joined({position: part(position) for position in wanted})[0]
+
+    def chunk_boundaries(self) -> Boundaries:
+        return [sorted(set(starts) - {0, starts[-1]}) for starts in self._starts]
+
+
+class _Probe:
+    """Stands for one of Dask's chunks in a task, and notes how the task indexes it."""
+
+    def __init__(self, key: tuple, index: Any = ()) -> None:
+        self.key, self.index = key, index
+
+    def __getitem__(self, index: Any) -> "_Probe":
+        require(self.index == ())
+        return _Probe(self.key, index)
+
+
+class Translator:
+    """Translates one Dask array.
+
+    Args:
+        view_of: translates an array that xarray has opened.
+        computed: by the names of layers, the chunks that were computed before the job. It adds to them.
+    """
+
+    def __init__(self, array: Any, view_of: Callable[[Any], View | Picked],
+                 computed: dict[str, dict[tuple, np.ndarray]]) -> None:
+        self._array, self._graph = array, array.dask
+        self._view_of, self._computed = view_of, computed
+        self._translate = functools.cache(self._translate)
+        self._most_bytes_under = functools.cache(self._most_bytes_under)
+
+    def lazy_array(self) -> LazyArray:
+        self._compute_small_results()
+        with contextlib.suppress(Exception):  # a task may raise anything when it is given a probe
+            translated, _ = self._translate(self._array.name)
+            if translated.shape == self._array.shape:
+                return translated
+        array = self._array
+        return _ComputedByDask(type(array)(self._graph_for(array.name), array.name, array.chunks, meta=array._meta))
+
+    def _graph_for(self, name: str) -> Any:
+        """The layers that one needs, with the engine's reader and with what is computed already."""
+        from dask.highlevelgraph import HighLevelGraph
+
+        layers, dependencies, waiting = {}, {}, [name]
+        while waiting:
+            if (name := waiting.pop()) in layers:
+                continue
+            layers[name] = self._computed.get(name, self._graph.layers[name])
+            dependencies[name] = set() if name in self._computed else self._graph.dependencies[name]
+            waiting += dependencies[name]
+            if name.startswith("original-"):
+                with contextlib.suppress(*NOT_RECOGNISED):
+                    layers[name] = {key: _ForGetter(self._view_of(opened), opened.dtype, opened)
+                                    for key, opened in layers[name].items()}
+        return HighLevelGraph(layers, dependencies)
+
+    def _compute_small_results(self) -> None:
+        import dask.threaded
+
+        waiting, seen = [self._array.name], set(self._computed)
+        while waiting:
+            if (name := waiting.pop()) in seen:
+                continue
+            seen.add(name)
+            if not self._is_worth_computing(name):
+                waiting += sorted(self._graph.dependencies[name])
+                continue
+            keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
+            # The pool's threads must have ended before the workers are forked.
+            with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+                chunks = dask.threaded.get(dask.array.optimize(self._graph_for(name), keys), keys, pool=pool)
+            self._computed[name] = dict(zip(keys, map(np.asarray, chunks)))
+
+    def _is_worth_computing(self, name: str) -> bool:
+        layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
+        if _bytes_of(layer) > 0 and layer.collection_annotations["shape"] == ():
+            return True
+        if _kind(name) in _REARRANGEMENTS or _elementwise_function(layer) or f"original-{name}" in inputs:
+            return False
+        if not inputs and name.startswith(("array-", "xarray-")):
+            return _bytes_of(layer) <= _MAX_COPIED_BYTES
+        return _bytes_of(layer) <= min(_MAX_REDUCED_BYTES, max(
+            _MAX_TINY_BYTES, self._most_bytes_under(name) / _MIN_REDUCTION_FACTOR))
+
+    def _most_bytes_under(self, name: str) -> float:
+        """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
+        own = np.nan_to_num(_bytes_of(self._graph.layers[name]))
+        inputs = () if _kind(name) == "getitem" else self._graph.dependencies[name]
+        return max([own, *map(self._most_bytes_under, inputs)])
+
+    def _translate(self, name: str) -> Translation:
+        layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
+        if name in self._computed:
+            array, chunks = _joined({key[1:]: chunk for key, chunk in self._computed[name].items()})
+            return Indexed(array), chunks
+        if inputs == {f"original-{name}"}:
+            opened, = self._graph.layers[f"original-{name}"].values()
+            chunks, = [slices.chunks for slices in layer.io_deps.values()]
+            return self._view_of(opened), chunks
+        if function := _elementwise_function(layer):
+            return self._expression(layer, function)
+        require(_kind(name) in _REARRANGEMENTS)
+        if _kind(name) == "concatenate":
+            return self._concatenation(name)
+        below, = inputs
+        array, chunks = self._translate(below)
+        if _kind(name) == "getitem":
+            return self._slicing(name, array, chunks)
+        if _kind(name) == "transpose":
+            indices, = [axes for source, axes in layer.indices if axes is not None]
+            order = [indices.index(axis) for axis in layer.output_indices]
+            return array.transpose(order), chunks and tuple(chunks[axis] for axis in order)
+        chunks = (layer.collection_annotations or {}).get("chunks")  # which older versions lack
+        if _kind(name) == "broadcast_to":
+            target = Indexed(np.broadcast_to(False, layer.collection_annotations["shape"]))
+            return Expression(lambda cells, target: np.broadcast_to(cells, target.shape),
+                              (_with_axes(array, len(target.shape)), target)), chunks
+        return array, chunks
+
+    def _expression(self, layer: Any, function: Callable) -> Translation:
+        from dask.blockwise import blockwise_token
+
+        inputs = {blockwise_token(i): source for i, source in enumerate(layer.indices)}
+        ndim, operands, chunks_of = len(layer.output_indices), [], {}
+        for argument in layer.task.args:
+            source, axes = inputs[argument.key] if hasattr(argument, "key") else (argument, None)
+            if axes is None:
+                source = getattr(source, "value", source)
+                require(source is None or (isinstance(source, (int, float, np.generic, np.ndarray))
+                                           and np.ndim(source) == 0))
+            else:
+                require(tuple(axes) == tuple(layer.output_indices[ndim - len(axes):]))
+                source, chunks = self._translate(source)
+                chunks_of |= {(axis, sum(lengths)): lengths for axis, lengths in zip(axes, chunks or ())}
+                source = _with_axes(source, ndim)
+            operands.append(source)
+        expression = Expression(function, tuple(operands))
+        chunks = tuple(map(chunks_of.get, zip(layer.output_indices, expression.shape)))
+        return expression, chunks if all(chunks) else None
+
+    def _line(self, name: str, axis: int) -> Iterator[_Probe]:
+        """What each chunk along one edge of a layer is made from. The rest follows from the edges."""
+        from dask.core import get, keys_in_tasks
+
+        layer = self._graph.layers[name]
+        position = [0] * (len(next(iter(layer))) - 1)
+        while (key := (name, *position)) in layer:
+            source, = keys_in_tasks(self._graph, [layer[key]])
+            probe, = get({source: _Probe(source), key: layer[key]}, [key])
+            require(isinstance(probe, _Probe))
+            yield probe
+            position[axis] += 1
+
+    def _concatenation(self, name: str) -> Translation:
+        layer = self._graph.layers[name]
+        for axis in range(len(next(iter(layer))) - 1):
+            parts = [probe.key[0] for probe in self._line(name, axis) if probe.key[1 + axis] == 0]
+            if len(parts) > 1:
+                views, chunks = zip(*map(self._translate, parts))
+                if not all(chunks):
+                    return View.join(views, axis), None
+                along = sum((one[axis] for one in chunks), ())
+                return View.join(views, axis), (*chunks[0][:axis], along, *chunks[0][axis + 1:])
+        return self._translate(*self._graph.dependencies[name])
+
+    def _slicing(self, name: str, array: Any, chunks: Any) -> Translation:
+        offsets = [list(itertools.accumulate(lengths, initial=0)) for lengths in chunks]
+
+        def picked_by(probe: _Probe) -> list[Any]:
+            """In the cells of the whole input."""
+            position = probe.key[1:]
+            shape = [lengths[i] for lengths, i in zip(chunks, position)]
+            starts = iter([along[i] for along, i in zip(offsets, position)])
+            shifted: list[Any] = []
+            for item in selection_of(probe.index, shape):
+                start = 0 if item is None else next(starts)
+                shifted.append(range(item.start + start, item.stop + start)
+                               if isinstance(item, range) else item if item is None else item + start)
+            return shifted
+
+        selection = picked_by(next(self._line(name, 0)))
+        kept = [i for i, item in enumerate(selection) if not isinstance(item, int)]
+        new_chunks = []
+        for axis, i in enumerate(kept):
+            ranges = [picked_by(probe)[i] for probe in self._line(name, axis)]
+            require(all(a.stop == b.start for a, b in itertools.pairwise(ranges)))
+            if selection[i] is not None:
+                selection[i] = range(ranges[0].start, ranges[-1].stop)
+            new_chunks.append(tuple(1 if along is None else len(along) for along in ranges))
+        return array.select(selection), tuple(new_chunks)
+
+
+def _with_axes(array: Any, ndim: int) -> Any:
+    """Adds leading axes of length 1, as broadcasting does."""
+    missing = ndim - len(array.shape)
+    return array.select([None] * missing + list(map(range, array.shape))) if missing else array

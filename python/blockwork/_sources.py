@@ -1,0 +1,93 @@
+"""Gives the cells of Python's arrays to the algorithms that are written in C++."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from . import _engine, _fields
+from ._block import finder_of
+from ._dimensions import names_of
+from ._errors import BadInput
+from ._grid import Grid
+from ._lazy import Corner
+
+
+def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
+    """The one of float32, float64, int64 and uint64 in which the algorithms hold such values exactly."""
+    if dtype.kind not in "biuf":
+        raise BadInput(f"{name} holds {dtype}, and must hold real numbers")
+    if dtype.kind in "iu" and dtype.itemsize == 8:
+        return np.dtype(dtype.name)
+    return np.dtype(np.float32 if np.can_cast(dtype, np.float32) else np.float64)
+
+
+def type_of(variable: Any) -> np.dtype:
+    """That of its values, in which masked cells are NaN."""
+    is_masked = isinstance(getattr(getattr(getattr(variable, "variable", None), "_data", variable), "_meta",
+                                   variable), np.ma.MaskedArray) or type(variable).__module__.startswith("netCDF4")
+    return np.result_type(variable.dtype, np.float32) if is_masked else np.dtype(variable.dtype).newbyteorder("=")
+
+
+class BroadcastReader:
+    """Reads boxes of a job's grid from a variable that may lack some axes, or have them in another order."""
+
+    def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
+        self._variable, self._input, self._dtype = variable, grid._input, dtype
+        self._axes = _axes_on_grid(variable, grid)
+        self._order = np.argsort(self._axes).tolist()
+        self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
+
+    def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+        """In C order. The result may be a view that must not be changed."""
+        shape = tuple(end - start for start, end in zip(lower, upper))
+        if 0 in shape:
+            return np.empty(shape, self._dtype)
+        cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
+        cells = cells.transpose(self._order)[self._widen]
+        return np.require(cells if cells.shape == shape else np.broadcast_to(cells, shape), self._dtype, "CAE")
+
+    def prefetch(self, lower: Corner, upper: Corner) -> None:
+        self._input.prefetch(self._variable, *self._own_box(lower, upper))
+
+    def _own_box(self, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:
+        return [lower[axis] for axis in self._axes], [upper[axis] for axis in self._axes]
+
+
+def _axes_on_grid(variable: Any, grid: Grid) -> Sequence[int]:
+    """For each axis of a variable, the grid's."""
+    names, axis_of = names_of(variable), grid._dimensions.axis_of
+    if names is not None and len(names) < len(grid.cells) and all(name in axis_of for name in names):
+        axes = [axis_of[name] for name in names]
+        if tuple(variable.shape) == tuple(grid.cells[axis] for axis in axes):
+            return axes
+    if len(variable.shape) > len(grid.cells):
+        raise BadInput(f"the field has shape {variable.shape}, but the grid {grid.cells}")
+    try:
+        return np.argsort(grid._dimensions.match(variable)).tolist()
+    except ValueError as error:
+        raise BadInput(str(error)) from None
+
+
+def input_of(variable: Any, grid: Grid) -> Any:
+    dtype = working_type(type_of(variable))
+    return _engine.Input(grid.cells, np.empty(0, dtype), BroadcastReader(variable, grid, dtype))
+
+
+def in_state(field: _fields.Field | None, grid: Grid) -> Any:
+    """`field` names an array as for `Job.write_field`. None stands for the state itself."""
+    if not (field is None or isinstance(field, str) or callable(field)):
+        raise BadInput("a step takes its cells from a variable, from the name of an array in the state or from a "
+                       f"function of the state, and not from a {type(field).__name__}")
+    finder = finder_of((lambda state: state) if field is None else field, grid)
+
+    def find(state: Any, lent: Any) -> tuple[np.ndarray, bool]:
+        array = _fields.unmasked(finder(lent, state))
+        in_window = grid.in_window(window) if (window := lent.window()) else grid
+        shape, ghost_shape = in_window.shape(lent.id()), in_window.ghost_shape(lent.id())
+        if array.shape not in (shape, ghost_shape):
+            raise BadInput(f"a step was given an array of shape {array.shape}, but its block has shape {shape}, "
+                           f"or {ghost_shape} with ghosts")
+        return np.require(array, working_type(array.dtype), "CAE"), array.shape != shape
+
+    return _engine.Source.in_state(find)

@@ -1,0 +1,44 @@
+#pragma once
+
+// What a C++ algorithm needs in order to add its steps to a Python job: a source of cells, a place
+// for its own data in each block's state, and a way to hand its results to NumPy.
+
+#include <nanobind/ndarray.h>
+
+#include <blockwork/algorithms/field.hpp>
+
+#include "engine.hpp"
+
+namespace engine {
+
+// Python makes one with Job._source.
+using Source = bw::CellSource<State>;
+
+// Names a C++ value in every block's state, as a pointer to a member does in a C++ job. The value
+// is default-constructed when it is first used, is saved with the state, and is hidden from Python.
+// Make the slot while the job is declared, and capture it by value.
+template <class T>
+class Slot {
+ public:
+  explicit Slot(Job& job) : index_(job.slot_count++) { NativeValues::declare<T>(); }
+
+  T& operator()(State& state) const { return state.native().get<T>(index_); }
+
+ private:
+  std::uint32_t index_;
+};
+
+// The values of a NumPy array in C order that covers `box`, which they keep alive. Throws unless it
+// has as many cells, and one of the four types of bw::ValueType.
+bw::Values values_of(nb::handle array, const bw::Box& box);
+
+// A one-dimensional NumPy array that takes over the vector.
+template <class T>
+nb::object to_numpy(std::vector<T> values) {
+  auto* owned = new std::vector<T>(std::move(values));
+  const nb::capsule owner(owned,
+                          [](void* all) noexcept { delete static_cast<std::vector<T>*>(all); });
+  return nb::cast(nb::ndarray<nb::numpy, T>(owned->data(), {owned->size()}, owner));
+}
+
+}  // namespace engine
