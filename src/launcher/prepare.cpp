@@ -113,7 +113,7 @@ void check_limits(const JobFile& file) {
   };
   constexpr rlim_t threads_per_node = 9;
   constexpr rlim_t threads_per_worker = 3;
-  check(RLIMIT_NOFILE, 64 + file.processes + 2 * file.machines, "open files (ulimit -n)");
+  check(RLIMIT_NOFILE, 64 + 2 * file.processes + 2 * file.machines, "open files (ulimit -n)");
   check(RLIMIT_NPROC,
         threads_per_worker * workers_on_host(file) +
             threads_per_node * (file.node ? 1 : file.machines),

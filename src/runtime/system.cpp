@@ -110,7 +110,7 @@ void unshare_file_offsets() {
   }
 }
 
-pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) {
+pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body) {
   flush_streams();
   const pid_t parent = getpid();
   const pid_t child = checked(fork(), "start a process");
@@ -121,7 +121,7 @@ pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body) 
   int status = 0;
   try {
     std::vector<int> kept = inherited_files;
-    kept.insert(kept.end(), keep);
+    kept.insert(kept.end(), keep.begin(), keep.end());
     close_all_but(std::move(kept));
     body();
   } catch (const std::exception& error) {

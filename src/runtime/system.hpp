@@ -7,12 +7,12 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
-#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "core/system_error.hpp"
 #include "storage/file.hpp"
@@ -47,7 +47,7 @@ class SharedArray {
 
 // Forks a child that dies with the calling thread. Of the parent's sockets, pipes and locks it has
 // only `keep`. It runs `body`, and then ends without running the parent's exit handlers.
-pid_t spawn(std::initializer_list<int> keep, const std::function<void()>& body);
+pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body);
 
 // Records the files that are open now as the program's own: spawn() leaves them open, since
 // callbacks may use them.

@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 
 #include <asio/ip/tcp.hpp>
-#include <asio/local/stream_protocol.hpp>
 #include <blockwork/errors.hpp>
 
 #include "core/system_error.hpp"
@@ -37,10 +36,6 @@ Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port) {
   return asio::ip::tcp::endpoint(asio::ip::make_address(numeric_host, ignored), port);
 }
 
-Endpoint local_endpoint(const std::string& name) {
-  return asio::local::stream_protocol::endpoint('\0' + name);
-}
-
 std::string resolve_host(const std::string& host) {
   asio::io_context io;
   asio::error_code error;
@@ -60,12 +55,6 @@ Fd listen_on(const std::string& numeric_host, PortRange ports) {
   }
   throw BadInput(fmt::format("cannot listen on {}, ports {} to {}: {}", numeric_host, ports.first,
                              ports.last, std::strerror(errno)));
-}
-
-Fd listen_on(const Endpoint& endpoint) {
-  Fd listener = try_to_listen(endpoint);
-  if (!listener) throw_errno("listen");
-  return listener;
 }
 
 Endpoint bound_endpoint(int socket) {

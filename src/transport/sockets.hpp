@@ -11,12 +11,11 @@ namespace bw {
 
 using storage::Fd;
 
-// TCP between machines, and Unix sockets inside one.
+// TCP between machines, and Unix sockets between a node and its workers.
 using Socket = asio::generic::stream_protocol::socket;
 using Endpoint = asio::generic::stream_protocol::endpoint;
 
 Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port);
-Endpoint local_endpoint(const std::string& name);  // leaves no file behind
 
 // Blocks. Addresses are passed around in numeric form, so that no heartbeat waits for DNS.
 // Throws BadInput.
@@ -29,7 +28,6 @@ struct PortRange {
 
 // On the first free port of the range. Throws BadInput if there is none.
 Fd listen_on(const std::string& numeric_host, PortRange ports);
-Fd listen_on(const Endpoint& endpoint);
 Endpoint bound_endpoint(int socket);
 std::uint16_t bound_port(const Fd& socket);
 

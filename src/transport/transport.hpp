@@ -5,7 +5,7 @@
 // processes.
 //
 //   tcp/     between machines: TLS 1.3, under keys that come from the job's secret
-//   local/   between the workers of one machine
+//   shm/     between the workers of one machine: ring buffers in shared memory
 //
 // Everything here belongs to one thread, that of the process's io_context. No call blocks, and none
 // runs a handler before it returns.
@@ -25,8 +25,8 @@ enum class Traffic : std::uint8_t {
 };
 
 struct Destination {
-  std::string name;  // which the peer must prove to have, since ports get reused
-  std::string host;  // numeric
+  std::string name{};  // which the peer must prove to have, since ports get reused
+  std::string host{};  // numeric
   std::uint16_t port = 0;
   Traffic traffic = Traffic::rounds;
 };

@@ -49,10 +49,10 @@ InputMemory InputMemory::map(std::uint64_t budget_bytes) {
   return {{owner, memory}, bytes};
 }
 
-InputHost::InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+InputHost::InputHost(HandleEvents handle_events, const JobSetup& job, const MachineSetup& machine,
                      InputMemory memory, IncarnationId incarnation, std::uint16_t slot,
                      const std::atomic<BlockId>& block, Send send)
-    : io_(io),
+    : handle_events_(std::move(handle_events)),
       job_(job),
       memory_(std::move(memory)),
       incarnation_(incarnation),
@@ -146,8 +146,7 @@ void InputHost::send(detail::Peer to, Bytes header, Bytes payload) {
 
 bool InputHost::poll(Duration timeout) {
   const std::uint64_t before = service_calls_;
-  if (timeout > Duration()) io_.run_one_for(timeout);
-  io_.poll();
+  handle_events_(timeout);
   return service_calls_ != before;
 }
 

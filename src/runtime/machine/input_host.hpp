@@ -1,6 +1,5 @@
 #pragma once
 
-#include <asio/io_context.hpp>
 #include <blockwork/detail/worker_context.hpp>
 #include <set>
 #include <thread>
@@ -31,14 +30,16 @@ struct InputMemory {
 // A worker's side of blockwork/detail/worker_context.hpp. It is the process's current context for
 // as long as it lives.
 //
-// A callback that waits for input runs the worker's io_context, so that chunks keep moving. The
+// A callback that waits for input runs the worker's event loop, so that chunks keep moving. The
 // protocol may not be entered from inside a callback, so its events are put off until that returns.
 class InputHost final : public detail::WorkerContext {
  public:
   using Send = std::function<void(const Member& machine, std::uint16_t slot, InputMessage)>;
+  // Handles the frames that have arrived, after waiting up to `timeout` for the first.
+  using HandleEvents = std::function<void(Duration timeout)>;
 
   // `block` is where the worker writes the block whose callback it enters.
-  InputHost(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
+  InputHost(HandleEvents handle_events, const JobSetup& job, const MachineSetup& machine,
             InputMemory memory, IncarnationId incarnation, std::uint16_t slot,
             const std::atomic<BlockId>& block, Send send);
   InputHost(const InputHost&) = delete;
@@ -81,7 +82,7 @@ class InputHost final : public detail::WorkerContext {
   bool run_deferred();
   void tell_of_loss(MachineId machine);
 
-  asio::io_context& io_;
+  HandleEvents handle_events_;
   const JobSetup& job_;
   InputMemory memory_;
   IncarnationId incarnation_;

@@ -14,7 +14,7 @@
 #include "runtime/machine/log_pool.hpp"
 #include "runtime/machine/spill_to_disk.hpp"
 #include "runtime/memory.hpp"
-#include "transport/local/unix_transport.hpp"
+#include "transport/shm/shm_transport.hpp"
 #include "transport/tcp/tcp_transport.hpp"
 
 namespace bw {
@@ -53,8 +53,9 @@ class WorkerProcess final : public WorkerHost {
         node_(std::make_shared<Channel>(io_)),
         remote_(io_, job.secret, gauge, worker_name(incarnation, slot), std::move(sockets.remote),
                 from_peer(), job.settings.timeouts),
-        local_(io_, job.secret, std::move(sockets.local), from_peer()),
-        input_(io_, job, machine, std::move(memory), incarnation, slot, liveness.block,
+        local_(io_, sockets.local, slot, from_peer()),
+        input_([this](Duration timeout) { handle_events(timeout); }, job, machine,
+               std::move(memory), incarnation, slot, liveness.block,
                [this](const Member& to, std::uint16_t its_slot, InputMessage message) {
                  send_frame(to, its_slot, std::move(message), /*throttled=*/false);
                }),
@@ -82,7 +83,7 @@ class WorkerProcess final : public WorkerHost {
       } else {
         await_event(std::min(wake.value_or(Time::max()), now() + spill_.max_sleep()));
       }
-      io_.poll();
+      handle_events({});
     }
   }
 
@@ -168,12 +169,19 @@ class WorkerProcess final : public WorkerHost {
     if (wake <= now()) return;
     const Clock::time_point end = Clock::now() + min_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
-      if (io_.poll_one() == 0) continue;
+      if (!local_.poll() && io_.poll_one() == 0) continue;
       earned_spin_ = std::clamp(end - Clock::now(), Clock::duration(), earned_spin_);
       return;
     }
     earned_spin_ = {};
-    io_.run_one_until(Clock::time_point(wake));
+    local_.wait_until(Clock::time_point(wake));
+  }
+
+  // Handles all that has arrived, after waiting up to `timeout` for the first of it.
+  void handle_events(Duration timeout) {
+    if (timeout > Duration()) local_.wait_until(Clock::now() + timeout);
+    io_.poll();
+    local_.poll();
   }
 
   FrameParser::OnBody from_peer() {
@@ -205,10 +213,10 @@ class WorkerProcess final : public WorkerHost {
 
   std::unique_ptr<Connection> connect(const Member& machine, std::uint16_t slot) {
     const IncarnationId incarnation = machine.worker_group.incarnation;
+    if (incarnation == incarnation_) return local_.connect({.port = slot}, nullptr);
     const Destination to{worker_name(incarnation, slot), machine.node.address.host,
                          machine.worker_group.ports.at(slot)};
-    Transport& transport = incarnation == incarnation_ ? static_cast<Transport&>(local_) : remote_;
-    return transport.connect(
+    return remote_.connect(
         to, [this, incarnation, slot, peer = machine.node.name](std::string_view why) {
           note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
           connections_.erase({incarnation, slot});
@@ -232,7 +240,7 @@ class WorkerProcess final : public WorkerHost {
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
   TcpTransport remote_;
-  UnixTransport local_;
+  ShmTransport local_;
   std::map<std::pair<IncarnationId, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
   bool is_saving_ = false;  // output, or part of a checkpoint, may still be queued for the node

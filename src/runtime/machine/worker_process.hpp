@@ -5,6 +5,7 @@
 #include "runtime/machine/setup.hpp"
 #include "runtime/machine/staging_area.hpp"
 #include "transport/congestion_gauge.hpp"
+#include "transport/shm/ring_mesh.hpp"
 
 namespace bw {
 
@@ -27,9 +28,9 @@ struct alignas(64) WorkerLiveness {
 };
 
 struct WorkerSockets {
-  Fd node;    // one end of a pair
-  Fd remote;  // listening for the workers of other machines
-  Fd local;   // listening for those of its own incarnation
+  Fd node;                // one end of a pair
+  Fd remote;              // listening for the workers of other machines
+  const RingMesh& local;  // to the other workers of its machine
   StagingArea staging;
 };
 

@@ -7,7 +7,6 @@
 
 #include "runtime/memory.hpp"
 #include "runtime/words.hpp"
-#include "transport/local/unix_transport.hpp"
 
 namespace bw {
 namespace {
@@ -15,6 +14,9 @@ namespace {
 // For a worker that is held by something that /proc does not show as a stop, such as a frozen
 // control group. It might also be waiting for swap.
 constexpr Duration longest_unexplained_stillness = 20s;
+
+// The rings between a machine's workers may take up to this fraction of its memory.
+constexpr std::uint64_t memory_per_ring_budget = 32;
 
 // This is only address space. A larger state goes through the socket.
 std::size_t staging_bytes(const JobSetup& job) {
@@ -45,27 +47,30 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
   oom_kills_ = count_oom_kills();
   machine_.memory->forget_workers();
   liveness_ = SharedArray<WorkerLiveness>(job_.workers);
-  // The node lets go of it on return, so its pages are freed when these workers die.
+  // The node lets go of these on return, so their pages are freed when these workers die.
   const InputMemory memory = InputMemory::map(job_.read_cache_bytes);
+  const RingMesh mesh(job_.workers, job_.memory_bytes / memory_per_ring_budget);
   WorkerGroup worker_group{incarnation};
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
-    worker_group.ports.push_back(start_one(slot, memory));
+    worker_group.ports.push_back(start_one(slot, memory, mesh));
     worker_group.pids.push_back(processes_.back().pid);
   }
   return worker_group;
 }
 
 // The sockets are made here, so that they take connections before the worker has even run.
-std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory) {
+std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
+                                 const RingMesh& mesh) {
   const Network& network = machine_.network;
   auto [ours, theirs] = socket_pair(SOCK_STREAM);
   widen_send_buffer(ours.get());
   widen_send_buffer(theirs.get());
-  WorkerSockets sockets{
-      std::move(theirs), listen_on(network.listen, {network.first_port, network.last_port}),
-      listen_on(UnixTransport::address_of(job_.secret, worker_name(incarnation_, slot))),
-      StagingArea(staging_bytes(job_))};
-  const pid_t pid = spawn({sockets.node.get(), sockets.remote.get(), sockets.local.get()}, [&] {
+  WorkerSockets sockets{std::move(theirs),
+                        listen_on(network.listen, {network.first_port, network.last_port}), mesh,
+                        StagingArea(staging_bytes(job_))};
+  std::vector<int> descriptors = mesh.descriptors();
+  descriptors.insert(descriptors.end(), {sockets.node.get(), sockets.remote.get()});
+  const pid_t pid = spawn(descriptors, [&] {
     run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
                memory);
   });

@@ -44,7 +44,7 @@ class Workers {
     Clock::time_point ran_at{};  // when that was last seen to grow
   };
 
-  std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory);
+  std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory, const RingMesh& mesh);
   void kill_all();
   void sample_processors();
   bool check_exit(std::uint16_t slot);
