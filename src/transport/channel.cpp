@@ -21,7 +21,8 @@ bool should_try_again(int error) {
   return error == EAGAIN || error == EINTR || error == ENOBUFS || error == ENOMEM;
 }
 
-// Straight to sendmsg: Asio gathers only 64 pieces at a time, and would complete through its queue.
+// This calls sendmsg directly, since Asio gathers only 64 buffers at a time, and would report the
+// result through its queue.
 ssize_t send_buffers(Socket& socket, std::span<iovec> buffers) {
   const msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
   return sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -33,7 +34,8 @@ void Channel::open(Socket socket, Handlers handlers, std::optional<TlsSession> t
   socket_ = std::move(socket);
   handlers_ = std::move(handlers);
   tls_ = std::move(tls);
-  read_when_ready();  // reading is also how a sender hears of the end at once
+  // A channel that only sends reads too, since that is how it learns at once of a reset.
+  read_when_ready();
   write();
 }
 
@@ -73,8 +75,9 @@ void Channel::read() {
   if (socket_.is_open()) read_when_ready();
 }
 
-// Returns what recvmsg does. Without TLS, the rest of a large body lands straight in its place. One
-// call goes on for as long as the other end keeps up, so it is given room for one turn at most.
+// Returns what recvmsg returns. Without TLS, the rest of a large body is read directly into its
+// final buffer. One recvmsg goes on for as long as the sender keeps up, so it is given room for at
+// most one turn.
 ssize_t Channel::read_once() {
   const std::span<std::byte> rest = tls_ ? std::span<std::byte>() : parser_.rest_of_body();
   const std::span<std::byte> body = rest.first(std::min(rest.size(), turn_bytes));
@@ -83,7 +86,7 @@ ssize_t Channel::read_once() {
   msghdr message{.msg_iov = places.data(), .msg_iovlen = places.size()};
   const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
   if (count <= 0) return count;
-  if (!handlers_.on_body) throw Malformed("the receiver spoke");
+  if (!handlers_.on_body) throw Malformed("the receiving end of a one-way connection sent data");
 
   const FrameParser::OnBody deliver = [this](const Bytes& whole) {
     if (socket_.is_open()) handlers_.on_body(whole);
@@ -136,7 +139,7 @@ void Channel::write() {
 ssize_t Channel::write_buffers() {
   std::array<iovec, IOV_MAX> buffers;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   std::size_t count = 0;
-  std::size_t room = turn_bytes;  // as for reading
+  std::size_t room = turn_bytes;  // One sendmsg goes on for as long as the receiver keeps up.
   for (const Bytes& buffer : queue_.buffers()) {
     if (count == buffers.size() || room == 0) break;
     buffers[count] = {buffer.data(), std::min(buffer.size(), room)};

@@ -9,24 +9,27 @@
 
 namespace bw {
 
-// Frames over one stream socket. Frames that are sent before it is opened wait for that.
-// Handlers run only from the io_context, and never after close().
+// Sends and receives frames over one stream socket. Frames that are sent before the channel is
+// opened are queued until then. Handlers run only from the io_context, and never after close().
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   struct Handlers {
-    FrameParser::OnBody on_body;  // may throw Malformed, which ends the stream; null to only send
+    // It may throw Malformed, which ends the stream. It is null for a channel that only sends.
+    FrameParser::OnBody on_body;
     std::function<void(std::string_view why)> on_end;
   };
 
-  // The most that is read or written before timers and other sockets get their turn. So a frame of
-  // gigabytes does not cost a node its heartbeats.
+  // The most that is read or written before timers and other sockets get their turn. Without this
+  // limit, a frame of gigabytes would hold up a node's heartbeats.
   static constexpr std::size_t turn_bytes = 4 << 20;
 
   explicit Channel(asio::io_context& io) : socket_(io) {}
 
-  // A socket that leaves the machine needs a session that is open, and then carries frames one way.
+  // A socket to another machine needs a TLS session whose handshake is complete. It then carries
+  // frames in one direction only.
   void open(Socket socket, Handlers handlers, std::optional<TlsSession> tls = std::nullopt);
-  void close();  // drops whatever is queued, here and in the kernel
+  // Drops whatever is queued, both here and in the kernel.
+  void close();
 
   void send(Frame frame, Flush when = Flush::now);
   std::uint64_t queued_bytes() const { return queue_.bytes() + records_.size(); }

@@ -6,8 +6,9 @@
 
 namespace bw {
 
-// What the connections of one machine have measured, and what its node has heard of the others.
-// It lies in memory that the machine's processes share.
+// The congestion that one machine's connections have measured, and the worst that its node has
+// heard of from the coordinator. It lies in memory that the machine's processes share. The lag is
+// the round-trip time, and a link is backed up if its send queues are not draining.
 class CongestionGauge {
  public:
   void measure(Duration lag);
@@ -18,7 +19,7 @@ class CongestionGauge {
   Congestion worst() const;
 
  private:
-  std::atomic<std::uint32_t> lag_here_ms_{};  // since the node last took it
+  std::atomic<std::uint32_t> lag_here_ms_{};  // the worst since the node last took it
   std::atomic<bool> backed_up_here_{};
   std::atomic<std::uint32_t> lag_anywhere_ms_{};
   std::atomic<bool> backed_up_anywhere_{};

@@ -9,7 +9,7 @@
 namespace bw {
 namespace {
 
-// Moves what fits from the front of `from`, and returns how much that was.
+// Copies what fits from the front of `from`, removes it there, and returns how much that was.
 std::size_t take_into(std::span<std::byte> to, std::span<const std::byte>& from) {
   const std::size_t count = std::min(to.size(), from.size());
   if (count > 0) std::memcpy(to.data(), from.data(), count);

@@ -1,7 +1,7 @@
 #pragma once
 
-// How a message crosses a stream: its length, then its serialized form. There is no checksum, since
-// TLS authenticates every byte between machines. No I/O here.
+// The format of a message in a stream of bytes: its length, and then its serialized form. There is
+// no checksum, since TLS authenticates every byte between machines. Nothing here does any I/O.
 
 #include <blockwork/serialize.hpp>
 #include <deque>
@@ -13,7 +13,7 @@ namespace bw {
 
 using FrameLength = std::uint64_t;
 
-// A frame's bytes, in pieces: large Bytes inside the message are referred to, not copied.
+// A frame's bytes, as a list of buffers. Large Bytes inside the message are shared, and not copied.
 class Frame {
  public:
   // `written` has room for the length, followed by a Writer's output.
@@ -36,7 +36,7 @@ Frame make_frame(const auto& message) {
   return {written, std::move(splices)};
 }
 
-// A batched frame waits for the io_context's next turn, so that many share one system call.
+// A batched frame waits for the io_context's next turn, so that many frames share one system call.
 enum class Flush : std::uint8_t { now, batched };
 
 // Frames that wait to be written, as one stream of bytes.
@@ -48,7 +48,7 @@ class FrameQueue {
   std::uint64_t bytes() const { return bytes_; }
   const std::deque<Bytes>& buffers() const { return buffers_; }
 
-  // Both take bytes from the front, which must be there.
+  // Both remove bytes from the front of the queue, which must hold that many.
   void drop(std::size_t count);
   void move_to(std::span<std::byte> out);
 
@@ -57,7 +57,7 @@ class FrameQueue {
   std::uint64_t bytes_ = 0;
 };
 
-// Cuts a stream into the bodies of its frames, each in a buffer of its own.
+// Splits a stream into the bodies of its frames, each in a buffer of its own.
 class FrameParser {
  public:
   using OnBody = std::function<void(const Bytes&)>;
@@ -69,15 +69,15 @@ class FrameParser {
   // Takes the next bytes of the stream. Throws Malformed, after which the stream is useless.
   void feed(std::span<const std::byte> bytes, const OnBody& on_body);
 
-  // What is still missing of the body that has begun, if one has. To spare a large body a copy, put
-  // the next bytes of the stream there, and say how many they were.
+  // The part of the present body that has yet to arrive. To save a large body from being copied, a
+  // caller may read the next bytes of the stream into it, and then pass their number to filled().
   std::span<std::byte> rest_of_body() { return {body_.data() + filled_, body_.size() - filled_}; }
   void filled(std::size_t count, const OnBody& on_body);
 
  private:
   std::uint64_t max_body_bytes_;
   std::array<std::byte, sizeof(FrameLength)> length_{};
-  std::size_t length_filled_ = 0;  // all of it while a body is being filled
+  std::size_t length_filled_ = 0;  // the whole length field, once the body has begun
   Bytes body_;
   std::size_t filled_ = 0;
 };

@@ -9,21 +9,22 @@ namespace bw {
 
 using JobId = std::uint64_t;
 
-// What the processes of one job know, and nobody else.
+// The secret that the processes of one job share. All of the job's keys are derived from it.
 class Secret {
  public:
   using Key = std::array<unsigned char, 32>;
 
-  // Writes a new one that only its owner can read.
+  // Writes a new secret to a file that only its owner can read.
   static void create(const std::filesystem::path& file);
 
-  // Jobs that share a file but differ in `purpose` have different secrets. Throws BadInput, also
-  // if the file is someone else's, or others have access to it.
+  // Jobs that share a file but differ in `purpose` get different secrets. Throws BadInput if the
+  // file cannot be read, belongs to another account, or is open to others.
   static Secret load(const std::filesystem::path& file, std::string_view purpose);
 
-  JobId job() const { return job_; }  // tells nothing of the secret
+  // The job's id, which reveals nothing about the secret.
+  JobId job() const { return job_; }
 
-  // Tells nothing of the secret, nor of the key for any other use.
+  // A key reveals nothing about the secret, or about the key for any other use.
   Key key_for(std::string_view use) const;
 
  private:
@@ -31,6 +32,7 @@ class Secret {
   JobId job_ = 0;
 };
 
-std::uint64_t random_number();  // differs between forked processes
+// Comes from the system, so forked processes get different numbers.
+std::uint64_t random_number();
 
 }  // namespace bw

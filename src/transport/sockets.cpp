@@ -16,10 +16,11 @@ constexpr int option_rto_max_ms = 44;
 constexpr int option_rto_min_us = 45;
 
 void set_option(int socket, int level, int name, int value) {
-  setsockopt(socket, level, name, &value, sizeof value);  // each is only an improvement
+  // Errors are ignored, since the socket works without any of the options that are set here.
+  setsockopt(socket, level, name, &value, sizeof value);
 }
 
-// Nothing, with errno set, if the address cannot be had.
+// If the address is not available, this returns no descriptor and sets errno.
 Fd try_to_listen(const Endpoint& endpoint) {
   const int type = SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK;
   Fd listener(checked(socket(endpoint.protocol().family(), type, 0), "make a socket"));
@@ -32,7 +33,8 @@ Fd try_to_listen(const Endpoint& endpoint) {
 }  // namespace
 
 Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port) {
-  asio::error_code ignored;  // dialling what is no address is simply refused
+  // An invalid address is not reported here. Connecting to it is refused.
+  asio::error_code ignored;
   return asio::ip::tcp::endpoint(asio::ip::make_address(numeric_host, ignored), port);
 }
 
@@ -88,7 +90,8 @@ void set_throttle(Socket& socket, bool on) {
   const int handle = socket.native_handle();
   set_option(handle, IPPROTO_TCP, option_rto_min_us, on ? 20'000 : 200'000);
   set_option(handle, SOL_SOCKET, SO_SNDBUF, on ? 32 << 10 : 2 << 20);
-  if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);  // the kernel sizes it again
+  // This turns the kernel's autotuning back on.
+  if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);
 }
 
 void keep_alive(int socket, std::chrono::seconds interval) {

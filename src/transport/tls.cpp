@@ -18,7 +18,7 @@ constexpr std::array<unsigned char, 2> cipher_suite_id = {0x13, 0x01};
 constexpr std::size_t record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t record_overhead_bytes = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
 constexpr std::size_t key_update_bytes = record_overhead_bytes + 5;
-constexpr std::size_t max_handshake_bytes = 2048;  // each way; ours take about 400
+constexpr std::size_t max_handshake_bytes = 2048;  // in each direction; ours take about 400
 
 template <auto Free>
 struct Freer {
@@ -31,7 +31,7 @@ struct Freer {
                               cipher_suite, reason != nullptr ? reason : "no reason given"));
 }
 
-// What OpenSSL sees as its socket, for the length of one call.
+// What OpenSSL sees as its socket. It reads from and writes to buffers that are set for each call.
 struct Wire {
   std::span<const std::byte> unread;
   std::span<std::byte> room;
@@ -48,7 +48,7 @@ struct Wire {
     return 1;
   }
 
-  // An open listener gives no room, since it has nothing to say but alerts.
+  // After the handshake, a listener provides no room, since all that it could send is an alert.
   static int write(BIO* bio, const char* in, std::size_t size, std::size_t* count) {
     auto& room = static_cast<Wire*>(BIO_get_data(bio))->room;
     BIO_clear_retry_flags(bio);
@@ -74,7 +74,7 @@ struct Wire {
     return bio;
   }
 
-  // What `writing` writes, which must be at most `max_bytes`.
+  // Runs `writing`, and returns what it wrote, which must be at most `max_bytes`.
   Bytes collect(std::size_t max_bytes, const auto& writing) {
     const Bytes out(max_bytes);
     room = {out.data(), out.size()};
@@ -84,7 +84,8 @@ struct Wire {
 };
 
 // There are no certificates and no tickets, so a handshake without the pre-shared key must fail.
-// Diffie-Hellman is required, so that a secret that leaks later opens no recorded traffic.
+// Diffie-Hellman is required, so that recorded traffic cannot be decrypted if the secret leaks
+// later.
 SSL_CTX* context() {
   static SSL_CTX* const shared = [] {
     SSL_CTX* made = SSL_CTX_new(TLS_method());
@@ -92,20 +93,21 @@ SSL_CTX* context() {
         SSL_CTX_set_max_proto_version(made, TLS1_3_VERSION) != 1 ||
         SSL_CTX_set_ciphersuites(made, cipher_suite) != 1 ||
         (SSL_CTX_set1_groups_list(made, "X25519") != 1 &&
-         SSL_CTX_set1_groups_list(made, "P-256") != 1)) {  // in FIPS mode
+         SSL_CTX_set1_groups_list(made, "P-256") != 1)) {  // FIPS mode has no X25519.
       throw_openssl_error();
     }
     SSL_CTX_set_num_tickets(made, 0);
     SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
     SSL_CTX_clear_options(made, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
     SSL_CTX_set_block_padding(made, 0);
-    SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);  // a worker may have hundreds of idle ones
+    // A worker may have hundreds of idle connections, which should hold no buffers.
+    SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);
     return made;
   }();
   return shared;
 }
 
-// Whether these bytes hold a whole TLS record, or show that none is coming.
+// Whether these bytes hold a whole TLS record, or are enough to show that they are not TLS.
 bool is_worth_parsing(std::string_view hello) {
   if (hello.size() < SSL3_RT_HEADER_LENGTH) return false;
   const auto byte = [&](std::size_t at) { return static_cast<unsigned char>(hello[at]); };
@@ -122,9 +124,9 @@ struct TlsSession::State {
   Role role;
   std::string listener;
   Caller caller{};
-  Bytes identity{};  // the caller, as it crosses the network
+  Bytes identity{};  // the caller, serialized
   Stage stage = Stage::unproven;
-  std::string hello{};  // as much of it as has reached a listener
+  std::string hello{};  // as much of the ClientHello as a listener has received
   std::size_t handshake_bytes = 0;
   std::uint64_t records_per_key = std::uint64_t{1} << 23;
   std::uint64_t records_under_key = 0;
@@ -139,7 +141,8 @@ struct TlsSession::State {
     SSL_set_app_data(ssl.get(), this);
     if (role == Role::dialer) {
       SSL_set_psk_use_session_callback(ssl.get(), offer_key);
-      SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);  // against no authority at all
+      // No authority is trusted, so this rejects any listener that offers a certificate.
+      SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);
       SSL_set_connect_state(ssl.get());
     } else {
       SSL_set_psk_find_session_callback(ssl.get(), find_key);
@@ -166,7 +169,7 @@ struct TlsSession::State {
     return *key != nullptr ? 1 : 0;
   }
 
-  // The identity is not parsed until the handshake has proven it.
+  // The identity is not parsed until the handshake has authenticated it.
   static int find_key(SSL* ssl, const unsigned char* identity, std::size_t size,
                       SSL_SESSION** key) {
     State& self = *static_cast<State*>(SSL_get_app_data(ssl));
@@ -175,7 +178,7 @@ struct TlsSession::State {
     return *key != nullptr ? 1 : 0;
   }
 
-  // After a call that did not succeed: whether it only needs more bytes.
+  // Whether the call that just failed only needs more bytes.
   bool wants_more() const { return SSL_want_read(ssl.get()) && ERR_peek_error() == 0; }
 
   Stage continue_handshake() {
@@ -190,7 +193,8 @@ struct TlsSession::State {
       if (SSL_read(ssl.get(), &kept, 1) == 1) return Stage::open;
       return wants_more() ? Stage::proven : Stage::failed;
     }
-    if (!wire.unread.empty()) return Stage::failed;  // a dialer waits for our byte
+    // A real dialer sends nothing more until it has received the listener's last byte.
+    if (!wire.unread.empty()) return Stage::failed;
     caller = from_bytes<Caller>(identity);
     return SSL_write(ssl.get(), &kept, 1) == 1 ? Stage::open : Stage::failed;
   }
@@ -232,14 +236,16 @@ Bytes TlsSession::handshake(std::span<const std::byte> received) {
     self.stage = Stage::failed;
     return {};
   }
-  // OpenSSL would set aside over 100 kB for a stranger who sends the beginning of a hello.
+  // Wait for the whole ClientHello. OpenSSL would set aside over 100 kB for an attacker who sends
+  // only the beginning of one.
   if (self.role == State::Role::listener && self.stage == Stage::unproven) {
     self.hello.append(reinterpret_cast<const char*>(received.data()), received.size());
     if (!is_worth_parsing(self.hello)) return {};
     received = std::as_bytes(std::span(self.hello));
   }
   if (!self.ssl) self.start();
-  ERR_clear_error();  // of another session, or of a callback that uses OpenSSL too
+  // An error may be left from another session, or from a callback that uses OpenSSL too.
+  ERR_clear_error();
   self.wire.unread = received;
   return self.wire.collect(max_handshake_bytes, [&] { self.stage = self.continue_handshake(); });
 }
@@ -283,7 +289,7 @@ void TlsSession::decrypt(std::span<const std::byte> received, FrameParser& parse
       }
       ERR_clear_error();
       self.stage = Stage::failed;
-      throw Malformed("a record was damaged or forged on its way");
+      throw Malformed("a TLS record was damaged or forged in transit");
     }
     body.empty() ? parser.feed(into.first(count), on_body) : parser.filled(count, on_body);
   }

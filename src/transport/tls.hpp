@@ -20,10 +20,10 @@
 
 namespace bw {
 
-// Who dials. It crosses the network in the clear.
+// Identifies the dialer. It crosses the network unencrypted.
 struct Caller {
   std::string name;
-  std::uint64_t stream = 0;   // a later connection of the same stream replaces an earlier one
+  std::uint64_t stream = 0;   // A later connection of the same stream replaces an earlier one.
   std::uint64_t attempt = 0;  // rises with each connection of the stream
 };
 
@@ -35,8 +35,8 @@ void prepare_tls(const Secret& secret);
 class TlsSession {
  public:
   enum class Stage : std::uint8_t {
-    unproven,  // the other end could be anyone; a listener has spent almost no memory on it
-    proven,    // its first message was made with the key, though it may be a recording
+    unproven,  // The peer could be anyone. A listener has spent almost no memory on it.
+    proven,    // The peer's first message was made with the key, but may be a replay of an old one.
     open,
     failed,
   };
@@ -49,17 +49,18 @@ class TlsSession {
   TlsSession& operator=(TlsSession&&) noexcept;
   ~TlsSession();
 
-  // Takes what has arrived, which is nothing for a dialer's first call, and returns what to send.
-  // After a failure that is an alert, by which a dialer with a stale address knows to give up.
+  // Takes the bytes that have arrived, which are none in a dialer's first call, and returns those
+  // to send. After a failure it returns an alert, which tells a dialer with a stale address to give
+  // up.
   Bytes handshake(std::span<const std::byte> received);
   Stage stage() const;
-  const Caller& caller() const;  // once it is open
+  const Caller& caller() const;  // valid once the session is open
 
   // For an open dialer: takes up to `max_bytes` from the queue, and returns them as records.
   Bytes encrypt(FrameQueue& queue, std::size_t max_bytes);
 
-  // For an open listener. Only bytes that are proven to be the dialer's next reach the parser.
-  // Throws Malformed at any others, after which the session is useless.
+  // For an open listener. It passes only authenticated bytes to the parser, in the order in which
+  // they were sent. At any others it throws Malformed, after which the session cannot be used.
   void decrypt(std::span<const std::byte> received, FrameParser& parser,
                const FrameParser::OnBody& on_body);
 

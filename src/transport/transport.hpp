@@ -25,8 +25,9 @@ enum class Traffic : std::uint8_t {
 };
 
 struct Destination {
-  std::string name{};  // which the peer must prove to have, since ports get reused
-  std::string host{};  // numeric
+  std::string name{};  // The peer must prove that it has this name, since ports get reused.
+  std::string host{};  // a numeric address
+  // A TCP port, or in shared memory the worker's slot.
   std::uint16_t port = 0;
   Traffic traffic = Traffic::rounds;
 };
@@ -40,14 +41,14 @@ class Connection {
   virtual void send(Frame frame, Flush when) = 0;
   virtual std::uint64_t queued_bytes() const = 0;
 
-  // Whether to keep only a little in flight, as one of many connections that share a slow link.
+  // Whether to keep only a little in flight, because many connections share one slow link.
   virtual void throttle(bool /*on*/) {}
 };
 
 class Transport {
  public:
-  // Says that frames may have been lost, and that the connection is of no more use. It runs at most
-  // once, and may destroy the connection.
+  // Says that frames may have been lost, and that the connection cannot be used any more. It runs
+  // at most once, and may destroy the connection.
   using OnBroken = std::function<void(std::string_view why)>;
 
   virtual ~Transport() = default;

@@ -5,9 +5,9 @@
 namespace bw {
 namespace {
 
-// A packet has just been sent at each look. Returns how many looks it takes to call that a
+// A packet has just been sent at each poll. Returns how many polls it takes to call that a
 // partition.
-std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_acknowledged) {
+std::optional<int> polls_until_unreachable(Duration poll_interval, bool is_each_acknowledged) {
   CongestionGauge gauge;
   PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);
   for (int look = 1; look <= 100; ++look) {
@@ -16,7 +16,7 @@ std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_
     info.tcpi_unacked = 1;
     // The kernel counts in ticks of its own, which may hide a short round trip.
     info.tcpi_last_ack_recv = poll_interval * (is_each_acknowledged ? 1 : look) / 1ms;
-    if (watch.judge(-1, info, 1h + poll_interval * look, 3s) == PathWatch::Path::unreachable)
+    if (watch.classify(-1, info, 1h + poll_interval * look, 3s) == PathWatch::Path::unreachable)
       return look;
   }
   return std::nullopt;
@@ -24,8 +24,8 @@ std::optional<int> looks_until_unreachable(Duration poll_interval, bool is_each_
 
 TEST(PathWatch, ASenderThatLooksJustAfterEachSendSeesNoPartitionUnlessThereIsOne) {
   for (const Duration poll_interval : {250ms, 270ms, 2000ms}) {
-    EXPECT_EQ(looks_until_unreachable(poll_interval, true), std::nullopt);
-    EXPECT_EQ(looks_until_unreachable(poll_interval, false), 12);
+    EXPECT_EQ(polls_until_unreachable(poll_interval, true), std::nullopt);
+    EXPECT_EQ(polls_until_unreachable(poll_interval, false), 12);
   }
 }
 

@@ -7,11 +7,11 @@
 
 namespace bw {
 
-// Says whether a blob that came from another machine matches its hash. TLS vouches only for the
-// way between the two: it would faithfully carry a blob that was damaged in the sender's memory.
+// Says whether a blob that came from another machine matches its hash. TLS protects it only on the
+// network, and would faithfully carry a blob that was damaged in the sender's memory.
 //
-// A small blob is checked before this returns. A large one is hashed a segment at each turn of
-// `io`, so that the node's heartbeats go on meanwhile.
+// A small blob is checked before this returns. A large one is hashed in segments, one at each turn
+// of `io`, so that the node's heartbeats go on meanwhile.
 void check_blob(asio::io_context& io, Bytes blob, Hash hash,
                 std::function<void(bool matches)> done);
 

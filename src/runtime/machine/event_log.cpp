@@ -28,7 +28,7 @@ void EventLog::write(std::string_view event, std::string_view detail, Time at) {
 }
 
 std::string_view EventLog::last_note_in(std::string_view line) {
-  const std::size_t start = line.rfind(R"({"time":)");  // inside a note, quotes are escaped
+  const std::size_t start = line.rfind(R"({"time":)");  // Quotes inside an event are escaped.
   return start == std::string_view::npos ? "" : line.substr(start);
 }
 

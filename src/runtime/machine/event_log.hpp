@@ -18,18 +18,18 @@ class EventLog {
   using Time = std::chrono::system_clock::time_point;
   void write(std::string_view event, std::string_view detail, Time at = Time::clock::now());
 
-  // A kill or a full disk can cut a note short, and the next one then follows on the same line.
+  // A kill or a full disk can truncate an event, and the next one then follows on the same line.
   static std::string_view last_note_in(std::string_view line);
 
  private:
   fs::path path_;
   std::string author_;
-  Fd file_;  // opened by the first note, since most workers make none
+  Fd file_;  // opened at the first event, since most workers log none
   std::uint64_t bytes_left_ = std::uint64_t{64} << 20;
 };
 
-// For a node, whose heartbeats must not wait for a disk. A note is written before `write` returns
-// unless the disk is slow, so that one which comes just before a death is still there.
+// A log for a node, whose heartbeats must not wait for a disk. Unless the disk is slow, an event is
+// written before `write` returns, so that the last events before a crash are not lost.
 class BackgroundLog {
  public:
   BackgroundLog(fs::path path, std::string author);

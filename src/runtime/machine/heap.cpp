@@ -34,7 +34,7 @@ Heap::Heap() : begin_(next_huge_page(end_of_use())), advised_(begin_) {
   mallopt(M_MMAP_THRESHOLD, min_mapped_bytes);
 }
 
-// Any of these calls may fail, which costs only speed.
+// Errors are ignored, since these calls only make the worker faster.
 void Heap::on_round(Round finished) {
   if (pages_ == Pages::undecided) {
     if (finished < min_rounds || Clock::now() < began_at_ + min_age) return;

@@ -1,6 +1,6 @@
 #pragma once
 
-// How a worker asks for its memory. See journal/worker-speed.md.
+// Tunes how a worker's heap gets memory from the system. See journal/worker-speed.md.
 
 #include <blockwork/ids.hpp>
 
@@ -10,11 +10,11 @@ namespace bw {
 
 class Heap {
  public:
-  // Has malloc keep what is freed: the next round wants it again, and fresh pages are dear.
+  // Makes malloc keep what is freed, since the next round needs it again and page faults are slow.
   Heap();
 
-  // A small heap that is gone through round after round moves to huge pages, and grows in them.
-  // They take too long to get for a short job or a large heap.
+  // Moves a small heap to huge pages once the job has run for many rounds, and lets it grow in
+  // them. For a short job or a large heap, getting huge pages takes longer than they save.
   void on_round(Round finished);
 
   // Gives the free pages back to the system. The heap stays in small pages from then on, since a
@@ -25,7 +25,7 @@ class Heap {
   enum class Pages : std::uint8_t { undecided, small, huge };
 
   char* begin_;
-  char* advised_;  // up to here, new pages will be huge
+  char* advised_;  // Pages below this address have been advised to be huge.
   Clock::time_point began_at_ = Clock::now();
   Pages pages_ = Pages::undecided;
 };

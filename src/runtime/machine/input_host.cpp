@@ -61,7 +61,8 @@ InputHost::InputHost(HandleEvents handle_events, const JobSetup& job, const Mach
       send_(std::move(send)) {
   counters = &machine.profiles->input_counters();
   current_context = this;
-  // A callback's child may be killed at any time, so it must keep away from the shared lock.
+  // A process that a callback forks may be killed at any time, so it must never take the lock of
+  // the shared chunk cache.
   pthread_atfork(nullptr, nullptr, [] { current_context = nullptr; });
 }
 
@@ -85,8 +86,8 @@ void InputHost::on_view(std::shared_ptr<const View> view) {
   for (InputMessage& early : std::exchange(from_later_epochs_, {})) on_message(std::move(early));
 }
 
-// The service knows machines only by number, so it must never hear from a machine's earlier
-// incarnation.
+// The input service knows machines only by number, so it must never get a message from an earlier
+// incarnation of a machine.
 void InputHost::on_message(InputMessage message) {
   if (!view_ || message.epoch > view_->epoch)
     return from_later_epochs_.push_back(std::move(message));

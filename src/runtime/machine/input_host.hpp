@@ -9,7 +9,7 @@
 
 namespace bw {
 
-// Between the input services of two workers. The protocol never sees it.
+// A message between the input services of two workers. The protocol never sees it.
 struct InputMessage {
   Epoch epoch;  // the sender's
   IncarnationId incarnation;
@@ -27,11 +27,12 @@ struct InputMemory {
   std::size_t bytes = 0;
 };
 
-// A worker's side of blockwork/detail/worker_context.hpp. It is the process's current context for
-// as long as it lives.
+// Implements blockwork/detail/worker_context.hpp for a worker process. It is the process's current
+// context for as long as it lives.
 //
 // A callback that waits for input runs the worker's event loop, so that chunks keep moving. The
-// protocol may not be entered from inside a callback, so its events are put off until that returns.
+// protocol must not be entered from inside a callback, so its events are deferred until the
+// callback returns.
 class InputHost final : public detail::WorkerContext {
  public:
   using Send = std::function<void(const Member& machine, std::uint16_t slot, InputMessage)>;
@@ -45,19 +46,19 @@ class InputHost final : public detail::WorkerContext {
   InputHost(const InputHost&) = delete;
   ~InputHost();
 
-  // Calls `step`, which runs callbacks, and then whatever was put off meanwhile.
+  // Calls `step`, which runs callbacks, and then handles the events that were deferred meanwhile.
   bool run_blocks(const auto& step) {
     is_running_blocks_ = true;
     const bool has_more = step();
     is_running_blocks_ = false;
     return run_deferred() || has_more;
   }
-  // Calls `event` now, unless a callback is running.
+  // Calls `event` now, or after the running callback if there is one.
   void between_callbacks(auto event) {
     is_running_blocks_ ? void(deferred_.emplace_back(std::move(event))) : event();
   }
 
-  // These may be called at any time.
+  // These may be called at any time, even inside a callback.
   void on_view(std::shared_ptr<const View> view);
   void on_message(InputMessage message);
   void on_broken(IncarnationId incarnation);
@@ -99,7 +100,8 @@ class InputHost final : public detail::WorkerContext {
   std::set<std::string_view> checked_files_ = inspected_paths(job_.plan);
 };
 
-// For the outcome, by name: the sum of this process's counters and its workers'.
+// The input counters for the job's outcome, by name. Each is the sum of this process's and its
+// workers'.
 std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounters& of_workers);
 
 }  // namespace bw

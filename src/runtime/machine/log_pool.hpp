@@ -20,10 +20,11 @@ class LogPool {
         claims_(claims),
         worker_(worker),
         has_spare_memory_(std::move(has_spare_memory)) {
-    claims_[worker_] = 0;  // frees what an earlier incarnation had claimed
+    claims_[worker_] = 0;  // This frees what an earlier incarnation had claimed.
   }
 
-  // Whether this worker may keep so much. Called very often, and mostly touches nothing shared.
+  // Whether this worker may keep a log of that size. It is called very often, and touches shared
+  // memory only when the size has changed by a whole step.
   bool claim(std::uint64_t bytes) {
     const std::uint64_t rounded = bytes / step_bytes * step_bytes;
     const std::uint64_t before = claimed_;
@@ -39,7 +40,8 @@ class LogPool {
 
  private:
   static constexpr std::uint64_t step_bytes = 256 << 10;
-  static constexpr std::uint64_t spare_step_bytes = 16 << 20;  // asking takes a system call
+  // Each check for spare memory is a system call.
+  static constexpr std::uint64_t spare_step_bytes = 16 << 20;
 
   std::uint64_t bytes_;
   std::span<std::atomic<std::uint64_t>> claims_;

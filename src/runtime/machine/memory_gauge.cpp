@@ -10,13 +10,14 @@
 namespace bw {
 namespace {
 
-// Of the limit. The rest is for what grows between two readings. Workers that have more than the
-// others begin first, so that all keep about as much.
+// Workers begin to free memory at these fractions of the limit. The rest is a margin for what grows
+// between two readings. Workers that use more than the average begin first, so that all keep about
+// the same amount.
 constexpr double full_for_large_workers = 0.86;
 constexpr double full_for_all = 0.9;
 // A worker frees this fraction of its share beyond what it must, so that it need not do so often.
 constexpr std::uint64_t batches_in_share = 64;
-// No process gets fresh pages faster.
+// An upper bound on how fast a process can get new pages.
 constexpr double max_growth_bytes_per_second = 10e9;
 
 // Walking a process's pages takes at most this fraction of its time.
@@ -34,7 +35,8 @@ std::uint64_t MachineMemory::claimed_bytes() const {
   return std::accumulate(claims_.all().begin(), claims_.all().end(), std::uint64_t{0});
 }
 
-// Not by too much at once, since the memory may have gone to someone else for only a moment.
+// The limit falls by at most three quarters at once, since another program may have taken the
+// memory for only a moment.
 void MachineMemory::lower_limit() const {
   const std::uint64_t limit = limit_bytes();
   totals_[0].limit_bytes = std::max(std::min(claimed_bytes(), limit) / 4 * 3, limit / 4);
@@ -49,7 +51,7 @@ ProcessGauge::ProcessGauge(pid_t pid) : dir_("/proc/" + std::to_string(pid)) {}
 ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   const ResidentSize size = resident_size(dir_);
   const std::uint64_t processes = machine.workers() + 2;
-  // The resident size is never too low, and will do for a job that is far from its limit.
+  // The resident size is never too low, so it is good enough for a job that is far from its limit.
   if (size.bytes() * processes < machine.limit_bytes() / 4 && walked_at_ == Clock::time_point()) {
     return {size.bytes(), size.anonymous_bytes};
   }
@@ -86,8 +88,8 @@ std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
     turn_bytes_ = std::max(turn_bytes_, reading.anonymous_bytes - *before_turn_);
   before_turn_ = reading.anonymous_bytes;
 
-  // The next turn may grow as the worst has, and then a state is copied to spill it. A checkpoint
-  // puts another copy in the node.
+  // Allow for the next turn to grow as much as the worst so far, and for the copy of a state that
+  // spilling makes. A checkpoint puts another copy in the node.
   const std::uint64_t state_bytes = largest_state_bytes > 0 ? largest_state_bytes : turn_bytes_ / 2;
   const std::uint64_t claim = reading.bytes + std::max(turn_bytes_, state_bytes) + 2 * state_bytes;
   machine_.claim(slot_, claim);

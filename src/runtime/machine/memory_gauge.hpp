@@ -1,7 +1,8 @@
 #pragma once
 
-// What the processes of one machine use together, against `--memory`. Each has a claim in memory
-// that they share: what it uses now, and what it may add before it next looks.
+// Measures what the processes of one machine use together, to keep them within `--memory`. Each
+// publishes a claim in shared memory: what it uses now, plus what it may add before its next
+// reading.
 
 #include <atomic>
 
@@ -40,8 +41,9 @@ class MachineMemory {
   SharedArray<std::atomic<std::uint64_t>> claims_;  // by slot, and then the node's
 };
 
-// The proportional set size of one process, in which a page that n processes share counts 1/n. To
-// read that walks all its pages, so in between it is estimated from the resident size.
+// The proportional set size of one process, in which a page that n processes share counts 1/n. The
+// kernel has to walk all pages to compute that, so between such readings it is estimated from the
+// resident size.
 class ProcessGauge {
  public:
   struct Reading {
@@ -51,7 +53,7 @@ class ProcessGauge {
 
   explicit ProcessGauge(pid_t pid);
 
-  // All zero once the process has gone.
+  // The reading is zero once the process has exited.
   Reading read(const MachineMemory& machine);
 
  private:
@@ -68,11 +70,11 @@ class WorkerGauge {
   // `turn_bytes` is what one block is declared to need, or 0.
   WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes);
 
-  // As in SpillHost. It measures more often the nearer the machine is to its limit.
+  // Implements SpillHost::bytes_to_free(). It measures more often as the machine nears its limit.
   std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes);
   void measure_again() { next_reading_ = {}; }
 
-  // A replay log is worth less than the time that spilling takes, unless it is small.
+  // When memory is short, a large replay log is dropped, since that costs less than spilling.
   bool has_room_for_log(std::uint64_t bytes) const;
 
  private:

@@ -4,16 +4,17 @@
 
 namespace bw {
 
-// What a node tells its launcher, as a datagram that may be lost: the launcher has the ledger to
-// fall back on.
+// What a node tells its launcher. It is sent as a datagram, which may be lost, since the launcher
+// can also read the ledger.
 struct NodeEvent {
-  std::optional<Failure> refusal{};  // why it cannot take part
-  std::optional<Record> record{};    // saves hundreds of launchers from fetching it all at once
+  std::optional<Failure> refusal{};  // why the node cannot take part in the job
+  // Passing this on saves hundreds of launchers from reading the ledger all at once.
+  std::optional<Record> record{};
   bool ended = false;
   std::optional<Hash> output{};  // see NodeHost::output_grew
 };
 
-// Neither waits.
+// Neither of these blocks.
 void send_event(int socket, NodeEvent notice);
 std::optional<NodeEvent> receive_event(int socket);
 

@@ -16,8 +16,8 @@
 namespace bw {
 namespace {
 
-// A message is dropped if this much is already queued for that node. A large one is allowed a
-// longer queue, since whoever asked for it waits longer before asking again.
+// A message is dropped if this much is already queued for its node. A large message may join a
+// longer queue, since the node that asked for it waits longer before it asks again.
 constexpr std::uint64_t max_queued_bytes(Lane lane, std::uint64_t message_bytes) {
   return lane == Lane::control ? 4 << 20 : (512 << 20) + 16 * message_bytes;
 }
@@ -141,8 +141,8 @@ class NodeProcess final : public NodeHost {
   void schedule_tick() {
     ticker_.expires_after(pace::tick);
     ticker_.async_wait([this](const asio::error_code&) {
-      heed_stop_request();
-      if (memory_.is_filling_up()) malloc_trim(0);  // what checkpoints have passed through
+      handle_stop_request();
+      if (memory_.is_filling_up()) malloc_trim(0);  // Free the buffers that checkpoints have used.
       workers_.tick();
       node_.tick();
       pass_on_record();
@@ -166,7 +166,7 @@ class NodeProcess final : public NodeHost {
     say(self_.name + ": the ledger answers, but takes no writes; waiting for it. Is it full?");
   }
 
-  void heed_stop_request() {
+  void handle_stop_request() {
     if (asked_to_stop == 0) return;
     if (!leave_at_) {
       leave_at_ = Clock::now() + grace_to_save;
@@ -196,11 +196,13 @@ class NodeProcess final : public NodeHost {
 };
 
 void prepare_process() {
-  std::signal(SIGINT, SIG_IGN);  // a terminal sends it to all; the launcher decides what follows
+  // A terminal sends SIGINT to every process, but only the launcher decides what to do about it.
+  std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, [](int) { asked_to_stop = 1; });
   std::signal(SIGCHLD, SIG_DFL);
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);  // a file that may not grow is a full disk, not a death
+  // A file that may not grow should be handled like a full disk, and not kill the node.
+  std::signal(SIGXFSZ, SIG_IGN);
   for (const auto resource : {RLIMIT_NOFILE, RLIMIT_NPROC}) {
     rlimit limit{};
     getrlimit(resource, &limit);

@@ -13,8 +13,8 @@
 
 namespace bw {
 
-// How --kill and --freeze hit one round: each worker calls `trip` before its first callback of
-// that round or a later one.
+// Lets --kill and --freeze strike in an exact round. Each worker calls `trip` before its first
+// callback of that round or of a later one.
 struct FaultTrigger {
   Round round;
   std::function<void()> trip;
@@ -50,8 +50,8 @@ struct Network {
 
 struct MachineSetup {
   std::string name;
-  bool is_bootstrap_node = false;  // it tries to write the ledger's first record
-  bool has_own_launcher = false;   // it is a real machine, and no local
+  bool is_bootstrap_node = false;  // whether it tries to write the ledger's first record
+  bool has_own_launcher = false;   // false for the local machines of `--machines`
   Network network;
   fs::path store;
   fs::path log;

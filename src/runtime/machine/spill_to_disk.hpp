@@ -6,7 +6,7 @@
 
 namespace bw {
 
-// A real worker's memory, and its spill file beside the machine's store.
+// Implements SpillHost with the process's real memory, and a spill file beside the machine's store.
 class SpillToDisk final : public SpillHost {
  public:
   SpillToDisk(const JobSetup& job, const MachineSetup& machine, std::uint16_t slot, Heap& heap)
@@ -31,7 +31,8 @@ class SpillToDisk final : public SpillHost {
   void release(SpillExtent extent) override { file_.release(extent); }
 
   bool has_room_for_log(std::uint64_t bytes) const { return gauge_.has_room_for_log(bytes); }
-  // How long an idle worker may sleep, since the others may come to need its memory.
+  // How long an idle worker may sleep. It must wake to spill if other workers come to need its
+  // memory.
   Duration max_sleep() const {
     return memory_.is_filling_up() ? pace::max_memory_reading : pace::idle_memory_reading;
   }

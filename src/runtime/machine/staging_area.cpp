@@ -8,7 +8,7 @@
 namespace bw {
 namespace {
 
-// Stands before each state.
+// Each state is preceded by one of these.
 struct alignas(64) Header {
   std::atomic<bool> is_dropped;
 };
@@ -25,7 +25,8 @@ std::uint64_t room_for(std::uint64_t bytes) {
 
 std::uint64_t end_of(StagingArea::Extent extent) { return extent.offset + room_for(extent.bytes); }
 
-// In steps, since the node cannot map memory during one. The header's page stays.
+// Frees an extent's pages, except for that of its header. This is done in steps, since the node's
+// other threads cannot map memory during one.
 void free_pages(std::byte* memory, StagingArea::Extent extent) {
   constexpr std::uint64_t step = StagingArea::resident_bytes;
   const std::uint64_t end = end_of(extent);
@@ -57,7 +58,8 @@ std::optional<Bytes> StagingArea::reserve(std::size_t bytes) {
   return Bytes::adopt({memory_.get() + *offset + sizeof(Header), bytes}, [] {});
 }
 
-// A ring, which goes back to its start as soon as it can, to use the same few pages again.
+// The area is a ring that wraps around as early as it can, so that the same few pages are used
+// again.
 std::optional<std::uint64_t> StagingArea::find_room(std::uint64_t bytes) const {
   std::uint64_t begin = 0;
   std::uint64_t limit = capacity_bytes_;

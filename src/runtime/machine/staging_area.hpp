@@ -28,7 +28,7 @@ class StagingArea {
 
   // ---- In the worker
 
-  // Room for a state, valid until the next call. Nothing if there is none.
+  // Returns room for a state, which is valid until the next call, or nothing if the area is full.
   std::optional<Bytes> reserve(std::size_t bytes);
   // If `state` is what reserve() gave last, keeps it for the node and says where it is.
   std::optional<Extent> publish(const Bytes& state);

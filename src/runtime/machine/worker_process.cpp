@@ -23,10 +23,10 @@ namespace {
 // How long blocks run before their envelopes go out and the sockets are read.
 constexpr Clock::duration slice = 400us;
 
-// How long a worker with a core of its own looks for envelopes before it sleeps. Waking up costs
+// How long a worker with a core of its own polls for envelopes before it sleeps. Waking up costs
 // more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
-// so a busy worker spins longer and an idle one wastes little. Beside a callback that takes longer
-// than a slice, waking up costs nothing to speak of, so such work earns no spin.
+// so that a busy worker spins longer and an idle one wastes little. A callback that takes longer
+// than a slice adds nothing, since waking up costs little in comparison.
 constexpr Clock::duration min_spin = 100us;
 constexpr Clock::duration max_spin = 3ms;
 
@@ -150,15 +150,17 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
-  // Nothing leaves during a callback, so a commit would otherwise wait for several of them. A node
-  // reads its sockets whatever its disk is doing. True if it may have handled events.
+  // Waits until saved states and output have been sent to the node. Nothing is sent during a
+  // callback, so a checkpoint would otherwise wait for several of them. The wait is short, since a
+  // node reads its sockets whatever its disk is doing. Returns true if it may have handled events.
   bool finish_saving() {
     if (!std::exchange(is_saving_, false)) return false;
     while (node_->queued_bytes() > 0 && !io_.stopped()) io_.run_one();
     return true;
   }
 
-  // Others may be waiting for the answer to new orders, so it goes before the next callback.
+  // The coordinator may be waiting for the answer to a new configuration, so that is sent before
+  // the next callback begins.
   void on_node_message(ToWorker message) {
     const bool wants_answer = std::holds_alternative<WorkerConfig>(message);
     worker_.on_node_message(std::move(message));
@@ -243,7 +245,7 @@ class WorkerProcess final : public WorkerHost {
   ShmTransport local_;
   std::map<std::pair<IncarnationId, std::uint16_t>, std::unique_ptr<Connection>> connections_;
   bool throttled_ = false;
-  bool is_saving_ = false;  // output, or part of a checkpoint, may still be queued for the node
+  bool is_saving_ = false;  // whether output or saved states may still be queued for the node
   InputHost input_;
   Worker worker_;
 };
@@ -258,13 +260,15 @@ void start_beating(WorkerLiveness& liveness) {
   }).detach();
 }
 
-// Or else every worker would draw the same numbers. Those of Block::seed can also be repeated.
+// Otherwise every forked worker would draw the same numbers. A job that needs repeatable numbers
+// should use Block::seed.
 void reseed_c_generators() {
   std::srand(static_cast<unsigned>(random_number()));
   srand48(static_cast<long>(random_number()));
 }
 
-// Heartbeats must not wait behind callbacks for a core. Affects the calling thread only.
+// Lowers the calling thread's priority, so that a node's heartbeats do not wait for a core behind
+// callbacks.
 void yield_to_nodes(double workers_per_core) {
   if (workers_per_core <= 1) return;
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + (workers_per_core <= 8 ? 5 : 19));
@@ -279,11 +283,14 @@ std::string worker_name(IncarnationId incarnation, std::uint16_t slot) {
 void run_worker(const JobSetup& job, const MachineSetup& machine, IncarnationId incarnation,
                 std::uint16_t slot, WorkerSockets sockets, WorkerLiveness& liveness,
                 CongestionGauge& gauge, InputMemory memory) {
-  std::signal(SIGTERM, SIG_IGN);  // sent to a whole job, it must leave the workers time to save
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // it ends by a kill, with no chance to flush
+  // A batch system sends SIGTERM to the whole job, and the workers must live on to save their
+  // blocks.
+  std::signal(SIGTERM, SIG_IGN);
+  // A worker is ended by SIGKILL, which leaves it no chance to flush.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   liveness.step = CallSite::starting;
-  liveness.in_callback = true;  // so that a start that fails counts as a crash does
-  // For the libraries that a callback loads. It is not safe once there is a second thread.
+  liveness.in_callback = true;  // A failure while the worker starts then counts as a crash.
+  // This is for libraries that a callback loads. It must come before there is a second thread.
   setenv("OMP_NUM_THREADS", std::to_string(job.threads()).c_str(), /*replace=*/0);
   start_beating(liveness);
   yield_to_nodes(job.workers_per_core);

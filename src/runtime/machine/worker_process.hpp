@@ -9,11 +9,12 @@
 
 namespace bw {
 
-// What a node can see of a worker that has stopped or died. In memory that the two share.
+// What a node can still find out about a worker that has stopped or died. It lies in memory that
+// the two share.
 struct alignas(64) WorkerLiveness {
   static constexpr std::chrono::milliseconds beat_interval = 250ms;
 
-  std::atomic<std::uint64_t> beats;  // bumped by a thread that does nothing else
+  std::atomic<std::uint64_t> beats;  // incremented by a thread that does nothing else
   std::atomic<pid_t> beating_thread;
   std::atomic<std::uint64_t> loop_turns;  // of the main thread, which wakes up even when idle
   std::atomic<bool> in_callback;
@@ -28,16 +29,16 @@ struct alignas(64) WorkerLiveness {
 };
 
 struct WorkerSockets {
-  Fd node;                // one end of a pair
-  Fd remote;              // listening for the workers of other machines
-  const RingMesh& local;  // to the other workers of its machine
+  Fd node;                // one end of a socket pair, whose other end the node has
+  Fd remote;              // listens for the workers of other machines
+  const RingMesh& local;  // reaches the other workers of its machine
   StagingArea staging;
 };
 
-// What other workers know it by.
+// The name that a worker must prove to have in a TLS handshake.
 std::string worker_name(IncarnationId incarnation, std::uint16_t slot);
 
-// The whole of a worker process. Returns when its node has gone.
+// The main function of a worker process. It returns when the node has gone.
 void run_worker(const JobSetup& job, const MachineSetup& machine, IncarnationId incarnation,
                 std::uint16_t slot, WorkerSockets sockets, WorkerLiveness& liveness,
                 CongestionGauge& gauge, InputMemory memory);

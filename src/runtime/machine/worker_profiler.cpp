@@ -37,7 +37,7 @@ void WorkerProfiler::read(Worker& worker) {
   }
 
   if (!moved) return;
-  // The last mark is kept up to date until it is time for another.
+  // The last mark is overwritten until it is time to add another.
   std::size_t count = marks_.count.load(std::memory_order_relaxed);
   if (count < marks_.all.size() && now >= next_mark_seconds_) {
     next_mark_seconds_ = now + std::max(min_mark_interval_seconds, now / marks_across_a_chart);

@@ -15,7 +15,8 @@ namespace bw {
 
 class Worker;
 
-// By this time every block of a worker, or of a machine, had finished this round.
+// A point of the progress chart: by this time, every block of a worker or of a machine had finished
+// this round.
 struct Mark {
   static constexpr std::uint64_t no_blocks = UINT64_MAX;
 
@@ -23,13 +24,14 @@ struct Mark {
   std::uint64_t round;
 };
 
-// One worker's marks. They are at least a 200th of the time so far apart, so these last for weeks.
+// One worker's marks. The gap between two is at least a 200th of the time since the launch, so the
+// array lasts for weeks.
 struct Marks {
   std::atomic<std::size_t> count;
   std::array<Mark, 4095> all;
 };
 
-// Those of all the workers on this host. Pages that nobody writes to cost nothing.
+// The measurements of all the workers on this host. Pages that nobody writes to take no memory.
 class WorkerProfiles {
  public:
   WorkerProfiles(std::uint32_t blocks, std::size_t workers);
@@ -50,7 +52,7 @@ class WorkerProfiles {
   double launched_at_;
 };
 
-// One worker's part of them.
+// Records one worker's measurements.
 class WorkerProfiler {
  public:
   WorkerProfiler(const WorkerProfiles& profiles, Marks& marks)
@@ -68,7 +70,7 @@ class WorkerProfiler {
   double next_costs_seconds_ = 0;
 };
 
-// The slowest of a machine's workers, over time.
+// The marks of a machine, which at each time are those of its slowest worker.
 std::vector<Mark> slowest_of(std::span<const Marks> workers);
 
 }  // namespace bw

@@ -11,17 +11,18 @@
 namespace bw {
 namespace {
 
-// For a worker that is held by something that /proc does not show as a stop, such as a frozen
-// control group. It might also be waiting for swap.
-constexpr Duration longest_unexplained_stillness = 20s;
+// How long a worker's beats may stop when /proc does not show it as stopped. It may be in a frozen
+// control group, but it may also just be waiting for swap.
+constexpr Duration max_unexplained_stall = 20s;
 
 // The rings between a machine's workers may take up to this fraction of its memory.
 constexpr std::uint64_t memory_per_ring_budget = 32;
 
-// This is only address space. A larger state goes through the socket.
+// The size of a worker's staging area, which is only address space. A state that does not fit goes
+// through the socket.
 std::size_t staging_bytes(const JobSetup& job) {
   const std::size_t share = job.memory_bytes / job.workers;
-  // Its first pages are never given back, so where memory is tight it has only a few.
+  // The area's first pages are never freed, so it is kept small where memory is tight.
   if (share / 16 < StagingArea::resident_bytes) return share / 16;
   return std::clamp<std::size_t>(memory_bytes() / 4 / job.workers, StagingArea::resident_bytes,
                                  1 << 30);
@@ -85,7 +86,8 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
                  },
                  [this, slot](std::string_view) {
                    processes_[slot].hung_up = true;
-                   // In case it lives. An exit keeps its own status.
+                   // The worker may still be alive. If it has exited, this does not change its
+                   // status.
                    kill(processes_[slot].pid, SIGKILL);
                    check_exit(slot);
                  }});
@@ -104,9 +106,9 @@ void Workers::kill_all() {
     kill(process.pid, SIGKILL);
     dying_.push_back(process.pid);
   }
-  // In a fixed range of ports, the next incarnation may need the very ones that these still hold.
-  // The wait holds up heartbeats, which costs at worst a takeover: this incarnation is lost
-  // already.
+  // With a fixed range of ports, the next incarnation may need the ones that these processes still
+  // hold. Waiting for them holds up heartbeats. At worst another node takes over as coordinator,
+  // since this incarnation is lost already.
   if (machine_.network.first_port == 0) return;
   for (const pid_t pid : std::exchange(dying_, {})) waitpid(pid, nullptr, 0);
 }
@@ -183,14 +185,15 @@ bool Workers::check_exit(std::uint16_t slot) {
 bool Workers::check_stop(std::uint16_t slot) {
   Process& process = processes_[slot];
   const std::uint64_t beats = liveness_[slot].beats;
-  process.still = std::exchange(process.beats, beats) == beats ? process.still + pace::tick : 0s;
-  if (process.still < job_.settings.timeouts.failure) return false;
+  process.stalled =
+      std::exchange(process.beats, beats) == beats ? process.stalled + pace::tick : 0s;
+  if (process.stalled < job_.settings.timeouts.failure) return false;
 
   const pid_t thread = liveness_[slot].beating_thread;
   const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);
   if (state == 'X' || state == 'Z') return check_exit(slot);
-  if (state == 'R') process.still = 0s;  // only starved
-  if (state != 'T' && state != 't' && process.still < longest_unexplained_stillness) return false;
+  if (state == 'R') process.stalled = 0s;  // It is only waiting for a core.
+  if (state != 'T' && state != 't' && process.stalled < max_unexplained_stall) return false;
   lose(fmt::format("worker {} has stopped", slot), std::nullopt);
   return true;
 }

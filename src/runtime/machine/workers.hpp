@@ -6,20 +6,20 @@
 
 namespace bw {
 
-// A node's worker processes: starts an incarnation, talks to it, and notices when one of them is
-// lost.
+// Supervises a node's worker processes. It starts an incarnation, exchanges messages with its
+// workers, and notices when one of them is lost.
 class Workers {
  public:
   struct Handlers {
     std::function<void(std::uint16_t slot, FromWorker)> on_message;
-    // Once for an incarnation, all of whose workers have been killed by then.
+    // Runs at most once for an incarnation, after all of its workers have been killed.
     std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
   };
 
   Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
           CongestionGauge& gauge, Handlers handlers);
 
-  WorkerGroup start(IncarnationId incarnation);  // in place of any earlier incarnation
+  WorkerGroup start(IncarnationId incarnation);  // ends any earlier incarnation
   void tell(std::uint16_t slot, const ToWorker& message);
   std::optional<CallbackMark> callback_mark(std::uint16_t slot) const {
     return liveness_[slot].callback_mark();
@@ -27,7 +27,7 @@ class Workers {
   // As NodeHost::worker_activity.
   std::uint64_t activity(std::uint16_t slot) const;
   ProcessorUse processor_use() const { return processors_.use(); }
-  void tick();  // every pace::tick
+  void tick();  // Call this at every tick of the node.
 
  private:
   struct Process {
@@ -35,10 +35,12 @@ class Workers {
     std::shared_ptr<Channel> channel;
     bool hung_up = false;
     std::uint64_t beats = 0;
-    Duration still{};  // in the node's own ticks, so that a pause of the whole machine adds nothing
+    // For how long its beats have stopped. This counts the node's own ticks, so that a pause of the
+    // whole machine adds nothing.
+    Duration stalled{};
     std::uint64_t loop_turns = 0;
     Duration in_one_turn{};
-    std::uint64_t clock_ticks = 0;  // that its main thread had used at the last look
+    std::uint64_t clock_ticks = 0;  // that its main thread had used at the last reading
     std::uint64_t activity = 0;
     Duration processor_time{};
     Clock::time_point ran_at{};  // when that was last seen to grow

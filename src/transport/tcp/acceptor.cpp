@@ -11,8 +11,9 @@
 namespace bw {
 namespace {
 
-// Strangers must never use up the descriptors that the job needs. A handshake has no deadline,
-// since a dialer that is held up by a callback is as silent as a stranger.
+// Unauthenticated connections must never use up the descriptors that the job needs. They are
+// limited in number and not in time, since a dialer that is inside a long callback is as silent as
+// an attacker.
 std::size_t max_handshakes() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -29,7 +30,7 @@ Acceptor::Acceptor(asio::io_context& io, const Secret& secret, std::string name,
       on_open_(std::move(on_open)),
       max_handshakes_(max_handshakes()),
       opened_event_(io, checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {
-  keep_alive(listening.get(), pace::keep_alive_of_receiver);  // what it accepts inherits this
+  keep_alive(listening.get(), pace::keep_alive_of_receiver);  // Accepted sockets inherit this.
   const auto protocol = bound_endpoint(listening.get()).protocol();
   acceptor_.assign(protocol, listening.release());
   accept();
@@ -54,12 +55,14 @@ void Acceptor::accept() {
                                  std::move(socket), TlsSession::for_listener(secret_, name_)})));
       return accept();
     }
-    retry_timer_.expires_after(pace::accept_retry);  // out of descriptors or memory, which may pass
+    // The process is out of descriptors or memory, which may pass.
+    retry_timer_.expires_after(pace::accept_retry);
     retry_timer_.async_wait([this](const asio::error_code&) { accept(); });
   });
 }
 
-// Whoever is dropped has lost no frame, and a dialer tries again.
+// A connection that is dropped during its handshake has lost no frame, and a real dialer tries
+// again.
 void Acceptor::make_room() {
   if (handshakes_.size() < max_handshakes_) return;
   const auto unproven =

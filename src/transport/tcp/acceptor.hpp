@@ -15,11 +15,11 @@ namespace bw {
 // Accepts connections, and passes on those that complete a handshake.
 //
 // It has a thread of its own, because a worker's main thread may be inside a callback for minutes.
-// If nothing were accepted for that long, anyone could fill the kernel's queue, which would then
-// drop the job's own connections and make the machine seem cut off.
+// If nothing were accepted for that long, anyone could fill the kernel's queue. The kernel would
+// then drop the job's own connections, and the machine would seem to be partitioned.
 class Acceptor {
  public:
-  // Runs from `io`, in the order in which the handshakes ended.
+  // It runs on the thread of `io`, in the order in which the handshakes ended.
   using OnOpen = std::function<void(Socket, TlsSession)>;
 
   // `name` is what dialers know this process by. `io` must not run once this object is gone.
@@ -38,13 +38,13 @@ class Acceptor {
     TlsSession tls;
   };
 
-  // On the acceptor's thread.
+  // These run on the acceptor's thread.
   void accept();
   void make_room();
   void await_bytes(Place place);
   void on_bytes(Place place);
 
-  // On the thread of `io`.
+  // This runs on the thread of `io`.
   void await_opened();
 
   asio::io_context& io_;
@@ -58,7 +58,8 @@ class Acceptor {
   asio::steady_timer retry_timer_{own_io_};
   std::list<std::shared_ptr<Handshake>> handshakes_;  // the oldest first
 
-  // A worker's io_context takes no locks, so another thread cannot post to it.
+  // Another thread cannot post to a worker's io_context, which takes no locks. So it queues the
+  // connections here, and signals an eventfd.
   std::mutex mutex_;
   std::vector<Opened> opened_;
   asio::posix::stream_descriptor opened_event_;

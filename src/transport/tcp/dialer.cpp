@@ -75,21 +75,22 @@ void Dialer::on_connected(const asio::error_code& error) {
   if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
   stage_ = Stage::handshake;
   handshake_waited_ = {};
-  path_.forgive();
+  path_.on_answer();
   asio::error_code ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  keep_alive(socket_.native_handle(), 1s);  // or a cut would not show while we only wait
+  // Without this, a partition would go unnoticed while the dialer only waits for an answer.
+  keep_alive(socket_.native_handle(), 1s);
   tls_ = TlsSession::for_dialer(secret_, next_caller_(), target_.name);
-  shake_hands();
+  advance_handshake();
 }
 
-void Dialer::shake_hands() {
+void Dialer::advance_handshake() {
   const bool is_connected = continue_handshake(socket_, *tls_);
   if (tls_->stage() == TlsSession::Stage::failed) return give_up("someone else answered");
   if (!is_connected) return redial();
   if (tls_->stage() == TlsSession::Stage::open) return on_open();
   socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const asio::error_code& error) {
-    if (!error && self->stage_ == Stage::handshake) self->shake_hands();
+    if (!error && self->stage_ == Stage::handshake) self->advance_handshake();
   });
 }
 
@@ -103,8 +104,8 @@ void Dialer::on_open() {
   channel_->open(std::move(socket_), {.on_end = on_end}, std::exchange(tls_, std::nullopt));
 }
 
-// A listener that strangers crowd drops handshakes. No frame has been written, so none is lost. If
-// the listener has died instead, the next try is refused.
+// A listener that is flooded with connections drops some handshakes. No frame has been written yet,
+// so none is lost. If the listener has died instead, the next attempt is refused.
 void Dialer::redial() {
   stage_ = Stage::waiting_to_redial;
   asio::error_code ignored;
@@ -118,28 +119,30 @@ void Dialer::redial() {
 
 void Dialer::watch() {
   if (std::exchange(watching_, true)) return;
-  watch_timer_.expires_after(PathWatch::look_interval);
+  watch_timer_.expires_after(PathWatch::poll_interval);
   watch_timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
     self->watching_ = false;
-    if (self->stage_ != Stage::closed) self->look();
+    if (self->stage_ != Stage::closed) self->poll();
   });
 }
 
-void Dialer::look() {
+void Dialer::poll() {
   const bool open = stage_ == Stage::open;
   const PathWatch::Path path =
-      path_.look(open ? channel_->socket() : socket_,
+      path_.poll(open ? channel_->socket() : socket_,
                  stage_ == Stage::connecting ? target_.connect_timeout : target_.timeout);
   if (path == PathWatch::Path::unreachable) return give_up("no answer");
-  // A stranger who has taken a dead listener's port must not hold us once the listener is back.
+  // A process that has taken over a dead listener's port may never answer. It must not keep this
+  // connection from reaching the listener once that is back.
   if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {
-    handshake_waited_ += PathWatch::look_interval;
+    handshake_waited_ += PathWatch::poll_interval;
     if (handshake_waited_ >= gauge_.worst().scaled_for_congestion(handshake_timeout_)) {
       handshake_timeout_ = std::min(2 * handshake_timeout_, pace::max_handshake_timeout);
       redial();
     }
   }
-  // What is still queued here will be written with no further call of `send`.
+  // Keep watching while frames are queued, since they will be written without another call of
+  // send().
   if (!open || path != PathWatch::Path::idle || queued_bytes() > 0) watch();
 }
 

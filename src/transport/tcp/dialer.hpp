@@ -8,20 +8,21 @@
 
 namespace bw {
 
-// The sending end of a one-way TCP connection. It waits for ever on a peer that is busy or stopped,
-// and breaks on a refusal, a reset, a stranger or a cut. Once broken or closed it is of no more
-// use.
+// The sending end of a one-way TCP connection. It waits without limit for a peer that is busy or
+// stopped. It breaks on a refusal, a reset, a failed authentication or a partition. Once broken or
+// closed, it cannot be used again.
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   struct Target {
     Endpoint endpoint;
-    std::string name;          // that the listener must prove to have
-    Duration connect_timeout;  // with packets that go unanswered
+    std::string name;          // The listener must prove that it has this name.
+    Duration connect_timeout;  // for a connection attempt that gets no answer
     Duration timeout;
-    // A peer that loses power closes nothing, and the next frame to its address would be lost.
+    // Whether to use TCP keepalive. A peer that loses power does not close its connections, and the
+    // next frame to its address would be lost.
     bool probed_while_idle = false;
   };
-  // Who we are, with a higher `attempt` at each call.
+  // Returns this dialer's identity, with a higher `attempt` at each call.
   using NextCaller = std::function<Caller()>;
 
   // `on_broken` runs at most once, from the io_context, and never after close().
@@ -41,11 +42,11 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
   void connect();
   void on_connected(const asio::error_code& error);
-  void shake_hands();
+  void advance_handshake();
   void on_open();
   void redial();
   void watch();
-  void look();
+  void poll();
   void give_up(std::string_view why);
 
   const Secret& secret_;
@@ -54,10 +55,11 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   NextCaller next_caller_;
   Transport::OnBroken on_broken_;
   Stage stage_ = Stage::connecting;
-  Socket socket_;  // until the channel has them
+  Socket socket_;  // until the handshake is over and the channel takes it
   std::optional<TlsSession> tls_;
   std::shared_ptr<Channel> channel_;
-  Duration handshake_waited_{};  // counted in looks, so that a pause of our own adds nothing
+  // Counted in polls, so that time for which this process was paused does not count.
+  Duration handshake_waited_{};
   Duration handshake_timeout_ = pace::min_handshake_timeout;
   asio::steady_timer redial_timer_;
   Duration redial_delay_ = 5ms;

@@ -10,7 +10,8 @@ namespace {
 constexpr int probes_per_timeout = 12;
 constexpr int min_backlog_bytes = 32 << 10;
 
-// Probes that are answered only after a longer gap show a cut that has healed, and no congestion.
+// If probes succeed only after a longer gap, the stall was a partition that has healed, and not
+// congestion.
 constexpr Duration longest_gap_between_answers = 750ms;
 
 std::optional<tcp_info> tcp_info_of(int socket) {
@@ -22,52 +23,56 @@ std::optional<tcp_info> tcp_info_of(int socket) {
 
 bool is_unanswered(const tcp_info& info) {
   if (info.tcpi_state == TCP_SYN_SENT) return true;
-  const bool sent_since_last_ack = info.tcpi_last_data_sent <= info.tcpi_last_ack_recv;  // ages
-  // One probe may go unanswered: Linux answers those of a full window at most twice a second.
+  // Both are ages.
+  const bool sent_since_last_ack = info.tcpi_last_data_sent <= info.tcpi_last_ack_recv;
+  // One window probe may go unanswered, since Linux answers those at most twice a second.
   const bool asked = info.tcpi_probes > 1 || (info.tcpi_unacked > 0 && sent_since_last_ack);
-  return asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= PathWatch::look_interval;
+  return asked && std::chrono::milliseconds(info.tcpi_last_ack_recv) >= PathWatch::poll_interval;
 }
 
 }  // namespace
 
-PathWatch::Path PathWatch::look(Socket& socket, Duration timeout) {
+PathWatch::Path PathWatch::poll(Socket& socket, Duration timeout) {
   const std::optional<tcp_info> info = tcp_info_of(socket.native_handle());
-  if (!info) return Path::idle;  // a Unix socket cannot be cut
-  return judge(socket.native_handle(), *info, std::chrono::steady_clock::now().time_since_epoch(),
-               timeout);
+  // The socket is closed, or is not a TCP socket.
+  if (!info) return Path::idle;
+  return classify(socket.native_handle(), *info,
+                  std::chrono::steady_clock::now().time_since_epoch(), timeout);
 }
 
-PathWatch::Path PathWatch::judge(int socket, const tcp_info& info, Time now, Duration timeout) {
-  // The kernel's round trip may date from a slow handshake, so it counts only as far as we see it.
-  in_flight_ = info.tcpi_unacked > 0 ? in_flight_ + look_interval : Duration();
+PathWatch::Path PathWatch::classify(int socket, const tcp_info& info, Time now, Duration timeout) {
+  // The kernel's round-trip time may date from a slow handshake. So it counts only up to the time
+  // for which packets have been seen in flight.
+  in_flight_ = info.tcpi_unacked > 0 ? in_flight_ + poll_interval : Duration();
   gauge_.measure(std::min<Duration>(std::chrono::microseconds(info.tcpi_rtt), in_flight_));
 
-  // A worker that sends between long callbacks looks just after each send, and so finds a packet in
-  // flight every time, though each has been acknowledged in turn.
+  // A worker that sends between long callbacks polls just after each send. It then finds a packet
+  // in flight every time, although each was acknowledged in turn.
   const std::chrono::milliseconds ack_age(info.tcpi_last_ack_recv);
-  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) forgive();
+  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) on_answer();
   if (is_unanswered(info)) {
     if (unanswered_ == 0s) unanswered_since_ = now;
-    unanswered_ += look_interval;
+    unanswered_ += poll_interval;
     check_probes();
     timeout = gauge_.worst().scaled_for_congestion(timeout);
     if (unanswered_ >= timeout) return Path::unreachable;
     probe(timeout);
     return Path::busy;
   }
-  forgive();
+  on_answer();
   int waiting_bytes = 0;
   ioctl(socket, SIOCOUTQ, &waiting_bytes);
-  if (in_flight_ > look_interval && waiting_bytes >= min_backlog_bytes) gauge_.measure_backlog();
+  if (in_flight_ > poll_interval && waiting_bytes >= min_backlog_bytes) gauge_.measure_backlog();
   return waiting_bytes > 0 ? Path::busy : Path::idle;
 }
 
-void PathWatch::forgive() {
-  unanswered_ = starved_ = {};
+void PathWatch::on_answer() {
+  unanswered_ = stalled_ = {};
   probes_.clear();
 }
 
-// At every look while probes are answered. Those that are not are spaced out, and only a few kept.
+// While probes succeed, one is opened at every poll. Unanswered ones are spaced out, and only a few
+// are kept open.
 void PathWatch::probe(Duration timeout) {
   const bool is_due =
       probes_.empty() || unanswered_ - probes_.back().made_after >= timeout / probes_per_timeout;
@@ -87,14 +92,16 @@ void PathWatch::check_probes() {
     const std::optional<tcp_info> info = tcp_info_of(probe.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;
     const bool at_first_try = info->tcpi_total_retrans == 0;
-    if (at_first_try && probe.made_after - starved_ <= longest_gap) {
-      starved_ = std::max(starved_, probe.made_after);
+    if (at_first_try && probe.made_after - stalled_ <= longest_gap) {
+      stalled_ = std::max(stalled_, probe.made_after);
     }
     return true;
   });
-  // With no crowd anywhere, something is dropping this one stream, or its large packets: a cut.
-  if (starved_ == 0s || !gauge_.worst().backed_up) return;
-  gauge_.measure(pace::tolerable_lag + starved_ / 2);  // lengthens `silence` by the time starved
+  // If no link is congested, then something drops this one connection or its large packets, which
+  // counts as a partition.
+  if (stalled_ == 0s || !gauge_.worst().backed_up) return;
+  // This adds the time for which the connection has been stalled to the failure timeout.
+  gauge_.measure(pace::tolerable_lag + stalled_ / 2);
 }
 
 }  // namespace bw

@@ -11,34 +11,35 @@ namespace bw {
 
 using namespace std::chrono_literals;
 
-// Tells a cut from a busy peer and from a congested link, by what the kernel knows of one
-// connection. A peer that is busy or stopped still acknowledges, if only to say that it has no
-// room. A congested link acknowledges late, or starves this connection while it lets in new ones
-// and the bulk of others.
+// Tells a partition from a busy peer and from a congested link, by polling what the kernel knows
+// about one connection. The kernel of a peer that is busy or stopped still acknowledges packets, if
+// only to say that it has no room. On a congested link, acknowledgements come late. Or this
+// connection stalls altogether, while probe connections to the same port succeed.
 //
-// It counts looks rather than time, so that a pause of our own proves nothing about the peer.
+// It counts polls rather than time, so that a pause of this process is not blamed on the peer.
 class PathWatch {
  public:
-  static constexpr Duration look_interval = 250ms;
+  static constexpr Duration poll_interval = 250ms;
 
   enum class Path : std::uint8_t { idle, busy, unreachable };
 
   PathWatch(Endpoint peer, CongestionGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
 
-  // `timeout` is for packets that go unanswered on a network that is not congested.
-  Path look(Socket& socket, Duration timeout);
+  // Call this at every `poll_interval`. `timeout` is how long packets may go unanswered on a
+  // network that is not congested.
+  Path poll(Socket& socket, Duration timeout);
 
   // The same, given what the kernel says of `socket` at this moment.
-  Path judge(int socket, const tcp_info& info, Time now, Duration timeout);
+  Path classify(int socket, const tcp_info& info, Time now, Duration timeout);
 
-  // The peer has been heard.
-  void forgive();
+  // The peer has answered, so the timeout starts over.
+  void on_answer();
 
  private:
   // A new connection, made only to see whether the peer's kernel answers.
   struct ProbeConnection {
     Fd socket;
-    Duration made_after;  // this long without an answer
+    Duration made_after;  // how long the peer had been silent when this was opened
   };
 
   void probe(Duration timeout);
@@ -46,10 +47,10 @@ class PathWatch {
 
   Endpoint peer_;
   CongestionGauge& gauge_;
-  Duration in_flight_{};     // for how long there have been packets on their way
-  Duration unanswered_{};    // and none acknowledged
-  Duration starved_{};       // how much of that the peer is known to have been reachable
-  Time unanswered_since_{};  // the first of those looks
+  Duration in_flight_{};     // for how long there have been packets in flight
+  Duration unanswered_{};    // for how long none of them has been acknowledged
+  Duration stalled_{};       // for how much of that time probes show that the peer was reachable
+  Time unanswered_since_{};  // the first poll that found no acknowledgement
   std::deque<ProbeConnection> probes_;
 };
 

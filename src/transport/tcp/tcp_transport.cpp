@@ -5,8 +5,9 @@
 namespace bw {
 namespace {
 
-// Nodes give up early: a fresh connection finds a healed network sooner than TCP's backoff would.
-// Control messages are repeated anyway, but whoever asked for a blob that is lost waits long.
+// Nodes give up early, since a new connection finds a healed network sooner than TCP's backoff
+// would. Control messages are repeated anyway. A lost blob is requested again only after a long
+// wait, so bulk connections are given more time.
 Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
   const bool joins_workers = to.traffic == Traffic::rounds;
   return {.endpoint = tcp_endpoint(to.host, to.port),
@@ -17,7 +18,7 @@ Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
           .probed_while_idle = to.traffic == Traffic::bulk};
 }
 
-// A dialer lives on until its handlers have run, so it cannot be the connection itself.
+// A dialer must live until its handlers have run, so the connection is a handle to it.
 class TcpConnection final : public Connection {
  public:
   explicit TcpConnection(std::shared_ptr<Dialer> dialer) : dialer_(std::move(dialer)) {}
@@ -56,8 +57,10 @@ std::unique_ptr<Connection> TcpTransport::connect(const Destination& to, OnBroke
 void TcpTransport::on_open(Socket socket, TlsSession tls) {
   const Caller caller = tls.caller();
   Incoming& incoming = incoming_[caller.stream];
-  if (caller.attempt < incoming.attempt) return;    // its dialer gave it up while it was on its way
-  if (incoming.channel) incoming.channel->close();  // or its last frames could follow newer ones
+  // The dialer has abandoned this connection while it was being set up.
+  if (caller.attempt < incoming.attempt) return;
+  // Otherwise the old connection's last frames could arrive after the new one's first.
+  if (incoming.channel) incoming.channel->close();
   incoming = {caller.attempt, std::make_shared<Channel>(io_)};
   const auto on_end = [this, stream = caller.stream](std::string_view) { incoming_.erase(stream); };
   incoming.channel->open(std::move(socket), {on_body_, on_end}, std::move(tls));

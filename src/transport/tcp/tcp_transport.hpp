@@ -9,8 +9,8 @@
 
 namespace bw {
 
-// Between machines: one TCP connection for each direction, under TLS. Frames come only from
-// processes that know the job's secret. It lives for as long as its io_context runs.
+// Carries frames between machines, over one TLS connection for each direction. It accepts frames
+// only from processes that know the job's secret. It must live for as long as its io_context runs.
 class TcpTransport final : public Transport {
  public:
   // `name` is what the other processes know this one by.
@@ -33,7 +33,7 @@ class TcpTransport final : public Transport {
   Timeouts timeouts_;
   std::string name_;
   FrameParser::OnBody on_body_;
-  std::uint64_t first_stream_ = random_number();  // we have one stream for each kind of Traffic
+  std::uint64_t first_stream_ = random_number();  // There is one stream for each kind of Traffic.
   std::uint64_t attempts_ = 0;
   std::map<std::uint64_t, Incoming> incoming_;  // by stream
   Acceptor acceptor_;
