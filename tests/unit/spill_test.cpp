@@ -58,9 +58,9 @@ struct Spilling : testing::Test, Host, SpillHost {
   Time now() override { return time; }
   void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
   std::uint64_t bytes_to_free(std::uint64_t /*largest*/) override {
-    return blocks.size() - disk.size() > room ? 1 : 0;
+    return excess_elsewhere + (blocks.size() - disk.size() > room ? 1 : 0);
   }
-  void return_free_memory() override {}
+  void return_free_memory() override { time += time_to_free; }
   SpillExtent write(const Bytes& bytes) override {
     if (is_full) throw SpillFailed("full");
     disk[++writes] = Bytes::copy_of(bytes.text());
@@ -80,6 +80,8 @@ struct Spilling : testing::Test, Host, SpillHost {
   std::map<std::uint64_t, Bytes> disk;
   std::uint64_t writes = 0;
   std::size_t room = 4;
+  std::uint64_t excess_elsewhere = 0;
+  Duration time_to_free{};
   bool is_full = false;
   Time time{};
   Spiller spiller{job.plan(), Settings(), *this, this};
@@ -111,6 +113,16 @@ TEST_F(Spilling, ADamagedStateIsNeverUsed) {
   make_room();
   disk.begin()->second.data()[100] ^= std::byte{1};
   EXPECT_THROW(state_of(3), SpillFailed);
+}
+
+// Just after a rollback a worker has nothing to spill, and may then load all its blocks at once.
+TEST_F(Spilling, AFutileSearchIsRepeatedEarlyOnlyIfMemoryKeepsGrowing) {
+  excess_elsewhere = 1000;
+  time_to_free = std::chrono::milliseconds(20);
+  spiller.make_room({}, nullptr);
+  EXPECT_FALSE(spiller.is_short_of_memory());
+  excess_elsewhere += 2 << 20;
+  EXPECT_TRUE(spiller.is_short_of_memory());
 }
 
 TEST_F(Spilling, AFullDiskLosesNothingAndIsReportedOnceItHasLasted) {

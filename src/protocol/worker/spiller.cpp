@@ -9,6 +9,8 @@ using Phase = LocalBlock::Phase;
 
 // After a search that found nothing to spill, wait this many times as long as the search took.
 constexpr int rest_per_futile_try = 30;
+// The wait ends early if this much more must be freed, since blocks may have been loaded meanwhile.
+constexpr std::uint64_t growth_that_ends_rest = 256 << 10;
 
 // Blocks take turns, so the one that ran last is the one that is needed last. The best victims are
 // at the back of the list: finished blocks, then those that wait for others, then those that are
@@ -31,7 +33,8 @@ std::vector<LocalBlock*> choose_victims(std::span<LocalBlock> blocks) {
 
 bool Spiller::is_short_of_memory() {
   if (spill_host_ == nullptr) return false;
-  if (spill_host_->bytes_to_free(largest_state_bytes_) > 0) return host_.now() >= rests_until_;
+  const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_);
+  if (wanted > 0) return host_.now() >= rest_.until || wanted >= rest_.unless_wanted_bytes;
   blockage_.reset();
   return false;
 }
@@ -47,7 +50,10 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
       spilled_bytes += spill_some(victims, wanted, guard);
       spill_host_->return_free_memory();
       if (!victims.empty()) continue;
-      if (spilled_bytes == 0) rests_until_ = start + (host_.now() - start) * rest_per_futile_try;
+      if (spilled_bytes == 0) {
+        rest_ = {start + (host_.now() - start) * rest_per_futile_try,
+                 wanted + growth_that_ends_rest};
+      }
       break;
     }
     blockage_.reset();
@@ -55,7 +61,7 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
     spill_host_->return_free_memory();
     if (!blockage_) host_.note("spill-failed", error.what());
     blockage_ = {error.what(), blockage_ ? blockage_->since : start, host_.now()};
-    rests_until_ = host_.now() + pace::spill_retry;
+    rest_ = {host_.now() + pace::spill_retry};
   }
 }
 
@@ -103,7 +109,7 @@ std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
 }
 
 std::optional<Time> Spiller::blocked_until() const {
-  return blockage_ ? std::optional(rests_until_) : std::nullopt;
+  return blockage_ ? std::optional(rest_.until) : std::nullopt;
 }
 
 std::string Spiller::lasting_error() const {

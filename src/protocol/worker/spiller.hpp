@@ -29,6 +29,11 @@ class Spiller {
   std::string lasting_error() const;
 
  private:
+  // A pause after a try that achieved nothing.
+  struct Rest {
+    Time until{};
+    std::uint64_t unless_wanted_bytes = UINT64_MAX;
+  };
   struct Blockage {
     std::string error;
     Time since;
@@ -44,7 +49,7 @@ class Spiller {
   Host& host_;
   SpillHost* spill_host_;
   std::uint64_t largest_state_bytes_ = 0;  // of those that were spilled
-  Time rests_until_{};                     // set after a try that achieved nothing
+  Rest rest_;
   std::optional<Blockage> blockage_;
 };
 
