@@ -6,7 +6,7 @@ import socket
 import time
 
 PORT = 2381
-PATIENCE_SECONDS = 60  # then the run goes ahead without those that are missing
+TIMEOUT_SECONDS = 60  # then the run goes ahead without those that are missing
 
 
 def wait(host, run, count):
@@ -27,7 +27,7 @@ async def serve():
         arrived[run] += 1
         if arrived[run] < int(count):
             with contextlib.suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(complete[run].wait(), PATIENCE_SECONDS)
+                await asyncio.wait_for(complete[run].wait(), TIMEOUT_SECONDS)
         complete[run].set()
         writer.close()
 

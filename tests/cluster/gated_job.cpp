@@ -1,12 +1,12 @@
 // Goes round until the file GATE exists, so that a test decides how long it lasts. Then checks that
-// every block has heard from its neighbors exactly once in each lap.
+// every block has heard from its neighbors exactly once in each iteration.
 
 #include <blockwork/blockwork.hpp>
 #include <filesystem>
 #include <thread>
 
 struct Count {
-  std::int64_t laps = 0;
+  std::int64_t iterations = 0;
   std::int64_t heard = 0;
 };
 
@@ -20,24 +20,25 @@ int main(int argc, char** argv) {
         job.exchange<std::int64_t>(
             bw::Links::adjacent(job.decomposition(), bw::Neighbors::faces),
             [](Count& count, bw::Outbox<std::int64_t>& outbox) {
-              ++count.laps;
-              for (const bw::BlockId to : outbox.links()) outbox.send(to, count.laps);
+              ++count.iterations;
+              for (const bw::BlockId to : outbox.links()) outbox.send(to, count.iterations);
               std::this_thread::sleep_for(std::chrono::milliseconds(2));
             },
             [](Count& count, bw::Inbox<std::int64_t>& inbox) {
-              for (const auto [from, lap] : inbox) count.heard += lap;
+              for (const auto [from, iteration] : inbox) count.heard += iteration;
             });
         return job.merge([&](Count&) { return std::filesystem::exists(gate); }, std::logical_and());
       },
       std::logical_not());
   const auto total = job.merge([](Count& count) { return count; },
                                [](Count& earlier, Count later) {
-                                 earlier.laps += later.laps;
+                                 earlier.iterations += later.iterations;
                                  earlier.heard += later.heard;
                                });
   job.run([&](bw::Result& result) {
-    const std::int64_t laps = result.get(total).laps / blocks;
-    if (result.get(total).heard != blocks * laps * (laps + 1)) throw bw::JobFailed("WRONG");
-    result.notes["laps"] = laps;
+    const std::int64_t iterations = result.get(total).iterations / blocks;
+    if (result.get(total).heard != blocks * iterations * (iterations + 1))
+      throw bw::JobFailed("WRONG");
+    result.notes["iterations"] = iterations;
   });
 }

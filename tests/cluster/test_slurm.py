@@ -32,7 +32,7 @@ def slurm(request):
 
 
 def gated_job(slurm):
-    """It counts laps for as long as the gate is shut, and then checks that every block has them all."""
+    """It counts iterations for as long as the gate is shut, and then checks that every block has them all."""
     return BLOCKWORK.parent / "gated_job", slurm.dir / "gate", "--json"
 
 
@@ -96,7 +96,7 @@ def test_the_time_limit_saves_the_job_and_the_printed_command_resumes_it(slurm, 
     assert told and int(told[1]) >= seen["round"], batch.output("err")
     (slurm.dir / "gate").touch()
     resumed = outcome(slurm.submit("--no-kill --wrap", Path(told[2] + " --json")))
-    assert resumed["laps"] > 1  # from the start, with the gate open, it would take one
+    assert resumed["iterations"] > 1  # from the start, with the gate open, it would take one
 
 
 def test_a_requeued_job_continues_from_its_commit(slurm):
@@ -107,8 +107,8 @@ def test_a_requeued_job_continues_from_its_commit(slurm):
     wait_until(lambda: batch.state() == "PENDING", "the job to be queued again")
     (slurm.dir / "gate").touch()
     slurm.run("scontrol update", f"jobid={batch.id}", "starttime=now")
-    wait_until(lambda: '"laps"' in batch.output("out"), lambda: batch.output("err"))
-    assert json.loads(batch.output("out").splitlines()[-1])["laps"] > 1
+    wait_until(lambda: '"iterations"' in batch.output("out"), lambda: batch.output("err"))
+    assert json.loads(batch.output("out").splitlines()[-1])["iterations"] > 1
 
 
 def test_an_interrupt_with_stores_on_the_nodes(slurm):

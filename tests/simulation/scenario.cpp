@@ -148,7 +148,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   // Congestion is a condition rather than an event: it comes first, and the other faults meet it.
   if (seed % 10 == 7) {
     scenario.faults.insert(scenario.faults.begin(),
-                           {.kind = "crowded-link",
+                           {.kind = "congested-link",
                             .wait = random.between(0s, scenario.job_time / 2),
                             .aim = random.pick({Aim::anyone, Aim::coordinator}),
                             .lasts = random.between(1s, 20s)});

@@ -9,12 +9,12 @@ namespace {
 
 class Outcomes : public Checker {
  public:
-  explicit Outcomes(const Truth& truth) : Checker(truth, "endings") {}
+  explicit Outcomes(const Truth& truth) : Checker(truth, "outcomes") {}
 
  private:
   void on_record(const Record* before, const Record& after) override {
     if (before != nullptr && before->outcome) {
-      expect(to_bytes(before->outcome) == to_bytes(after.outcome), "the ending was changed");
+      expect(to_bytes(before->outcome) == to_bytes(after.outcome), "the outcome was changed");
     } else if (after.outcome) {
       check_outcome(*after.outcome, *after.view);
       expect(after.outcome->kind != OutcomeKind::done || !after.commit ||
@@ -66,7 +66,7 @@ class Outcomes : public Checker {
   void on_ended(const Machine& machine, const Record& record) override {
     const Record* real = world_.ledger.record();
     expect(real != nullptr && real->outcome && to_bytes(real->outcome) == to_bytes(record.outcome),
-           "{} reports an ending that is not in the ledger", machine.name);
+           "{} reports an outcome that is not in the ledger", machine.name);
   }
 
   std::set<const Machine*> failed_on_;

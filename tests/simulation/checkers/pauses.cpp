@@ -45,7 +45,7 @@ class Pauses : public Checker {
     }
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
     expect(truth_.faults.struck().size() > 1 ||
-               truth_.faults.struck()[0].find("cut") != std::string::npos ||
+               truth_.faults.struck()[0].find("partition") != std::string::npos ||
                !record.commit->replicated,
            "one fault has lost committed blocks");
 

@@ -17,7 +17,7 @@ class Rounds : public Checker {
     const auto round = call.block.round().value;
     for (const Envelope& envelope : call.envelopes) {
       expect(envelope.round.value == round && envelope.to.value == block,
-             "block {} in round {} got a letter for block {} in round {}", block, round,
+             "block {} in round {} got an envelope for block {} in round {}", block, round,
              envelope.to.value, envelope.round.value);
     }
     if (!truth_.deterministic()) return;

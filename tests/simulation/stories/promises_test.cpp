@@ -7,7 +7,7 @@
 namespace bw::sim {
 namespace {
 
-constexpr std::uint32_t laps = 200;
+constexpr std::uint32_t iterations = 200;
 
 auto loader(const JobShape& shape) {
   return [bytes = shape.ballast_bytes](const Block& block) {
@@ -66,7 +66,7 @@ TEST(Promise, AutoSpendsAboutAFiftiethOfTheRunOnCommits) {
     ASSERT_GE(gaps.size(), 3);
     EXPECT_GE(std::ranges::min(gaps), seconds_to_save * 50s);
     EXPECT_LE(std::ranges::max(gaps),
-              seconds_to_save * 55s + 3s);  // and three laps for the checkpoint
+              seconds_to_save * 55s + 3s);  // and three iterations for the checkpoint
   }
 }
 
@@ -80,7 +80,7 @@ TEST(Promise, AutoCommitsOnceAMinuteUnlessThatCostsATenthOfTheRun) {
   const std::vector<Duration> gaps = gaps_between_commits(20, 20min);
   ASSERT_GE(gaps.size(), 3);
   EXPECT_GE(std::ranges::min(gaps), 180s);
-  EXPECT_LE(std::ranges::max(gaps), 200s + 15s);  // and two laps for the checkpoint
+  EXPECT_LE(std::ranges::max(gaps), 200s + 15s);  // and two iterations for the checkpoint
 }
 
 // The job needs 20 s, and its commits are priced so that it would otherwise make none.
@@ -117,13 +117,13 @@ TEST(Promise, AJobFinishesThoughItsCoordinatorRestartsEveryEightSeconds) {
 TEST(Promise, AutoCommitsEveryTenMinutesWhateverItCosts) {
   const std::vector<Duration> gaps = gaps_between_commits(1000, 1h);
   ASSERT_GE(gaps.size(), 3);
-  EXPECT_LE(std::ranges::max(gaps), 10min + 40s);  // and two laps for the checkpoint
+  EXPECT_LE(std::ranges::max(gaps), 10min + 40s);  // and two iterations for the checkpoint
 }
 
 DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
   Job<Tile> job(RunOptions{}, shape.grid);
   job.load(loader(shape), Rereadable{});
-  job.repeat(laps, [&] { job.each([](Tile&) {}); });
+  job.repeat(iterations, [&] { job.each([](Tile&) {}); });
   return {job.plan()};
 }
 

@@ -88,7 +88,7 @@ TEST(Story, DamageToAnOldCopyDoesNotEvictItsMachine) {
 
 TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
   Scenario scenario = plain_job(3, 6);
-  scenario.faults = {{.kind = "ledger-cut", .wait = 100ms, .aim = Aim::coordinator}};
+  scenario.faults = {{.kind = "ledger-partition", .wait = 100ms, .aim = Aim::coordinator}};
   EventCounts reached = run_seeds(scenario, 20);
   EXPECT_GE(reached["takeover"] + reached["takeover-with-support"], 20);
 }
@@ -97,7 +97,7 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
 TEST(Story, ALinkThatStaysCongestedCostsOneRecoveryAtMost) {
   for (const Aim aim : {Aim::coordinator, Aim::anyone}) {
     Scenario scenario = plain_job(4, 8);
-    scenario.faults = {{.kind = "crowded-link", .wait = 100ms, .aim = aim, .lasts = 1h}};
+    scenario.faults = {{.kind = "congested-link", .wait = 100ms, .aim = aim, .lasts = 1h}};
     int undisturbed = 0;
     for (scenario.seed = 1; scenario.seed <= 40; ++scenario.seed) {
       sim::Run run(scenario, false);
@@ -114,7 +114,7 @@ TEST(Story, TheOnlyTwoDisksThatWorkArePartitionedFromEachOther) {
   Scenario scenario = plain_job(3, 6);
   scenario.settings.commit_every = 1;
   scenario.faults = {{.kind = "full-disk", .wait = 100ms, .machine = 0},
-                     {.kind = "pair-cut", .machine = 1}};
+                     {.kind = "pair-partition", .machine = 1}};
   EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
 }
 
@@ -125,7 +125,7 @@ TEST(Story, APartitionHealsBeforeTheLastTryForASecondCopy) {
   int given_up = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     scenario.faults = {{.kind = "full-disk", .wait = 100ms, .machine = 0},
-                       {.kind = "pair-cut", .machine = 1}};
+                       {.kind = "pair-partition", .machine = 1}};
     sim::Run lasting(scenario, false);
     ASSERT_FALSE(lasting.finish().violation) << "seed " << scenario.seed;
     const LedgerService& ledger = lasting.world().ledger;
@@ -144,7 +144,7 @@ TEST(Story, CopiesGoAroundAPartitionThatHasCostARecoveryOnce) {
   scenario.declare = unchanging_job;
   scenario.job_time = 300s;
   scenario.settings.commit_every = 3;
-  scenario.faults = {{.kind = "pair-cut", .wait = 100ms, .machine = 1}};
+  scenario.faults = {{.kind = "pair-partition", .wait = 100ms, .machine = 1}};
   for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
     sim::Run run(scenario, false);
     EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
@@ -159,8 +159,8 @@ TEST(Story, ACoordinatorPartitionedFromBothHoldersGivesWayToOneThatReachesThem) 
     }
   } impatient;
   Scenario scenario = job_with_one_commit(4, 8);
-  scenario.faults = {{.kind = "pair-cut", .wait = 1s, .aim = Aim::coordinator},
-                     {.kind = "pair-cut", .aim = Aim::coordinator}};
+  scenario.faults = {{.kind = "pair-partition", .wait = 1s, .aim = Aim::coordinator},
+                     {.kind = "pair-partition", .aim = Aim::coordinator}};
   int pauses = 0;
   for (scenario.seed = 1; scenario.seed <= 100 && !HasFailure(); ++scenario.seed) {
     sim::Run run(scenario, false);

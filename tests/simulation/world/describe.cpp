@@ -32,7 +32,7 @@ std::string show(const Shard& shard) {
 
 std::string show(const Checkpoint& checkpoint) {
   constexpr std::array stages{"none", "never", "asking", "saving"};
-  return format("cut={}@{}{}", stages.at(static_cast<std::size_t>(checkpoint.stage)),
+  return format("checkpoint={}@{}{}", stages.at(static_cast<std::size_t>(checkpoint.stage)),
                 checkpoint.round.value, flag(checkpoint.hold, "hold"));
 }
 
@@ -41,12 +41,13 @@ std::string show(const Progress& progress) {
                 progress.slowest.value_or(Round()).value) +
          (progress.limit ? format(" limit={}", progress.limit->value) : "") +
          flag(progress.recovering, "recovering") + flag(progress.finished, "finished") +
-         flag(progress.replay_invalid, "doubt") + flag(!progress.samples.empty(), "samples") +
+         flag(progress.replay_invalid, "replay-invalid") +
+         flag(!progress.samples.empty(), "samples") +
          flag(progress.failure.has_value(), "failure") + list("unreachable", progress.unreachable);
 }
 
 std::string show(const EnvelopeBatch& batch) {
-  return list("letters", batch.open(), [](const Envelope& envelope) {
+  return list("envelopes", batch.open(), [](const Envelope& envelope) {
     return format("r{}:{}>{}", envelope.round.value, envelope.from.value, envelope.to.value);
   });
 }
@@ -81,21 +82,21 @@ std::string show(const OutputReport& output) {
 }
 
 std::string show(const WorkerConfig& config) {
-  return format("orders g{} {}", config.generation.value, show(config.checkpoint)) +
+  return format("config g{} {}", config.generation.value, show(config.checkpoint)) +
          (config.view ? format(" e{}", config.view->epoch.value) : "");
 }
 
 std::string show(const Heartbeat& heartbeat) {
   const auto shards = [](const Shard& shard) { return show(shard); };
-  return format("report v{} {} {}", heartbeat.version, describe(heartbeat.incarnation),
+  return format("heartbeat v{} {} {}", heartbeat.version, describe(heartbeat.incarnation),
                 show(heartbeat.progress)) +
          (heartbeat.shards ? " saved" + list("", *heartbeat.shards, shards) : "") +
          flag(heartbeat.result.has_value(), "result") +
          flag(heartbeat.pieces.has_value(), "pieces") + show(heartbeat.output) +
          list("holds", heartbeat.holds) + list("needs", heartbeat.needs) +
          list("unreachable", heartbeat.unreachable) +
-         flag(heartbeat.coordinator_unreachable, "deaf") + flag(heartbeat.checking, "checking") +
-         flag(heartbeat.store_failing, "store-failing");
+         flag(heartbeat.coordinator_unreachable, "coordinator-unreachable") +
+         flag(heartbeat.checking, "checking") + flag(heartbeat.store_failing, "store-failing");
 }
 
 std::string show(const Update& update) {
@@ -103,12 +104,12 @@ std::string show(const Update& update) {
 }
 
 std::string show(const HeartbeatReply& reply) {
-  return format("directive v{} {}", reply.version, show(reply.checkpoint)) +
-         flag(reply.ledger_unreachable, "powerless") +
+  return format("reply v{} {}", reply.version, show(reply.checkpoint)) +
+         flag(reply.ledger_unreachable, "ledger-unreachable") +
          (reply.output
               ? format(" replica {} through r{}", reply.output->rank, reply.output->through.value)
               : "") +
-         list("errands", reply.replicate_requests, [](const ReplicateRequest& request) {
+         list("replicate", reply.replicate_requests, [](const ReplicateRequest& request) {
            return describe(request.manifest) +
                   list("", request.sources, std::mem_fn(&Address::host));
          });
@@ -148,7 +149,7 @@ std::string describe(const Record& record) {
     return format("{}:{}", member.node.name,
                   member.alive ? describe(member.worker_group.incarnation) : "dead");
   });
-  text += list("runs", view.placement.ranges, [](const Placement::Range& run) {
+  text += list("ranges", view.placement.ranges, [](const Placement::Range& run) {
     return format("{}:#{}.{}@e{}", describe({run.blocks}), run.worker.machine.value,
                   run.worker.slot, run.since.value);
   });
@@ -158,7 +159,7 @@ std::string describe(const Record& record) {
     if (record.commit->output.manifest != Hash()) text += " output " + show(record.commit->output);
   }
   if (record.outcome)
-    text += format(" ENDING {} {}", record.outcome->reason, show(record.outcome->result));
+    text += format(" OUTCOME {} {}", record.outcome->reason, show(record.outcome->result));
   return text + flag(record.replayed, "replayed") + flag(record.start_over, "start-over");
 }
 

@@ -73,7 +73,7 @@ void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
 
 WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
   for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
-  world_.trace("{} starts life {}", name, describe(incarnation));
+  world_.trace("{} starts incarnation {}", name, describe(incarnation));
   WorkerGroup worker_group{incarnation};
   for (std::uint16_t slot = 0; slot < world_.hardware.worker_groups[machine.index]; ++slot) {
     worker_group_.push_back(&workers_.emplace_back(world_, *this, incarnation, slot));
