@@ -5,11 +5,13 @@
 ## The problem
 Analysts want to average a field inside each eddy, so the census has to write the id of each cell's eddy. As int64 that is as many
 bytes as the input, 3 TB at the full size, and it may add only 50% to the run. The census never has such an array: a block knows
-only the runs of consecutive eddy-core cells that it has, and learns which eddy each belongs to only after the snapshot's *collector*, the block that joins them, has done so.
+only the runs of consecutive eddy-core cells that it has, and learns which eddy each belongs to only after the snapshot's
+*collector*, the block that joins them, has done so.
 
 ## Who fills in the cells
-The collector sends each block one id for each of its local components (the parts of eddies that it found), which takes one more exchange in each window. The block has kept its
-runs, and hands them to `write_field` (09ed5b5). A chunk's cells exist only while it is compressed.
+The collector sends each block one id for each of its local components (the parts of eddies that it found), which takes one more
+exchange in each window. The block has kept its runs, and hands them to `write_field` (09ed5b5). A chunk's cells exist only while
+it is compressed.
 
 `write_field` first took only whole arrays. Where blocks differ in size, nearly every chunk is shared by several of them, and the labels
 would have crossed the network, and entered the replay logs, at 8 bytes a cell. So it now also takes a `SparseArray`, whose shared
@@ -27,9 +29,10 @@ from one cell to the next in 2.7% of them. The census itself took about 15 ns a 
 | Blosc, LZ4, no shuffle | 2.1 | 0.248 |
 | Blosc, LZ4, byte shuffle | 5.8 | 0.954 |
 
-We chose the row in bold. The shuffle hurts because it turns each run into as many runs as its value has distinct bytes. Compressing the chunk
-as one block helps because a row mostly repeats the row before it, and Blosc's own blocks are too short to hold both. LZ4 is quicker, but four times as many bytes must then be synced. We did not try to give Zstandard the runs
-directly, since it offers that only in its unstable interface. NetCDF labels keep shuffle and deflate, which every reader has, and are
+We chose the row in bold. The shuffle hurts because it turns each run into as many runs as its value has distinct bytes.
+Compressing the chunk as one block helps because a row mostly repeats the row before it, and Blosc's own blocks are too short to
+hold both. LZ4 is quicker, but four times as many bytes must then be synced. We did not try to give Zstandard the runs directly,
+since it offers that only in its unstable interface. NetCDF labels keep shuffle and deflate, which every reader has, and are
 slower.
 
 ## What the labels cost
@@ -43,10 +46,11 @@ These are runs on the 4.3 GB input with 16 workers, on an idle AMD EPYC of 32 co
 | 0a0df51 | 16,1,8,8 on 4 machines | 1.17 (1.18) | 1.70 (1.96) | 46% |
 | 0a0df51 | left to the census | 0.55 (0.64) | 0.89 (0.93) | 61% |
 
-**The target of 50% is met with one decomposition and missed with the other.** The two commits ran on different hosts, and the reading of plain files
-changed between them. At e49c6d3, 0.15 s passed between the end of the job and the store's appearing. Nearly every chunk had a directory of its own to make and to
-sync, so an array's chunks now share one (ed9798e), which left 0.05 to 0.10 s. Since the same commit, only the cells of the runs are cleared after a chunk is compressed, because clearing the
-whole buffer had taken up to 0.7 s of the processor. What remains is Zstandard's 2.4 ns a cell, which neither blocks that fit the
+**The target of 50% is met with one decomposition and missed with the other.** The two commits ran on different hosts, and the
+reading of plain files changed between them. At e49c6d3, 0.15 s passed between the end of the job and the store's appearing.
+Nearly every chunk had a directory of its own to make and to sync, so an array's chunks now share one (ed9798e), which left 0.05
+to 0.10 s. Since the same commit, only the cells of the runs are cleared after a chunk is compressed, because clearing the whole
+buffer had taken up to 0.7 s of the processor. What remains is Zstandard's 2.4 ns a cell, which neither blocks that fit the
 processor's cache nor its faster levels lowered by more than a tenth, and the syncing of each chunk.
 
 The 2-D coordinates of a curvilinear grid need the geometry of every cell. Only the machine that writes the file computes them, on

@@ -4,9 +4,10 @@
 
 ## The problem
 
-No cell of a file that changed during the run may reach the answer. We notice a change by a file's *stamp*, which is its size and modification time. Each worker used to
-`stat` every file of the job once it had loaded its blocks, and the census checked a file again after each read. That would overload a shared file system at the full size
-([the counts](inspecting-once.md)). The aim was two requests to the file system, in all, for each file that a worker reads.
+No cell of a file that changed during the run may reach the answer. We notice a change by a file's *stamp*, which is its size and
+modification time. Each worker used to `stat` every file of the job once it had loaded its blocks, and the census checked a file
+again after each read. That would overload a shared file system at the full size ([the counts](inspecting-once.md)). The aim was
+two requests to the file system, in all, for each file that a worker reads.
 
 ## The options
 
@@ -20,21 +21,26 @@ In the last two, the machine that writes the output first checks every file once
 
 ## A wrong guess
 
-We built the second option first, and took it to be safe because the job would fail in the end. It stopped being safe on the same day, when a failure on one machine came to mean
-[quarantine](quarantine.md), and [chunks began to travel between machines](chunk-cache.md). If one machine's copy of a file changes, what it read may by then be in a commit or in another machine's
-blocks. The job would drop that machine and go on, and the last check would look at a good copy. We found this by reasoning while writing the documents, and did not reproduce it on that commit,
-where the test's worker happened to check at the end of loading. With the check after each read taken out, the test
+We built the second option first, and took it to be safe because the job would fail in the end. It stopped being safe on the same
+day, when a failure on one machine came to mean [quarantine](quarantine.md), and
+[chunks began to travel between machines](chunk-cache.md). If one machine's copy of a file changes, what it read may by then be in
+a commit or in another machine's blocks. The job would drop that machine and go on, and the last check would look at a good copy.
+We found this by reasoning while writing the documents, and did not reproduce it on that commit, where the test's worker happened
+to check at the end of loading. With the check after each read taken out, the test
 `test_what_was_read_from_one_machines_changed_copy_is_never_used` gets a wrong sum with status 0, three times of three.
 
 ## The choice
 
-We chose the third option. Where all machines see one file, the last check is enough, since a stamp that has changed stays changed. Where each has a copy, it is on a local disk, and there an `fstat` burdens no server.
-`statfs` tells the two apart, and any file system that we do not know counts as local.
+We chose the third option. Where all machines see one file, the last check is enough, since a stamp that has changed stays
+changed. Where each has a copy, it is on a local disk, and there an `fstat` burdens no server. `statfs` tells the two apart, and
+any file system that we do not know counts as local.
 
 ## What it costs, and what is left
 
-- A file that may be a copy is never mapped, since a mapping cannot be checked before its cells are used. For uncompressed local copies that gives up what
-  [mapping gained](chunk-cache.md), 6.6 against 8.8 processor seconds in the best case there. A check after each callback, before its messages leave, would win it back.
+- A file that may be a copy is never mapped, since a mapping cannot be checked before its cells are used. For uncompressed local
+  copies that gives up what [mapping gained](chunk-cache.md), 6.6 against 8.8 processor seconds in the best case there. A check
+  after each callback, before its messages leave, would win it back.
 - On one host or a shared file system, a file that is overwritten after the workers have opened it may be noticed only at the end of the job.
-- A Zarr array's stamp is a digest of the names, sizes and times of all its files. It is made when the job starts and before the output. A machine with its own copy lists that itself at the start, because an
-  absent chunk is no error. A change to that copy *during* the run is noticed only if that machine writes the output.
+- A Zarr array's stamp is a digest of the names, sizes and times of all its files. It is made when the job starts and before the
+  output. A machine with its own copy lists that itself at the start, because an absent chunk is no error. A change to that copy
+  *during* the run is noticed only if that machine writes the output.

@@ -40,8 +40,9 @@ page fault of its own. Each cell of the table gives the seconds, and after the s
 | **huge pages for the arena and the scratch** | 1.82 (1.95); 2.0 | 1.71 (1.83); 2.2 | 1.51 (1.53); 2.7 |
 
 Most systems give shared memory no huge pages by themselves, so we ask for each with `MADV_COLLAPSE`. That needs Linux 6.1; an
-older kernel behaves like the row with huge pages only for the scratch buffer. The gain is also lost on a virtual machine that hands its free memory back to its host. On a
-busy shared host of that kind, after 4 s of rest, 2.2 GB of slices took 5.9 to 6.4 s of system time with huge pages and 3.5 to 5.7 without.
+older kernel behaves like the row with huge pages only for the scratch buffer. The gain is also lost on a virtual machine that
+hands its free memory back to its host. On a busy shared host of that kind, after 4 s of rest, 2.2 GB of slices took 5.9 to 6.4 s
+of system time with huge pages and 3.5 to 5.7 without.
 
 ## Between machines
 When the blocks of several machines need a chunk, one of the machines that need a large share of it reads it, chosen by the chunk's number.
@@ -62,12 +63,12 @@ The last column showed that the first design was wrong for slow networks: a core
 cost to read and inflate, and once a worker has waited twice as long as fetching saved it, it reads for itself (7c7d04b). Finding that out
 cost about 2 s, and afterwards a worker may spend a twentieth of its time on trying the network again.
 
-That rule blamed the network for slow storage. The first answers came after 0.6 s and were too small to show a saving, so the long input
-with `--blocks 228,1,8,8` inflated 1.07 to 1.24 times its input. Not counting any wait that ended with the reader's "still reading" cured
-that, but seemed to hide a slow network too, and was not kept. Now each answer says how long the reader held the request, only the rest
-of the wait counts against the network, and the factor of two is gone (e3420d6). Those runs inflate exactly the input. The slow network is still not handled well:
-at a load of 75 the same census took 8.0 and 8.5 s (8.8 and 11.2 s under the old rule), since two batches are asked for before
-anything is known, and a request is never cancelled.
+That rule blamed the network for slow storage. The first answers came after 0.6 s and were too small to show a saving, so the long
+input with `--blocks 228,1,8,8` inflated 1.07 to 1.24 times its input. Not counting any wait that ended with the reader's "still
+reading" cured that, but seemed to hide a slow network too, and was not kept. Now each answer says how long the reader held the
+request, only the rest of the wait counts against the network, and the factor of two is gone (e3420d6). Those runs inflate exactly
+the input. The slow network is still not handled well: at a load of 75 the same census took 8.0 and 8.5 s (8.8 and 11.2 s under
+the old rule), since two batches are asked for before anything is known, and a request is never cancelled.
 
 Requests travel on the workers' ordinary connections, so they are encrypted and need no further port or thread. A callback that
 waits for a chunk runs the worker's event loop, and the protocol's events are put off until it returns. The price is that a
@@ -111,14 +112,16 @@ machine or four, three runs each. Two workers can still disagree about a single 
 Giving each worker whole rows of blocks, so that each band of rows is read by one worker, changed nothing that we could measure (ac4ae5b). Private buffers
 that are filled just in time were not built: the census looks at each box twice, so they would read everything twice.
 
-A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the file's
-stamp with the usual message. So a file is mapped only in a job that checks its stamps, and [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory
-a moment before, the worker does die of the signal, and that is handled like any crash.
+A mapping turns a file that shrinks into SIGBUS. A handler shows zeros if the file has changed, and the job then fails on the
+file's stamp with the usual message. So a file is mapped only in a job that checks its stamps, and
+[not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory a moment before,
+the worker does die of the signal, and that is handled like any crash.
 
 ## Where it stands
 From [`reading.py`](../bench/reading.py), at c50c22e, on a busy shared host at a load of 15 to 30. Every compressed input is read
-and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed.** They are 1.5 times the floor with the default decomposition, and 2
-times with one that splits the chunks. Each cell has the worst run divided by the floor, first on one machine of 16 workers and then on four machines of four:
+and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed.** They are 1.5 times the floor
+with the default decomposition, and 2 times with one that splits the chunks. Each cell has the worst run divided by the floor,
+first on one machine of 16 workers and then on four machines of four:
 
 | | floor | default decomposition | `T,1,8,8` | `1,1,8,8` |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,8 @@ spent 2% of the run on checkpoints, and took one at least every ten minutes. Unt
 - Each rollback reset the timer, and so did each new coordinator. A machine whose worker died every 8 s kept the job near its start for ever.
 
 ## The choice (3f9aa84)
-The rules were chosen by argument, and only the result was measured. They are in `CheckpointPolicy`, which has no clock and knows nothing of the protocol. In the table, c is the estimated cost of one checkpoint, in seconds.
+The rules were chosen by argument, and only the result was measured. They are in `CheckpointPolicy`, which has no clock and knows
+nothing of the protocol. In the table, c is the estimated cost of one checkpoint, in seconds.
 
 | rule | when the next checkpoint is asked for | why |
 | --- | --- | --- |
@@ -28,8 +29,9 @@ timings counts. A checkpoint under 4 MB is not timed: it spends its time waiting
 the once-a-minute rule takes the speed to be 200 MB/s. So any job with up to about a gigabyte on each machine gets a checkpoint in its first
 minute, and with it a measured cost. With 12 GB it still waits nine minutes.
 
-**What the policy has learned is kept in the coordinator's status, in the ledger.** A new coordinator reads that before it takes over, and a resumed job finds it in
-the ledger. The record would have been the wrong place, since it is written too seldom to hold a running time. `blockwork status` reads the unsaved work there too.
+**What the policy has learned is kept in the coordinator's status, in the ledger.** A new coordinator reads that before it takes
+over, and a resumed job finds it in the ledger. The record would have been the wrong place, since it is written too seldom to hold
+a running time. `blockwork status` reads the unsaved work there too.
 
 ## Measured
 We ran three `blockwork node` processes on a busy shared host, once for each cell. The counts matter more than the times. The runs' logs were not kept.
@@ -51,6 +53,7 @@ These were set aside by argument, and not measured.
 - **Pricing by the slowdown of the rounds.** That is the true cost, but the rounds of a real plan are too unlike each other to compare.
 
 ## Wrong guesses
-The first version asked for the once-a-minute checkpoint early by twice the time that the last one had taken to commit. With rounds of 6 s, the simulator showed gaps from
-25 to 62 s, because that time depends on how far apart the blocks happen to be. It now allows for two rounds, or for the longest recent
-time to commit, if that is more. A round that takes longer than a minute still cannot be committed sooner than it ends.
+The first version asked for the once-a-minute checkpoint early by twice the time that the last one had taken to commit. With
+rounds of 6 s, the simulator showed gaps from 25 to 62 s, because that time depends on how far apart the blocks happen to be. It
+now allows for two rounds, or for the longest recent time to commit, if that is more. A round that takes longer than a minute
+still cannot be committed sooner than it ends.

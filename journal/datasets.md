@@ -43,8 +43,10 @@ Unshuffling is a plain loop that the compiler vectorizes. It adds about 4% where
 
 ## The rest of the design, which was decided by argument
 
-- **One kind of storage.** Every variable is a regular grid of chunks. Uncompressed ones are divided into bands of whole rows of up to 2 MB, so the cache has one case.
-- **A `Variable` is only a map** from its cells to those of stored arrays, so joining, slicing and adding axes copy nothing, and each file keeps its own packing.
+- **One kind of storage.** Every variable is a regular grid of chunks. Uncompressed ones are divided into bands of whole rows of
+  up to 2 MB, so the cache has one case.
+- **A `Variable` is only a map** from its cells to those of stored arrays, so joining, slicing and adding axes copy nothing, and
+  each file keeps its own packing.
 - **Headers are read in child processes, always.** HDF5 may crash on a damaged file, and a crash there becomes one line that names the file.
 - **The classic header is parsed by us alone.** We already walked it for the offsets, which the library does not give, and now keep its attributes too.
 - **1-D coordinates come with the header**, and equal ones are kept once, so that comparing the grids of a thousand files opens none of them again.

@@ -16,17 +16,19 @@ a worker accepted no connections during a callback, so he filled its kernel's qu
 | OpenSSL's handshake, then records of our own or the kernel's | not built. The bare cipher shows what it could gain on large frames: a third. The record layer would no longer be a vetted one, and our test machines have no TLS in the kernel |
 | `asio::ssl` | not built: it keeps buffers for each connection, and our tests hold a job back by intercepting `sendmsg`. `TlsSession` does no I/O, so that the unit tests and a fuzzer can sit between its two ends |
 
-The pre-shared key is derived from the secret, the listener's name and the dialer's identity. A handshake that is passed to any other
-listener fails, and so does one that is reflected to its sender. Passed to the right listener it succeeds, but the relay has no keys. He can
-still stall that connection, as a partition would. We did not bind the two TCP addresses, which would stop that too, because `--advertise` exists for
-networks that rewrite them. A dialer now begins a handshake again if it is not answered in 2 s, so someone who has taken the port has little time to wait for the real listener.
+The pre-shared key is derived from the secret, the listener's name and the dialer's identity. A handshake that is passed to any
+other listener fails, and so does one that is reflected to its sender. Passed to the right listener it succeeds, but the relay has
+no keys. He can still stall that connection, as a partition would. We did not bind the two TCP addresses, which would stop that
+too, because `--advertise` exists for networks that rewrite them. A dialer now begins a handshake again if it is not answered in
+2 s, so someone who has taken the port has little time to wait for the real listener.
 
 In TLS 1.3 the client finishes first, and could send frames into a connection that the listener has just dropped. So the listener sends one
 byte, and frames wait for it. Opening takes two round trips after TCP's, where it took one and a half.
 
 ## Cipher, key exchange and buffers
-We ran `tls_bench` at 5b0cc58, which has a switch for each option. The figures are processor time on a busy shared host (Xeon, OpenSSL 3.0), as the median of three alternating
-runs. Times for frames cover both ends, without sockets. [Raw figures](../bench/transport/tls_bench.txt).
+We ran `tls_bench` at 5b0cc58, which has a switch for each option. The figures are processor time on a busy shared host (Xeon,
+OpenSSL 3.0), as the median of three alternating runs. Times for frames cover both ends, without sockets.
+[Raw figures](../bench/transport/tls_bench.txt).
 
 | | handshake, dialer + listener | memory of an idle end | a frame of 256 bytes | 1 GB in frames of 1 MiB |
 | --- | --- | --- | --- | --- |
@@ -37,16 +39,18 @@ runs. Times for frames cover both ends, without sockets. [Raw figures](../bench/
 | the floor: bare AES-128-GCM; bare ChaCha20-Poly1305 | | | | 0.36 s; 0.59 s |
 
 - AES wins on this processor, and on the hot drill below. A processor without AES instructions would prefer ChaCha20; we had none to try.
-- `psk_ke` saves 150 us for each connection, which could not be seen with 4,096 workers. Without Diffie-Hellman, anyone who later found the secret,
-  which lies in the job's directory for good, could read recorded traffic. (OpenSSL 3.0's client makes a key share even for `psk_ke`, so a newer one would save a little more.)
+- `psk_ke` saves 150 us for each connection, which could not be seen with 4,096 workers. Without Diffie-Hellman, anyone who later
+  found the secret, which lies in the job's directory for good, could read recorded traffic. (OpenSSL 3.0's client makes a key
+  share even for `psk_ke`, so a newer one would save a little more.)
 - Keeping the buffers saves 0.2 us for each frame, and costs 10 kB for each end of a connection, and more once a large frame has touched them.
 
 37fce0f removed the switches.
 
 ## What it costs whole jobs
-We ran 5b0cc58 alternately with the commit before it, 2c59a21, on an idle host of 32 cores (EPYC), with 4 local machines of 4 workers unless said.
-The figures are seconds, as the median (and the worst). Every answer and catalog was the same under both commits. The change also drops the checksums of frames, so this is its net cost.
-[The jobs](../bench/transport/jobs.sh), and [raw figures](../bench/transport/jobs.csv).
+We ran 5b0cc58 alternately with the commit before it, 2c59a21, on an idle host of 32 cores (EPYC), with 4 local machines of 4
+workers unless said. The figures are seconds, as the median (and the worst). Every answer and catalog was the same under both
+commits. The change also drops the checksums of frames, so this is its net cost. [The jobs](../bench/transport/jobs.sh), and
+[raw figures](../bench/transport/jobs.csv).
 
 | job | runs | before | under TLS | cost |
 | --- | --- | --- | --- | --- |

@@ -3,14 +3,23 @@
 2027-01-04
 
 ## The problem
-The simulator runs the protocol, but it does not run the sockets, the launcher, etcd, or the files around the store. A reviewer who had written none of those set out to break them. Six of the seven defects below lay in that part of the system. None gave a wrong answer. They hung the job, lost its output, kept a machine from rejoining, or misled the operator. All figures are from a busy shared host.
+The simulator runs the protocol, but it does not run the sockets, the launcher, etcd, or the files around the store. A reviewer
+who had written none of those set out to break them. Six of the seven defects below lay in that part of the system. None gave a
+wrong answer. They hung the job, lost its output, kept a machine from rejoining, or misled the operator. All figures are from a
+busy shared host.
 
 ## The options and the choices
-- **Machines are made of namespaces that have no names.** Each machine has its own network, mounts and steady clock. The namespaces are held by a process that reads a pipe from the test, so they vanish with the test. With `ip netns add`, a killed test would leave them behind. Every machine's disk is a small tmpfs at the same path, so no machine can read another's store, and it is easy to fill one. The
-  price is that syncs cost nothing, so we also test on local machines, which use the real disk.
-- **A preloaded library holds the job, so that a fault lands in the middle of it.** A test's census takes a tenth of a second. A larger one would cost minutes, and would still be a race. So `tests/cluster/shim.cpp` limits the number of sends between workers, and a test allows more only while it is waiting for progress. The programs are the real ones. The same library can delay or hold syncs, which puts a
-  death inside a commit for certain, and it can shift the wall clock. We did not try throttling the block device, which slows everyone who shares it and cannot hold a single sync.
-- **A test fails on any death that it did not cause,** because recovery hides crashes. A worker that breaks an invariant is replaced, and the answer is still right.
+- **Machines are made of namespaces that have no names.** Each machine has its own network, mounts and steady clock. The
+  namespaces are held by a process that reads a pipe from the test, so they vanish with the test. With `ip netns add`, a killed
+  test would leave them behind. Every machine's disk is a small tmpfs at the same path, so no machine can read another's store,
+  and it is easy to fill one. The price is that syncs cost nothing, so we also test on local machines, which use the real disk.
+- **A preloaded library holds the job, so that a fault lands in the middle of it.** A test's census takes a tenth of a second. A
+  larger one would cost minutes, and would still be a race. So `tests/cluster/shim.cpp` limits the number of sends between
+  workers, and a test allows more only while it is waiting for progress. The programs are the real ones. The same library can
+  delay or hold syncs, which puts a death inside a commit for certain, and it can shift the wall clock. We did not try throttling
+  the block device, which slows everyone who shares it and cannot hold a single sync.
+- **A test fails on any death that it did not cause,** because recovery hides crashes. A worker that breaks an invariant is
+  replaced, and the answer is still right.
 
 ## What was found
 | | how it showed | cause | fix |
@@ -25,13 +34,19 @@ The simulator runs the protocol, but it does not run the sockets, the launcher, 
 
 The reviewer guessed findings 1 to 5 and 7 from the code, and saw each fail before it was fixed. There were two more findings.
 
-- The first campaign hung twice with "the ledger does not answer". A clock had jumped back to a time before etcd's certificates were made. TLS is right to refuse that, so it is now a stated assumption, and the tests' certificates are dated earlier. The job now also says why it cannot connect (16cbb57).
-- Under the address sanitizer, 5 of the first 50 or so jobs on local machines hung, one of them before any fault. In the one hang that we could inspect, a worker was waiting for a lock in the sanitizer's allocator, which another thread of its node had held at the fork. With a16e8be the same seeds pass, and [a newer sanitizer](processes.md#wrong-guesses) has since replaced that fix. Nodes still fork while they have
-  threads, which relies on the allocator being prepared for that, as glibc's is.
+- The first campaign hung twice with "the ledger does not answer". A clock had jumped back to a time before etcd's certificates
+  were made. TLS is right to refuse that, so it is now a stated assumption, and the tests' certificates are dated earlier. The job
+  now also says why it cannot connect (16cbb57).
+- Under the address sanitizer, 5 of the first 50 or so jobs on local machines hung, one of them before any fault. In the one hang
+  that we could inspect, a worker was waiting for a lock in the sanitizer's allocator, which another thread of its node had held
+  at the fork. With a16e8be the same seeds pass, and [a newer sanitizer](processes.md#wrong-guesses) has since replaced that fix.
+  Nodes still fork while they have threads, which relies on the allocator being prepared for that, as glibc's is.
 
 ## The campaigns
-A campaign injects random faults into many jobs. `tests/soak/faults.sh` runs jobs of 3 to 5 machines, with up to three faults at once, each lasting 0.1 to 8 s. It checks every answer, that `committed_round` never falls, that the job ends once the faults do, and that a pause lasts only if every holder's disk was ruined. `faults_local.sh` injects faults at random moments into jobs that run at full speed on local
-machines. A seed fixes the random draws but not the timing, so a run cannot be repeated exactly.
+A campaign injects random faults into many jobs. `tests/soak/faults.sh` runs jobs of 3 to 5 machines, with up to three faults at
+once, each lasting 0.1 to 8 s. It checks every answer, that `committed_round` never falls, that the job ends once the faults do,
+and that a pause lasts only if every holder's disk was ruined. `faults_local.sh` injects faults at random moments into jobs that
+run at full speed on local machines. A seed fixes the random draws but not the timing, so a run cannot be repeated exactly.
 
 | run | faults | jobs | failed |
 | --- | --- | --- | --- |
@@ -58,10 +73,14 @@ The 676 faults were of these kinds:
 Of those, 103 came during a recovery and 29 during a pause. They led to 160 replays, 151 rollbacks, 138 attempts to take over as coordinator, and 17 pauses.
 
 ## Wrong guesses
-**The campaigns found less than the tests with one chosen fault did.** They missed finding 6 in over a thousand faults, because they heal every partition within seconds, and TCP then makes up for the loss. A fault that lasts is harder to survive, so most of the other tests leave theirs in place.
+**The campaigns found less than the tests with one chosen fault did.** They missed finding 6 in over a thousand faults, because
+they heal every partition within seconds, and TCP then makes up for the loss. A fault that lasts is harder to survive, so most of
+the other tests leave theirs in place.
 
 The tests themselves were wrong in three ways.
 
-- A partition that was meant for workers alone blocked everything. It seems that nft 1.0.6 merges `sport != 7000 dport != 7000` into one comparison. The answers were still right, and only the check of the *reason* for the eviction showed the mistake.
+- A partition that was meant for workers alone blocked everything. It seems that nft 1.0.6 merges `sport != 7000 dport != 7000`
+  into one comparison. The answers were still right, and only the check of the *reason* for the eviction showed the mistake.
 - The rule that was meant to reset connections also dropped the resets, so it was just one more silent partition.
-- The shim limits sends by refusing them. A refused send kept a worker inside its event loop, so the worker never reported to its node, and a pause was never announced.
+- The shim limits sends by refusing them. A refused send kept a worker inside its event loop, so the worker never reported to its
+  node, and a pause was never announced.

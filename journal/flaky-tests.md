@@ -6,7 +6,8 @@
 `make test` failed once in CI, through no fault of the change that was being tested. A test that fails one time in fifty cannot be found by running it again.
 
 ## The options and the choice
-We first ran the whole suite six times on a busy host of 32 cores, which found nothing. Then we ran eight tests at a time, pinned to two cores, which found failures at the first try:
+We first ran the whole suite six times on a busy host of 32 cores, which found nothing. Then we ran eight tests at a time, pinned
+to two cores, which found failures at the first try:
 
     taskset -c 0,1 /usr/bin/python3 -m pytest -n 8 tests
 
@@ -19,7 +20,9 @@ That is now how we look for them. Before changing anything, we made each suspect
 | Reading a job's log | A worker was killed in the middle of a `write`, which Linux ends at a page boundary. The node's next entry followed on the same line, and the report lost it. | The line ended at exactly byte 8,192. | Every reader takes the last entry on a line. A file for each worker would not be enough, since a full disk truncates entries too. |
 | Nothing yet | Pids are reused quickly on a host that has only 32,768, so the session id of an ended job could belong to another test. | We saw it by reading the code. | The harness notices a reused pid. |
 
-One thing was left as it is. A late heartbeat cannot be told from that of a live machine whose partition has healed, so it may end a pause for a moment. Nothing is restored from the dead machine, and the job pauses again.
+One thing was left as it is. A late heartbeat cannot be told from that of a live machine whose partition has healed, so it may end
+a pause for a moment. Nothing is restored from the dead machine, and the job pauses again.
 
 ## Wrong guesses
-Our first guess for the second row was that the [longer timeouts under congestion](congestion.md) had made dead machines count as alive. But the logs had no entry about congestion.
+Our first guess for the second row was that the [longer timeouts under congestion](congestion.md) had made dead machines count as
+alive. But the logs had no entry about congestion.

@@ -18,13 +18,15 @@ file is complete or absent, an evicted writer cannot spoil it, and what a checkp
 | Each checkpoint lists the pieces so far, as it lists blocks | Not built. The record or its manifest grows with the output, each commit reads it all again to check it, and nothing moves in a job too short to commit. |
 | **Pieces form a hash-chained log, which two machines replicate as it grows** | Chosen (5b2ef54). |
 
-A *piece* is some bytes of output that one block has emitted. It is kept as a blob in the store of the machine that made it. The pieces of a round are listed by a segment, which names the segment before it, so one hash names the whole
-log and every replica computes the same one. The coordinator only says how far the log is complete and who has made pieces; the replicas ask the
-makers for their lists. A commit holds that hash and its holders, about 30 bytes however long the output is.
+A *piece* is some bytes of output that one block has emitted. It is kept as a blob in the store of the machine that made it. The
+pieces of a round are listed by a segment, which names the segment before it, so one hash names the whole log and every replica
+computes the same one. The coordinator only says how far the log is complete and who has made pieces; the replicas ask the makers
+for their lists. A commit holds that hash and its holders, about 30 bytes however long the output is.
 
-Recovery needed no new rule. A piece, like a message, stays valid in later epochs unless its block has been restored since. The launcher of the first replica writes a
-temporary file from the log, begins again if the log comes out differently, and renames the file only if it holds exactly the log that the job's outcome
-names. So no fencing is needed at all: no process ever writes to a file that another publishes.
+Recovery needed no new rule. A piece, like a message, stays valid in later epochs unless its block has been restored since. The
+launcher of the first replica writes a temporary file from the log, begins again if the log comes out differently, and renames the
+file only if it holds exactly the log that the job's outcome names. So no fencing is needed at all: no process ever writes to a
+file that another publishes.
 
 What still grows is the index on the replicas, about 200 bytes of memory for a piece (a piece is up to 16,384 rows), and their stores.
 
@@ -51,31 +53,35 @@ Noise makes rows faster than any ocean, and its Zarr compresses better than a re
 **CSV text travels compressed.** That costs the workers time, but it leaves about 36% of the bytes for the links and for the replicas' stores. It won on one
 machine and on eight.
 
-**A CSV has one writer, also on a shared path.** All machines could write at their offsets, but we judged that unsafe: a paused writer can write after the
-rename, and NFS clients that write into one page can undo each other's bytes. We timed what it could give at best, without building it into the library.
-Sixteen processes took 1.35 to 1.43 s to write 3.58 GB at their offsets, and one process 0.95 to 1.43 s. So on a local disk there is nothing to gain. On a parallel
-file system there may be, and there Zarr does it.
+**A CSV has one writer, also on a shared path.** All machines could write at their offsets, but we judged that unsafe: a paused
+writer can write after the rename, and NFS clients that write into one page can undo each other's bytes. We timed what it could
+give at best, without building it into the library. Sixteen processes took 1.35 to 1.43 s to write 3.58 GB at their offsets, and
+one process 0.95 to 1.43 s. So on a local disk there is nothing to gain. On a parallel file system there may be, and there Zarr
+does it.
 
-**The blocks make a Zarr table's chunks.** Chunks are all of one length, and a block does not know where its rows begin. In the first design (one writer) the launcher
-divided the rows into chunks and compressed them again. In the second, a scan numbers the rows, and a redistribution brings each chunk's rows to one block;
-only the chunks at the two ends of a step are left to the launcher. One writer is a second quicker on one large machine, since no block waits for a scan. But with
-two cores it takes 2.5 times as long in all, and its work does not shrink as machines are added. We chose the second. NetCDF, which has one writer anyway and is
-not compressed, keeps the first, and so takes no round.
+**The blocks make a Zarr table's chunks.** Chunks are all of one length, and a block does not know where its rows begin. In the
+first design (one writer) the launcher divided the rows into chunks and compressed them again. In the second, a scan numbers the
+rows, and a redistribution brings each chunk's rows to one block; only the chunks at the two ends of a step are left to the
+launcher. One writer is a second quicker on one large machine, since no block waits for a scan. But with two cores it takes 2.5
+times as long in all, and its work does not shrink as machines are added. We chose the second. NetCDF, which has one writer anyway
+and is not compressed, keeps the first, and so takes no round.
 
 ## Fields
 Chunks are all of one shape and blocks need not be. Where the boundaries between blocks have a large common divisor, chunks lie inside blocks and the step
 takes no round. Otherwise one exchange brings each shared chunk to the block that has its middle cell. Workers compress either way, so for NetCDF the
 writer only calls `H5Dwrite_chunk`.
 
-For Zarr, workers write their chunks to a staging folder, each under a name that is never used again, and emit only the names; the writer links them into
-its temporary store. An evicted worker can thus add only files that no log names. Each launcher leaves a marker in that folder, and a worker stages only if it sees
-them all, so that sharing is detected without a message. If it is wrong about that, the writer misses a file and the job fails; it never gives a wrong answer.
+For Zarr, workers write their chunks to a staging folder, each under a name that is never used again, and emit only the names; the
+writer links them into its temporary store. An evicted worker can thus add only files that no log names. Each launcher leaves a
+marker in that folder, and a worker stages only if it sees them all, so that sharing is detected without a message. If it is wrong
+about that, the writer misses a file and the job fails; it never gives a wrong answer.
 
 ## How it was tested
-Simulated jobs from seed 5,000,000,000 on emit in random steps. Every commit's log and the final one are compared with the serial model, also when callbacks
-use random numbers, and four planted bugs show that this can fail. One story has 1,024 emitting blocks among 65,536, on 1,000 machines, through a death. The simulator has no
-launcher, so files are tested on real processes: `tests/cluster/test_output.py`, and `tests/soak/faults_output.sh`, whose first run put 424 faults into 33 jobs and
-found no wrong or partial file.
+Simulated jobs from seed 5,000,000,000 on emit in random steps. Every commit's log and the final one are compared with the serial
+model, also when callbacks use random numbers, and four planted bugs show that this can fail. One story has 1,024 emitting blocks
+among 65,536, on 1,000 machines, through a death. The simulator has no launcher, so files are tested on real processes:
+`tests/cluster/test_output.py`, and `tests/soak/faults_output.sh`, whose first run put 424 faults into 33 jobs and found no wrong
+or partial file.
 
 ## Wrong guesses
 - **A replica trusted a blob because it had just put it.** The store leaves a blob that is already there as it is, and an earlier process may have left it
@@ -83,8 +89,8 @@ found no wrong or partial file.
 - **We first ruled out bringing a chunk's rows together,** reckoning six hops for three gigabytes. Those bytes are spread over all machines, and the one
   writer's are not.
 - **Chunks went to the block at their first row's share of the step,** which left the last machine of three with none. It is now their middle row.
-- **Three empty fields in every block's saved state** changed the estimated cost of commits, and with it what a story with a fixed seed did. A job that numbers no rows now saves
-  the same bytes as before.
+- **Three empty fields in every block's saved state** changed the estimated cost of commits, and with it what a story with a fixed
+  seed did. A job that numbers no rows now saves the same bytes as before.
 - **A limit on file size killed the launcher** with `SIGXFSZ`, in the middle of the job, where it should have been a full disk.
 - Faster settings of Zstandard were tried on 2.2 MB of a real catalog, on a busy host, and not committed. Level 1 gave 2.8 times at 330 MB/s; entropy
   coding with almost no matches gave 2.0 times at 860 MB/s. Compressing is spread over all workers and the link is not, so level 1 stayed.

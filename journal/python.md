@@ -85,15 +85,17 @@ A freshly loaded state is also passed through this pickling, which costs one cop
 `whole[block.bounds]` from remaining a view, through which a callback could change the input that a replay would read.
 
 ## Input that is not an xarray variable
-`job.load(array)` declares that its array can be read again after a failure. But a reviewer found that we watched only the files behind xarray and Zarr for
-changes, so a resume was not refused after a script's other input had changed. The files behind `netCDF4` variables and memory maps are now watched too, and an
-array in memory adds its CRC-32 to the job's fingerprint. The price is one pass over that array at each launch, and that machines are refused if their processors
-compute the array differently in the last bit. `rereadable=True` opts out.
+`job.load(array)` declares that its array can be read again after a failure. But a reviewer found that we watched only the files
+behind xarray and Zarr for changes, so a resume was not refused after a script's other input had changed. The files behind
+`netCDF4` variables and memory maps are now watched too, and an array in memory adds its CRC-32 to the job's fingerprint. The
+price is one pass over that array at each launch, and that machines are refused if their processors compute the array differently
+in the last bit. `rereadable=True` opts out.
 
 ## Writing Zarr
-Zarr's chunks are all of one size, and blocks are not. Letting neighboring blocks update a shared chunk would need a lock, which a paused machine could hold.
-Forcing equal blocks would change the analyst's decomposition. So an exchange brings each chunk's cells to one block, which writes it. Zarr reads a missing chunk as
-zeros, so the metadata is written last, and only after every chunk has been found.
+Zarr's chunks are all of one size, and blocks are not. Letting neighboring blocks update a shared chunk would need a lock, which a
+paused machine could hold. Forcing equal blocks would change the analyst's decomposition. So an exchange brings each chunk's cells
+to one block, which writes it. Zarr reads a missing chunk as zeros, so the metadata is written last, and only after every chunk
+has been found.
 
 **A wrong guess** was that xarray names each variable's file in `encoding["source"]`. For Zarr it does not, and a test showed that a change to the input went
 unnoticed. `_identity.py` now looks inside xarray's lazy arrays. That depends on xarray's internals, so we keep the test to tell us when they change.

@@ -19,9 +19,10 @@ machine that came back was evicted and admitted in one epoch, and as the empties
 These were settled by the simulator's counterexamples and by argument. No rival was timed, since they differ in whether a
 job ends and not in how fast it runs. [The rules](../docs/bad-machines.md) are in the documents.
 
-**The ledger remembers the failures, and not the coordinator.** The coordinator's machine may be the one that flaps (fails and returns again and again), and a job
-of 100 ms is over before a launcher has read the coordinator's status. The record holds no times, so a new coordinator begins each quarantine
-again. Broken links are still remembered by the coordinator alone: they are facts about pairs, as seen from one side of a partition.
+**The ledger remembers the failures, and not the coordinator.** The coordinator's machine may be the one that flaps (fails and
+returns again and again), and a job of 100 ms is over before a launcher has read the coordinator's status. The record holds no
+times, so a new coordinator begins each quarantine again. Broken links are still remembered by the coordinator alone: they are
+facts about pairs, as seen from one side of a partition.
 
 **An exception evicts the machine.** The alternative is to move just the one block. That needs a replay log inside each
 machine, which [we chose not to keep](unit-of-failure.md), and a machine that cannot read one block seldom can read the next.
@@ -70,6 +71,7 @@ whenever every other machine was in quarantine, even for one crash; now only if 
 was kept out although only it could take the result's second replica.
 
 Three older faults came to light. A coordinator whose node kept restarting took the role back each time, so that a pause never
-showed for long enough for the operator to act on it; it now leaves the role to others. A node that restarted every few seconds counted as a new arrival each time, so a job that was
-waiting for a missing machine never started. And when a worker crashed, a sibling could report the broken connection before the
-node had collected the exit status, and then the crash was put down to nobody. The node now waits 300 ms for it.
+showed for long enough for the operator to act on it; it now leaves the role to others. A node that restarted every few seconds
+counted as a new arrival each time, so a job that was waiting for a missing machine never started. And when a worker crashed, a
+sibling could report the broken connection before the node had collected the exit status, and then the crash was put down to
+nobody. The node now waits 300 ms for it.

@@ -3,8 +3,9 @@
 2027-01-04
 
 ## The problem
-Workers already time every step, in order to balance the load. [The report](../docs/report.md) needs those totals. But the launcher kills its workers as soon as the ledger says that the job has ended,
-and a trivial job lasts only about 25 ms, so collecting the totals must cost almost nothing.
+Workers already time every step, in order to balance the load. [The report](../docs/report.md) needs those totals. But the
+launcher kills its workers as soon as the ledger says that the job has ended, and a trivial job lasts only about 25 ms, so
+collecting the totals must cost almost nothing.
 
 ## The options
 Only the last was built.
@@ -17,10 +18,12 @@ Only the last was built.
 | **Workers write to memory that they share with the launcher.** | A worker sends no message and makes no system call, and a killed worker's figures survive. The launcher writes one file, the *profile*, every 5 s and when it ends. |
 
 ## The choice
-A worker adds each step's time to a total that it keeps beside the block. It copies the totals to shared memory four times a second and when it stops, so that workers with interleaved blocks do not write to the
-same cache lines at every step. It records the round of its slowest block at most once in each 200th of the time so far, which is about as much as a chart can show.
+A worker adds each step's time to a total that it keeps beside the block. It copies the totals to shared memory four times a
+second and when it stops, so that workers with interleaved blocks do not write to the same cache lines at every step. It records
+the round of its slowest block at most once in each 200th of the time so far, which is about as much as a chart can show.
 
-We measured the cost on a busy shared host (32 cores, load average 36 to 55), alternating 24b801f (before) with f64bf82 (after). The figures are the least and the median time from launch to exit, in ms.
+We measured the cost on a busy shared host (32 cores, load average 36 to 55), alternating 24b801f (before) with f64bf82 (after).
+The figures are the least and the median time from launch to exit, in ms.
 
 | job | runs | before | after |
 | --- | --- | --- | --- |
@@ -29,9 +32,13 @@ We measured the cost on a busy shared host (32 cores, load average 36 to 55), al
 | 5,000 rounds of 64 tiny blocks, 1 worker | 15 | 168, 204 | 162, 194 |
 | census of 8 × 8 × 420 × 1080, 4 workers | 15 | 105, 160 | 99, 161 |
 
-A first try of the top row, with 41 runs, gave medians of 45.8 and 54.1, so we ran it again with more. The report of 65,536 blocks is 0.5 MB, and is written in 44 ms. Chromium starts, draws it and exits in 2.3 s.
+A first try of the top row, with 41 runs, gave medians of 45.8 and 54.1, so we ran it again with more. The report of 65,536 blocks
+is 0.5 MB, and is written in 44 ms. Chromium starts, draws it and exits in 2.3 s.
 
 ## Wrong guesses
-- Costs are wall-clock times, so on a busy host a block that lost its core looks slow. In a drill of equal small blocks, the slowest showed 1,340 times the median. Using the thread's processor time would cost a system
-  call for each step, and would miss waits for input. Instead the report's map uses a log scale between two quantiles, on which a hot region stands out from such isolated blocks.
-- The report at first said that a machine with no profile must have its logs elsewhere. The Slurm test showed that to be false, when it killed a machine 0.3 s after it had started, before its first profile was written.
+- Costs are wall-clock times, so on a busy host a block that lost its core looks slow. In a drill of equal small blocks, the
+  slowest showed 1,340 times the median. Using the thread's processor time would cost a system call for each step, and would miss
+  waits for input. Instead the report's map uses a log scale between two quantiles, on which a hot region stands out from such
+  isolated blocks.
+- The report at first said that a machine with no profile must have its logs elsewhere. The Slurm test showed that to be false,
+  when it killed a machine 0.3 s after it had started, before its first profile was written.

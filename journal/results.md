@@ -2,15 +2,21 @@
 
 2027-01-04. These figures are from before the census went by [windows](windows.md) and before traffic was [encrypted](encryption.md).
 
-This page lists each target that we set for speed and memory, and says whether it is met. It records measurements and not a decision. For separate machines, see [scale](scale.md).
+This page lists each target that we set for speed and memory, and says whether it is met. It records measurements and not a
+decision. For separate machines, see [scale](scale.md).
 
 ## How we measured
-HEAVY, FINE and the hot loads are [drills](../bench/README.md#the-drills), which we compare with the same job on MPI over TCP. The *reference* is the census in serial NumPy. The *standard input* of the census is 16 snapshots, or 4.3 GB.
+HEAVY, FINE and the hot loads are [drills](../bench/README.md#the-drills), which we compare with the same job on MPI over TCP. The
+*reference* is the census in serial NumPy. The *standard input* of the census is 16 snapshots, or 4.3 GB.
 
-Times are seconds from launch to exit, taken by `bench/run.py`. Each is the **median (and the worst) of three runs**, which alternated with the runs of the program that we compare with. Jobs ran on 4 local machines of 4 workers unless we say otherwise, with the input in the page cache. Every answer was
-checked against the references, except that the long census's catalogs only had to equal that of its undisturbed run.
+Times are seconds from launch to exit, taken by `bench/run.py`. Each is the **median (and the worst) of three runs**, which
+alternated with the runs of the program that we compare with. Jobs ran on 4 local machines of 4 workers unless we say otherwise,
+with the input in the page cache. Every answer was checked against the references, except that the long census's catalogs only had
+to equal that of its undisturbed run.
 
-Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, although its host had other tenants. On C and D, one spare core made the reference's catalog during the first minutes. **Compare only within a row.** The same census took 1.75 s on C, 1.27 s on C a few minutes later, and 0.61 s on D.
+Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, although its host had other tenants. On C and
+D, one spare core made the reference's catalog during the first minutes. **Compare only within a row.** The same census took
+1.75 s on C, 1.27 s on C a few minutes later, and 0.61 s on D.
 
 | machine | commit | time that its cores waited for the host's (steal time), summed |
 | --- | --- | --- |
@@ -33,12 +39,16 @@ Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing el
 | trivial job | C | 0.12 (0.12) | | | 0.3 | met |
 | peak memory for the standard input, 21 processes | C | 2.80 GB at worst | | | 7.07 GB | met |
 
-A drill's result is our time divided by MPI's, and its target is the most that this ratio may be. A death may add 3 s plus a fifth of the undisturbed time. The *long census* is the standard input with `--smooth 488`, on 8 machines of 1 worker. A machine is made to hang by `SIGSTOP`, so none of its connections closes. Memory is
-the sum of the processes' proportional set sizes.
+A drill's result is our time divided by MPI's, and its target is the most that this ratio may be. A death may add 3 s plus a fifth
+of the undisturbed time. The *long census* is the standard input with `--smooth 488`, on 8 machines of 1 worker. A machine is made
+to hang by `SIGSTOP`, so none of its connections closes. Memory is the sum of the processes' proportional set sizes.
 
-- **A death** costs little more than its floor, which is a seventh of the undisturbed time, or 2.4 s. On a host whose speed drifted, two earlier series **missed** the target: see below, and [census-death](census-death.md).
-- **FINE** met its target once, at 1.42 (dbe8375: 5.92 against 4.18), on a machine where MPI was slow. We count it as missed. Its three pairs of runs here gave 1.73, 1.52 and 1.64. [Worker-speed](worker-speed.md#what-is-left) says where the time goes.
-- **Memory** was measured with the benchmark's decomposition. A decomposition that does not divide the time axis, with deep smoothing, [keeps far more](census-death.md) in its replay logs.
+- **A death** costs little more than its floor, which is a seventh of the undisturbed time, or 2.4 s. On a host whose speed
+  drifted, two earlier series **missed** the target: see below, and [census-death](census-death.md).
+- **FINE** met its target once, at 1.42 (dbe8375: 5.92 against 4.18), on a machine where MPI was slow. We count it as missed. Its
+  three pairs of runs here gave 1.73, 1.52 and 1.64. [Worker-speed](worker-speed.md#what-is-left) says where the time goes.
+- **Memory** was measured with the benchmark's decomposition. A decomposition that does not divide the time axis, with deep
+  smoothing, [keeps far more](census-death.md) in its replay logs.
 
 ## Recovery and commits (D)
 [Replay](replay.md) runs only the lost blocks again, and rollback runs all of them again. The drill PLAIN has 2,048 blocks of 32 KiB, and 100 rounds.
@@ -57,7 +67,9 @@ the sum of the processes' proportional set sizes.
 The replay log costs PLAIN nothing that we can measure. Committing after every round costs 0.09 s for each round.
 
 ## Against earlier commits
-The baseline, 153a436, is the first commit at which the census and the drill gave the right answer whichever round a machine died in. Commit b8d941b is from before the work described in [census-death](census-death.md). `BENCH_BASELINE=its/blockwork bench/run.py baseline` repeats this comparison.
+The baseline, 153a436, is the first commit at which the census and the drill gave the right answer whichever round a machine died
+in. Commit b8d941b is from before the work described in [census-death](census-death.md).
+`BENCH_BASELINE=its/blockwork bench/run.py baseline` repeats this comparison.
 
 | | 153a436 | 1d62e9b (D) | times as fast | b8d941b | 3113178 (C) | times as fast |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -66,11 +78,15 @@ The baseline, 153a436, is the first commit at which the census and the drill gav
 | the standard input, synthetic | 0.72 (0.82) | 0.66 (0.67) | 1.09 | 0.83 (0.85) | 0.77 (0.78) | 1.08 |
 | the same, m2 hangs halfway | 2.11 (2.22) | 2.18 (2.20) | **0.97** | 2.31 (2.32) | 2.29 (2.33) | 1.01 |
 
-On C, the census of 537 MB was 1.06 times as fast as at 153a436 and 0.98 times as fast as at b8d941b, and the trivial job was unchanged. Every ratio below 1 is within the spread of its runs. So a census this short has gained little. The baseline already had its single sweep and its replay, and with a death most of the time goes to
-noticing it. The gain of each single step is in [census-speed](census-speed.md) and [worker-speed](worker-speed.md).
+On C, the census of 537 MB was 1.06 times as fast as at 153a436 and 0.98 times as fast as at b8d941b, and the trivial job was
+unchanged. Every ratio below 1 is within the spread of its runs. So a census this short has gained little. The baseline already
+had its single sweep and its replay, and with a death most of the time goes to noticing it. The gain of each single step is in
+[census-speed](census-speed.md) and [worker-speed](worker-speed.md).
 
 ## Merges and Python, which were not measured again
-These are medians in ms on 16 local machines of an idle host, at c5b9c3f. There were three runs, with 1,196, 476 and 44 merges for each schedule at the three sizes. The schedule is in brackets, and the ratio is the time of `auto` divided by that of the best fixed schedule.
+These are medians in ms on 16 local machines of an idle host, at c5b9c3f. There were three runs, with 1,196, 476 and 44 merges for
+each schedule at the three sizes. The schedule is in brackets, and the ratio is the time of `auto` divided by that of the best
+fixed schedule.
 
 | value | `auto` | best fixed | ratio, median / worst | if none may split | pairwise | one receiver | target 1.1 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -78,9 +94,12 @@ These are medians in ms on 16 local machines of an idle host, at c5b9c3f. There 
 | 64 KiB | 0.50 (4,4) | 0.51 (4,4) | 0.98 / 1.03 | 0.99 / 0.99 | 0.60 | 0.55 | met |
 | 2 MiB | 5.99 (4,4 split) | 5.79 (8,2 split) | 1.00 / 1.07 | 0.97 / 0.97 | 6.68 | 12.47 | met |
 
-On 32 separate machines, `auto` meets its target in eight cases of nine, and its ratio is 1.23 in the other: see [merge-cost-model](merge-cost-model.md). [Radix-k](radix-k.md) gains a factor of 2.3 on the plain network (**1.8** at worst), 2.4 with added latency, and **1.84** at 100 Mbit/s, where the target is 2.
+On 32 separate machines, `auto` meets its target in eight cases of nine, and its ratio is 1.23 in the other: see
+[merge-cost-model](merge-cost-model.md). [Radix-k](radix-k.md) gains a factor of 2.3 on the plain network (**1.8** at worst), 2.4
+with added latency, and **1.84** at 100 Mbit/s, where the target is 2.
 
-On machine B, a NumPy stencil on blocks of 1 MB took 17% longer as a job than as a bare loop, which **missed** the target of 10%. On an idle Intel host (3b19ade) it took 5.6% longer, which met it. See [python](python.md).
+On machine B, a NumPy stencil on blocks of 1 MB took 17% longer as a job than as a bare loop, which **missed** the target of 10%.
+On an idle Intel host (3b19ade) it took 5.6% longer, which met it. See [python](python.md).
 
 ## The first series
 These figures were taken at 12d327c, on two machines of the same kind, A and B. The whole page as it was then is in commit 65b3b76.
@@ -92,7 +111,9 @@ These figures were taken at 12d327c, on two machines of the same kind, A and B. 
 | hot fixed | 6.60 (6.63) | 4.60 (4.62) | 5.12 (5.25) | 8.76 (8.94) |
 | hot moving | 5.01 (5.14) | 4.85 (4.92) | 4.49 (4.65) | 7.63 (7.78) |
 
-Aligning loops and dropping huge pages then took HEAVY from 9.64 (9.88) to 7.97 (8.91), at 3b19ade. On A, the long census needed only `--smooth 292` to take 16.08 (16.83). A death added 2.7 to 3.8 s, but each worst run was 2.5 to 2.8 s over its median, and one **missed** the target by 0.27 s.
+Aligning loops and dropping huge pages then took HEAVY from 9.64 (9.88) to 7.97 (8.91), at 3b19ade. On A, the long census needed
+only `--smooth 292` to take 16.08 (16.83). A death added 2.7 to 3.8 s, but each worst run was 2.5 to 2.8 s over its median, and
+one **missed** the target by 0.27 s.
 
 ## What was not measured
 We did not measure reading from a cold disk or from a parallel file system, real ocean data, or the long census at the baseline.

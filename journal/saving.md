@@ -26,7 +26,8 @@ We did not build a sending thread in the worker, which would have spared no copy
 disk that hangs would then hang the callbacks, and unchanged states would be written again.
 
 ## Measured
-We sent SIGTERM to three `blockwork node` processes of one worker each, on a busy shared host, once for each cell. The raw figures of this table and the next were not kept.
+We sent SIGTERM to three `blockwork node` processes of one worker each, on a busy shared host, once for each cell. The raw figures
+of this table and the next were not kept.
 
 | on each machine | 19c4ca3 | e6f4afb |
 | --- | --- | --- |
@@ -34,8 +35,9 @@ We sent SIGTERM to three `blockwork node` processes of one worker each, on a bus
 | four blocks of 62 MB, callbacks of 2 s | no commit in 18 s | stopped after 10 s, with a commit |
 | one block of 128 MB, callbacks of 30 s, signal at 65 s | no commit | round 2 had been committed by `auto`, and the job says so |
 
-The next table gives what saving costs, in processor seconds of the whole job for each GiB in each round. That is the time with `--commit every` minus the time without commits. The drill ran on 2 machines of
-2 workers, with TLS, three times each in turn, on a busy shared host (load 70). The merge's two or three commits are charged to the rounds too.
+The next table gives what saving costs, in processor seconds of the whole job for each GiB in each round. That is the time with
+`--commit every` minus the time without commits. The drill ran on 2 machines of 2 workers, with TLS, three times each in turn, on
+a busy shared host (load 70). The merge's two or three commits are charged to the rounds too.
 
 | state of a block | through the socket | through shared memory |
 | --- | --- | --- |

@@ -3,20 +3,30 @@
 2027-01-04
 
 ## The problem
-Our users' run has 65,536 blocks on 4,096 processes, and one host cannot show what goes wrong at that size. So we ran it on separate machines, in three series, and after each we removed [what was in the way](#what-was-in-the-way).
+Our users' run has 65,536 blocks on 4,096 processes, and one host cannot show what goes wrong at that size. So we ran it on
+separate machines, in three series, and after each we removed [what was in the way](#what-was-in-the-way).
 
 ## How we measured
-**The machines** were virtual machines of one core and 4 GiB, with 16 workers each, and three more for etcd, with client certificates. Their traffic goes through tunnels that use the same core. Their processors differ by up to a factor of two, and the same run varies by a second or more. Each machine has 256 blocks and 1 GiB of synthetic input,
-which it makes itself, so **nothing here measures reading**. The scripts and every recorded run are in [bench/scale](../bench/scale), where the last series is the batches whose names begin with z. Each size had one run first, to open the tunnels (the batches "warm", which took 9.5 s and 81 ms on 256 machines).
+**The machines** were virtual machines of one core and 4 GiB, with 16 workers each, and three more for etcd, with client
+certificates. Their traffic goes through tunnels that use the same core. Their processors differ by up to a factor of two, and the
+same run varies by a second or more. Each machine has 256 blocks and 1 GiB of synthetic input, which it makes itself, so **nothing
+here measures reading**. The scripts and every recorded run are in [bench/scale](../bench/scale), where the last series is the
+batches whose names begin with z. Each size had one run first, to open the tunnels (the batches "warm", which took 9.5 s and 81 ms
+on 256 machines).
 
-**The times** run from the start of the last machine until the catalog is on disk. A death is a `SIGSTOP` of a node and its workers, so no connection closes, and each such run logged its replay. What a death adds is the worst such run minus the *quickest* undisturbed one. The time of a merge is that of a run of 40 merges, divided by 40, so it includes
-opening the connections and an empty exchange for each merge. `auto` chose the schedule 1024,64 for the census (1024,8,8 in two runs), and 4,64,16,16 for the drill.
+**The times** run from the start of the last machine until the catalog is on disk. A death is a `SIGSTOP` of a node and its
+workers, so no connection closes, and each such run logged its replay. What a death adds is the worst such run minus the
+*quickest* undisturbed one. The time of a merge is that of a run of 40 merges, divided by 40, so it includes opening the
+connections and an empty exchange for each merge. `auto` chose the schedule 1024,64 for the census (1024,8,8 in two runs), and
+4,64,16,16 for the drill.
 
-**The answers were checked.** All 16 catalogs from 256 machines (2,813,256 eddies, 388 MB) had the same SHA-256 as in the earlier series, and so did a catalog from another decomposition. Ten of its 64 snapshots (0, 1, 15, 16, 31, 32, 46, 47, 62 and 63) passed `reference/census.py`, in pairs so that their tracks were checked too. Every drill gave the
-answer of `reference/drill.py`.
+**The answers were checked.** All 16 catalogs from 256 machines (2,813,256 eddies, 388 MB) had the same SHA-256 as in the earlier
+series, and so did a catalog from another decomposition. Ten of its 64 snapshots (0, 1, 15, 16, 31, 32, 46, 47, 62 and 63) passed
+`reference/census.py`, in pairs so that their tracks were checked too. Every drill gave the answer of `reference/drill.py`.
 
 ## The results
-This is the last series, at 3a004fc, with default options. Every timed run is shown. On 64 machines the census took 4.4, 4.5 and 4.9 s. The *root* is the block at which merges end. A later change to TCP's timeouts (29d42fe) was not run on 256 machines.
+This is the last series, at 3a004fc, with default options. Every timed run is shown. On 64 machines the census took 4.4, 4.5 and
+4.9 s. The *root* is the block at which merges end. A later change to TCP's timeouts (29d42fe) was not run on 256 machines.
 
 | at 256 machines | target | runs | verdict |
 | --- | --- | --- | --- |
@@ -33,11 +43,15 @@ This is the last series, at 3a004fc, with default options. Every timed run is sh
 
 ![The census on 16, 64 and 256 machines](../docs/scaling.png)
 
-**Cutting off a rack.** In the first of those two drills we cut off m16 to m31, and in the second m16 to m23 together with m80 to m87. In the first series we had worked out the second case's 1,368 blocks by hand, and the blocks that the job named agreed. This time we compared only their number. The job went on when the partition healed, and ended 13 s
-later. But **17 machines were evicted at that moment, four of them outside the rack**. All came back within 1.2 s.
+**Cutting off a rack.** In the first of those two drills we cut off m16 to m31, and in the second m16 to m23 together with m80 to
+m87. In the first series we had worked out the second case's 1,368 blocks by hand, and the blocks that the job named agreed. This
+time we compared only their number. The job went on when the partition healed, and ended 13 s later. But **17 machines were
+evicted at that moment, four of them outside the rack**. All came back within 1.2 s.
 
-We first guessed that the links had not all healed at once. A later record from 16 machines shows a simpler cause. A worker's report of a broken connection stands until one of the two machines is evicted, and it takes effect as soon as the coordinator hears from both. So when a partition that had paused the job heals, one end of every broken connection is
-evicted. That costs a replay of those machines' blocks.
+We first guessed that the links had not all healed at once. A later record from 16 machines shows a simpler cause. A worker's
+report of a broken connection stands until one of the two machines is evicted, and it takes effect as soon as the coordinator
+hears from both. So when a partition that had paused the job heals, one end of every broken connection is evicted. That costs a
+replay of those machines' blocks.
 
 ### Why 256 machines take 2.7 times as long as 16
 | seconds, in the median run | 16 | 256 | why |
@@ -47,10 +61,12 @@ evicted. That costs a replay of those machines' blocks.
 | fetching what is left of the catalog | under 0.1 | 0.1 | |
 | printing it | 0.1 | 1.8 | One core prints 388 MB of text. That took 1.0 and 1.6 s in the other runs. |
 
-Even if the catalog cost nothing, the ratio would be 2.2. We attribute what the processors do not explain to the tunnels, and to the hosts that these machines share, but we did not prove that.
+Even if the catalog cost nothing, the ratio would be 2.2. We attribute what the processors do not explain to the tunnels, and to
+the hosts that these machines share, but we did not prove that.
 
 ### The earlier series
-**Seconds cannot be compared between series.** The median machine used about 1.9 s of processor time for a census in the first and the last series, and 3 s in the second.
+**Seconds cannot be compared between series.** The median machine used about 1.9 s of processor time for a census in the first and
+the last series, and 3 s in the second.
 
 | at 256 machines | batches | census, s | times as long as on 16 | with a death, s | merge, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -59,7 +75,9 @@ Even if the catalog cost nothing, the ratio would be 2.2. We attribute what the 
 | second: it is [gathered](gather.md) (bd5cc95), `auto` | s to y | 11.9 to 16.0; 14.4 and 18.7 beside a failing machine | 2.7 | 16.3, 17.1, **36.0** | 93 to 157 |
 | the same, `--schedule 4,64,16,16` | v, w, y | 11.4 to 12.6, and 24.9 after a pause | 2.4 | 11.8 to 16.5 | |
 
-The death of the machine that prints the catalog was tried only in these series. It added 2.3 and 3.9 s, comparing worst runs. On 16 machines (batch f), the drill and the census also gave the right answers through a partition, through one machine's loss of power, through the loss of power of all machines including etcd, and when a machine was destroyed.
+The death of the machine that prints the catalog was tried only in these series. It added 2.3 and 3.9 s, comparing worst runs. On
+16 machines (batch f), the drill and the census also gave the right answers through a partition, through one machine's loss of
+power, through the loss of power of all machines including etcd, and when a machine was destroyed.
 
 ## What was in the way
 | the obstacle | how it showed | what removed it | afterwards |
@@ -72,7 +90,9 @@ The death of the machine that prints the catalog was tried only in these series.
 | `auto` counted the machines that a group's leader hears from, and not its connections, so 4,096 workers connected to one. | Runs were slower, and one death was followed by four more evictions (the run of 36 s, beside a failing machine). | A group has at most 64 workers. | There was no such eviction in 12 deaths. |
 | Three machines had no working links to some others. Each eviction scattered blocks over 255 machines, and so brought them into contact with the bad machine again. | Runs took 26 s, and one reached the script's limit of 40 s after 23 evictions (batch d). | Lost blocks go to 32 machines, and the machine that is cut off from the most others is evicted first. | There were 1 to 3 evictions, but the faults were not alike. |
 
-A link that took over 3.5 s to open was counted as a partition. We made two further changes on arithmetic alone, and never timed them by themselves. A launcher now gets the ledger's records from its node, and different machines begin by asking different members of etcd.
+A link that took over 3.5 s to open was counted as a partition. We made two further changes on arithmetic alone, and never timed
+them by themselves. A launcher now gets the ledger's records from its node, and different machines begin by asking different
+members of etcd.
 
 ## 256 local machines on one host
 These are runs of `tests/soak/one_host_scale.sh`, on 32 cores that other work kept busy.
@@ -83,14 +103,21 @@ These are runs of `tests/soak/one_host_scale.sh`, on 32 cores that other work ke
 | replay logs share a pool | 90 | 0 | replay | 694 | 0 |
 | a transfer waits longer if its only source was lately slow | 67 | 0 | replay | 119 | 99 |
 
-No machine was evicted for being slow. The replay logs had overflowed because hot blocks send fifty times as much as others, while each worker had an equal share of 4 MB. The pool can still run out when commits fall far behind: in the last run, 99 workers dropped their logs. We attribute the other figures to the single disk, which takes 4 GB in each commit and
-also holds the ledger, but we did not prove that. The takeover of the coordinator's role did not happen again, although **we did nothing that would prevent it**. The kernel has two thirds of the processor time. In a run on 32 local machines, 30% of all processor time went into providing fresh pages.
+No machine was evicted for being slow. The replay logs had overflowed because hot blocks send fifty times as much as others, while
+each worker had an equal share of 4 MB. The pool can still run out when commits fall far behind: in the last run, 99 workers
+dropped their logs. We attribute the other figures to the single disk, which takes 4 GB in each commit and also holds the ledger,
+but we did not prove that. The takeover of the coordinator's role did not happen again, although **we did nothing that would
+prevent it**. The kernel has two thirds of the processor time. In a run on 32 local machines, 30% of all processor time went into
+providing fresh pages.
 
 ## The full 3 TB run: an estimate, not a measurement
-The full run has 10.8 times as many cells as the census of 275 GB above. We assume as many times the eddies, which makes 1 GB packed and 4 GB of text. A real ocean may have several times more, and the last two steps grow with them.
+The full run has 10.8 times as many cells as the census of 275 GB above. We assume as many times the eddies, which makes 1 GB
+packed and 4 GB of text. A real ocean may have several times more, and the last two steps grow with them.
 
-The analysis is scaled from 6.3 s, which was the median time from the start until the last rows were made, and is divided by the number of cores. That is optimistic for 16 cores, but on the other hand the measured time includes making the synthetic input. Printing on one core is scaled from 1.6 s. On 16 cores the disk sets its pace. We assume that no step overlaps
-another, although most of the fetching did.
+The analysis is scaled from 6.3 s, which was the median time from the start until the last rows were made, and is divided by the
+number of cores. That is optimistic for 16 cores, but on the other hand the measured time includes making the synthetic input.
+Printing on one core is scaled from 1.6 s. On 16 cores the disk sets its pace. We assume that no step overlaps another, although
+most of the fetching did.
 
 | seconds | 256 of 1 core | 1,000 of 1 core | 256 of 16 cores | 1,000 of 16 cores |
 | --- | --- | --- | --- | --- |
@@ -103,4 +130,6 @@ another, although most of the fetching did.
 | printing it | 17 | 17 | 4 | 4 |
 | **in all** | **about 250** | **about 200** | **about 40** | **about 40** |
 
-A death would add the 2 s that it takes to notice, and then a replay, or at worst the printing again. The storage decides the time, and more than 256 machines gain little. With 256 machines each has 11.6 GB of input, so we expect that 4 GiB of memory would not be enough.
+A death would add the 2 s that it takes to notice, and then a replay, or at worst the printing again. The storage decides the
+time, and more than 256 machines gain little. With 256 machines each has 11.6 GB of input, so we expect that 4 GiB of memory would
+not be enough.

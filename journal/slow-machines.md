@@ -3,9 +3,9 @@
 2027-01-05
 
 ## The problem
-One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a
-job of ten seconds. Sharing out the blocks by speed would take 1.10 times as long, and doing without the machine 1.14 times. Each second before the blocks leave costs
-another 0.75 s, so there are about two seconds to find the machine and act.
+One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a job of ten
+seconds. Sharing out the blocks by speed would take 1.10 times as long, and doing without the machine 1.14 times. Each second
+before the blocks leave costs another 0.75 s, so there are about two seconds to find the machine and act.
 
 [Moves](moving-blocks.md) existed, but were too late and too small. On a busy shared host, in a census of 48 snapshots, the first came after 5.4 s:
 
@@ -16,21 +16,24 @@ another 0.75 s, so there are about two seconds to find the machine and act.
 
 ## The options
 
-1. *Move at a commit, sooner and by speed.* A machine is slow if even its fastest worker is, which distinguishes it from a few hot blocks and
-   from the cost of fresh pages in the first iterations, so three iterations are enough. An open checkpoint is abandoned in favor of one at which the blocks wait.
-2. ***That, and evict a machine that is starved of processor time, and replay its blocks.*** The trial of the first option showed its limit. A checkpoint is at the
-   furthest round, and the fast machines have by then reached the end of the window, so the slow one must finish the window
-   at its own pace. A replay needs nothing of it, and is cheap just because it has done so little. Since nobody knows how long the
-   checkpoint will take, the machine is awaited for as long as the replay would take, and no longer.
+1. *Move at a commit, sooner and by speed.* A machine is slow if even its fastest worker is, which distinguishes it from a few hot
+   blocks and from the cost of fresh pages in the first iterations, so three iterations are enough. An open checkpoint is
+   abandoned in favor of one at which the blocks wait.
+2. ***That, and evict a machine that is starved of processor time, and replay its blocks.*** The trial of the first option showed
+   its limit. A checkpoint is at the furthest round, and the fast machines have by then reached the end of the window, so the slow
+   one must finish the window at its own pace. A replay needs nothing of it, and is cheap just because it has done so little.
+   Since nobody knows how long the checkpoint will take, the machine is awaited for as long as the replay would take, and no
+   longer.
 3. *Run its last blocks twice, and take the first to finish.* This was not built. Our blocks exchange messages in every round, so a
    second copy would need every message twice and a rule for whose messages count. The second option is the same idea with the first
    copy stopped, and needed no new protocol.
 
 ## The choice, and its figures
 
-We chose the second option. `bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With `--recovery rollback` there is no replay
-log, which leaves the first option (95fb96a) without the second (7b64d49). These are all the runs, in seconds and taken in turn, of
-`--synthetic 192,16,1200,1800 --smooth 8` on 8 machines of 2 workers, on an idle host of 32 cores. There is no other record of them in `bench/`.
+We chose the second option. `bench/run.py slow-machine` stops one machine for 15 ms of every 20, and compares every catalog. With
+`--recovery rollback` there is no replay log, which leaves the first option (95fb96a) without the second (7b64d49). These are all
+the runs, in seconds and taken in turn, of `--synthetic 192,16,1200,1800 --smooth 8` on 8 machines of 2 workers, on an idle host
+of 32 cores. There is no other record of them in `bench/`.
 
 | | commit | undisturbed | one machine slow | times as long |
 | --- | --- | --- | --- | --- |

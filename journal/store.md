@@ -56,9 +56,10 @@ Blobs are appended to pack files, each behind a header with a checksum. The foll
 One cost is known. Calls take effect in order on one thread, so a `get` waits behind a slow sync.
 
 ## How it is tested
-`pack_set_test.cpp` applies random calls, damage and reopenings, and compares the store with a model in which a blob may be lost only if its own bytes
-were damaged. `failed_sync_test.cpp` uses seccomp to make the kernel fail real syncs. Each caught the bug that we planted for it: no check of the hash on
-reading, and no sync before compaction deletes a pack. The tests imitate a full disk with a limit on file size. A real ENOSPC was tried once by hand, on a tmpfs.
+`pack_set_test.cpp` applies random calls, damage and reopenings, and compares the store with a model in which a blob may be lost
+only if its own bytes were damaged. `failed_sync_test.cpp` uses seccomp to make the kernel fail real syncs. Each caught the bug
+that we planted for it: no check of the hash on reading, and no sync before compaction deletes a pack. The tests imitate a full
+disk with a limit on file size. A real ENOSPC was tried once by hand, on a tmpfs.
 
 ## Wrong guesses
 Our first test of a kill during compaction proved nothing, as its own final check showed. The blobs that it kept filled their pack, so compaction never

@@ -21,14 +21,16 @@ The raw figures are in [figures.txt](../bench/api/figures.txt).
 | start each worker as a new program | not tried | not tried | An interpreter that imports xarray, numba and Blockwork takes 1.3 to 1.9 s of processor time and 144 MB, for each worker and after each failure. Callbacks from a notebook could not be used as they are. |
 
 ## The choice
-Before it forks, the launcher pauses OpenMP's pool of threads, or hides the pool if the library is too old for that. To hide a pool, the launcher saves the library's thread-local storage, sets it to what a new thread would find, forks, and puts it back.
+Before it forks, the launcher pauses OpenMP's pool of threads, or hides the pool if the library is too old for that. To hide a
+pool, the launcher saves the library's thread-local storage, sets it to what a new thread would find, forks, and puts it back.
 
 ## How many threads
 Each worker gets the host's cores divided by its workers, and at least one. The launcher sets that limit in every loaded copy of OpenMP, OpenBLAS,
 MKL and FlexiBLAS, for both languages, so Python no longer needs threadpoolctl. Numba has a count of its own, which each worker sets.
 A variable that the user has set stands. `--check` uses one thread, since its trials have different layouts and would round sums differently.
 
-We timed a parallel sum in one callback, on four cores that other work was also using, at 60f4b10. The table has the wall seconds of three runs; the processor time was 0.35 to 0.38 s in all.
+We timed a parallel sum in one callback, on four cores that other work was also using, at 60f4b10. The table has the wall seconds
+of three runs; the processor time was 0.35 to 0.38 s in all.
 
 | numba's layer | one thread (4 workers) | four threads (1 worker) |
 | --- | --- | --- |

@@ -38,9 +38,10 @@ ahead without limit. Sigma is now summed along that tree, and not from left to r
 the catalog of the full size, with its 43,008 slices, stayed the same to the byte.
 
 ## The census
-Inside a window the census takes a **batch** of a few levels at a time, from reading to the runs of eddy-core cells. The sums over a
-local component (a block's part of an eddy) are still made once, over all its levels, so neither windows nor batches change a bit of the catalog. Tracks are resolved
-by pointer jumping among the blocks that collect the snapshots, in log2 of the window's length rounds.
+Inside a window the census takes a **batch** of a few levels at a time, from reading to the runs of eddy-core cells. The sums over
+a local component (a block's part of an eddy) are still made once, over all its levels, so neither windows nor batches change a
+bit of the catalog. Tracks are resolved by pointer jumping among the blocks that collect the snapshots, in log2 of the window's
+length rounds.
 
 **We ran the full size on one host** of 32 cores, synthetic, with `--memory 32G`, at b5ec3fd, once. It took 360 s, with a peak of 3.4 GB, and 127
 commits in 128 windows. The catalog has 39,558,295 rows and the same SHA-256 as on 256 machines at 19c4ca3, `fdb36a60f52be31e`.
@@ -77,9 +78,9 @@ That brought it to 3.0 s, and the rest is discussed [below](#what-else-the-batch
   tuned on files and missed it. Each worker now keeps the background of its blocks (7f35324).
 
 ### Beside 19c4ca3
-These runs had uncompressed input in the page cache, `--smooth 8`, and 16 workers unless we say otherwise, on an idle host of 32 cores. The two commits ran in turn,
-three times each, and all catalogs had the same bytes. Seconds are medians, with the worst run in brackets
-([raw figures](../bench/windows/against-19c4ca3.csv)).
+These runs had uncompressed input in the page cache, `--smooth 8`, and 16 workers unless we say otherwise, on an idle host of 32
+cores. The two commits ran in turn, three times each, and all catalogs had the same bytes. Seconds are medians, with the worst run
+in brackets ([raw figures](../bench/windows/against-19c4ca3.csv)).
 
 | | 19c4ca3, s | 1f3eea4, s | 19c4ca3, processor ns for a cell | 1f3eea4 |
 | --- | --- | --- | --- | --- |

@@ -2,9 +2,13 @@
 
 2027-01-04 and 2027-01-05
 
-When a fault test fails, the easy cure is to loosen it. So our rule is to fix the system. If the test itself was wrong, a reviewer who did not change it checks that the new one is as strict. This page keeps those verdicts, oldest first. Tests and functions have their present names.
+When a fault test fails, the easy cure is to loosen it. So our rule is to fix the system. If the test itself was wrong, a reviewer
+who did not change it checks that the new one is as strict. This page keeps those verdicts, oldest first. Tests and functions have
+their present names.
 
-Most rows are about [the simulator](../simulator.md). Its checkers have *exemptions* for outcomes that no system could avoid, such as a result with one replica when only one disk works. An exemption that is too wide hides bugs. The simulator's *model* is a serial run of the same job, and its *operator* repairs machines when a job stays paused.
+Most rows are about [the simulator](../simulator.md). Its checkers have *exemptions* for outcomes that no system could avoid, such
+as a result with one replica when only one disk works. An exemption that is too wide hides bugs. The simulator's *model* is a
+serial run of the same job, and its *operator* repairs machines when a job stays paused.
 
 ## Changes up to b8d941b
 
@@ -54,12 +58,19 @@ What had become lax was made strict again in 2da63b1.
 
 ## The audit's measure of a stall (3afaec6)
 
-A *stall* is a time in which a job gets no further than it has already been. `check_series.py`, which passes or fails a run of [the audit](../../docs/audit.md), allows a stall of 45 s. In the audit of 1d62e9b, one job stalled for 62 s. The way of measuring a stall was then changed, and a reviewer who had not changed it checked it. The limit, the faults and the seed stayed as they were.
+A *stall* is a time in which a job gets no further than it has already been. `check_series.py`, which passes or fails a run of
+[the audit](../../docs/audit.md), allows a stall of 45 s. In the audit of 1d62e9b, one job stalled for 62 s. The way of measuring
+a stall was then changed, and a reviewer who had not changed it checked it. The limit, the faults and the seed stayed as they
+were.
 
-**Was the old test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic. The design then demands a rollback after each fault, and no commit before round 40, and it promises progress only once faults "end, or hold still". Between 11 s and 62 s no attempt showed a round beyond 28, so no commit was due. The first attempt passed round 40 just as a partition began. One of the ten
-rollbacks, at 18.1 s, followed a report of a partition that nobody had injected. The system is allowed to lose time in that way, but the check must count it.
+**Was the old test wrong? Yes, in that one respect.** The job asked for `--commit 40`, and its callbacks were not deterministic.
+The design then demands a rollback after each fault, and no commit before round 40, and it promises progress only once faults
+"end, or hold still". Between 11 s and 62 s no attempt showed a round beyond 28, so no commit was due. The first attempt passed
+round 40 just as a partition began. One of the ten rollbacks, at 18.1 s, followed a report of a partition that nobody had
+injected. The system is allowed to lose time in that way, but the check must count it.
 
-**Was the new one as strict? No.** It exempted every round that was redone after any rollback near a fault. Each of these made-up records fails the old measure, and passed the new one:
+**Was the new one as strict? No.** It exempted every round that was redone after any rollback near a fault. Each of these made-up
+records fails the old measure, and passed the new one:
 
 | the record | the rule that now rejects it |
 | --- | --- |
@@ -70,17 +81,25 @@ rollbacks, at 18.1 s, followed a report of a partition that nobody had injected.
 | After each recovery the job's rounds take 4.5 times as long. | No more time is exempt than those rounds took the first time. |
 | There is one fault, a recovery of 40 s and 8 s of redone rounds; or there are ten recoveries of 4 s. | Only work that a *later* fault threw away is exempt, so the last attempt counts. |
 
-These records are in `tests/audit/test_stalls.py`. The measure now equals the old one under `--commit auto`, and whenever a stall has fewer than two rollbacks. It is still more lenient in one way, which is its purpose. Waits that add up to less than 45 s no longer fail a job just because work that faults threw away is added to them.
+These records are in `tests/audit/test_stalls.py`. The measure now equals the old one under `--commit auto`, and whenever a stall
+has fewer than two rollbacks. It is still more lenient in one way, which is its purpose. Waits that add up to less than 45 s no
+longer fail a job just because work that faults threw away is added to them.
 
-The audit's job measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, and **32.2 s** now. If its faults are struck from the record, it measures 62.1 s again. That record is older than the field `commit_every`, so we supplied the 40 by hand. A short local run shows that `series.py` now records it.
+The audit's job measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, and **32.2 s** now. If its faults are struck from
+the record, it measures 62.1 s again. That record is older than the field `commit_every`, so we supplied the 40 by hand. A short
+local run shows that `series.py` now records it.
 
 ### That tightening (157860a), checked by a third reviewer
 **It is as strict as the measure before 3afaec6, except for work that faults threw away, and except for one gap.** (4913031 changed only this page.)
 
-- In 1,500 random made-up records, with faults of up to 1 s, it never exempted more than the rounds that a fault undid before a commit was due, at the speed at which they first ran. Under `--commit auto` it exempted nothing.
+- In 1,500 random made-up records, with faults of up to 1 s, it never exempted more than the rounds that a fault undid before a
+  commit was due, at the speed at which they first ran. Under `--commit auto` it exempted nothing.
 - The two real stalls measure 62.1 and 87.8 s by the old measure, and 32.2 and 87.5 s by this one, with `--commit 40` supplied by hand.
-- **The gap has [since been closed](#the-last-changes-to-the-audit).** The measure blamed a rollback on any fault that was in force and had not yet been blamed, and a machine that is gone for good is a fault that stays in force until the end. So each such fault that the job had survived without a rollback could exempt one later attempt that it did not undo. With four of them at the start, nine rollbacks without a cause measure 36.3 s and pass,
-  where the old measure gives 54.3 s. The audit of 29d42fe was therefore measured in both ways, and its longest stall is 35.0 s by each.
+- **The gap has [since been closed](#the-last-changes-to-the-audit).** The measure blamed a rollback on any fault that was in
+  force and had not yet been blamed, and a machine that is gone for good is a fault that stays in force until the end. So each
+  such fault that the job had survived without a rollback could exempt one later attempt that it did not undo. With four of them
+  at the start, nine rollbacks without a cause measure 36.3 s and pass, where the old measure gives 54.3 s. The audit of 29d42fe
+  was therefore measured in both ways, and its longest stall is 35.0 s by each.
 
 ## Tests that were made strict again (2da63b1), and one new story (3a004fc)
 
@@ -95,7 +114,9 @@ The audit's job measures 62.1 s by the old measure, 18.8 s by that of 3afaec6, a
 
 ## The last changes to the audit
 
-A reviewer who had written none of the system made these changes, and [another checked them](#every-change-from-92a6c01-to-f28a740). No limit, seed or workload was changed. Under the new checks, the records of four runs on separate machines have the same verdicts and the same longest stalls as before.
+A reviewer who had written none of the system made these changes, and
+[another checked them](#every-change-from-92a6c01-to-f28a740). No limit, seed or workload was changed. Under the new checks, the
+records of four runs on separate machines have the same verdicts and the same longest stalls as before.
 
 | the change | what was wrong, and why the new test is as strict |
 | --- | --- |
@@ -108,7 +129,8 @@ A reviewer who had written none of the system made these changes, and [another c
 
 ## Every change from 92a6c01 to f28a740
 
-A reviewer who had made none of these changes read every change to an existing test, and tried to break those that matter. **Two tests had become lax, and are strict again.**
+A reviewer who had made none of these changes read every change to an existing test, and tried to break those that matter. **Two
+tests had become lax, and are strict again.**
 
 | the change | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
@@ -126,12 +148,18 @@ A reviewer who had made none of these changes read every change to an existing t
 | The tests of the README's first job, and of how often a series commits, were moved. | No. | Yes. They moved unchanged to `test_documents.py` and `test_series.py`. |
 | There are edits around `MergeKind::array`, `finished_blocks_`, `change_build_id`, `with_failing` and the build of `huge_merge`. | No. | Yes. Only names and shared functions changed. |
 
-One more test changed up to 6afdf54. `test_the_file_behind_other_kinds_of_array_is_watched` now writes its file in NetCDF's classic model, which its new case needs. It asserts the same.
+One more test changed up to 6afdf54. `test_the_file_behind_other_kinds_of_array_is_watched` now writes its file in NetCDF's
+classic model, which its new case needs. It asserts the same.
 
-**The shim under a sanitizer.** The *shim* is the preloaded library with which tests limit sends, hold syncs and shift the clock. Every cluster test that limits its workers' sends hung in the build with Clang's sanitizers, and none of them had been marked to run there. The sanitizer reads the clock before the shim is ready, so the shim now passes that call straight on. No test's limits or steps changed, and one of those tests is now marked
-`sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed in that build, at e226840.
+**The shim under a sanitizer.** The *shim* is the preloaded library with which tests limit sends, hold syncs and shift the clock.
+Every cluster test that limits its workers' sends hung in the build with Clang's sanitizers, and none of them had been marked to
+run there. The sanitizer reads the clock before the shim is ready, so the shim now passes that call straight on. No test's limits
+or steps changed, and one of those tests is now marked `sanitized`. All 896 tests of `tests/cluster` and `tests/audit` then passed
+in that build, at e226840.
 
-At 523d69a, 912 of 913 passed. The other test limits a worker's peak memory to 320 MB, and it measured just over that in two of its three runs under the sanitizers, which use memory of their own. The real build measures 298 MB. That test is not marked `sanitized`, and its limit stays.
+At 523d69a, 912 of 913 passed. The other test limits a worker's peak memory to 320 MB, and it measured just over that in two of
+its three runs under the sanitizers, which use memory of their own. The real build measures 298 MB. That test is not marked
+`sanitized`, and its limit stays.
 
 ## Those fixes, checked in turn
 
@@ -144,11 +172,19 @@ A reviewer who had written none of the fixes read each, and then broke the code 
 | The shim works under a sanitizer (f780267). | Yes. Only a reading of the clock before the shim has loaded is not shifted, and one more test runs under the sanitizers. | With a shim that never counts as loaded, all three tests of clocks fail. |
 | `test_no_connection_is_kept_to_a_machine_that_lost_power` (6afdf54) | It is new, and replaces nothing. It shows that the connections end, but not how soon, nor that no transfer times out afterwards. | Without `probed_while_idle`, two connections were still open after 120 s. With it, the test passed in all five runs. |
 
-**The fix of the shim was incomplete.** A program of three lines, built with Clang's address sanitizer, still hung under it. The first reading of the clock after loading looked up the real function. That lookup allocated memory, and the sanitizer's allocator read the clock again. The tests had not met this. The function is now looked up as the shim loads (778b44e), and that program ends, with its clock shifted. The three tests of clocks, the new test
-in the table above, and the `sanitized` test that uses the shim all pass with and without the sanitizer. No test's limits or steps changed.
+**The fix of the shim was incomplete.** A program of three lines, built with Clang's address sanitizer, still hung under it. The
+first reading of the clock after loading looked up the real function. That lookup allocated memory, and the sanitizer's allocator
+read the clock again. The tests had not met this. The function is now looked up as the shim loads (778b44e), and that program
+ends, with its clock shifted. The three tests of clocks, the new test in the table above, and the `sanitized` test that uses the
+shim all pass with and without the sanitizer. No test's limits or steps changed.
 
-**A reviewer who did not write that last change (778b44e) checked it, and found it as strict.** It touches no assertion, limit, step or seed. As before, only a reading of the clock before the shim has loaded is not shifted. The shim's shared settings are mapped before the lookup, so a shifted reading never finds them missing. Two small programs that were built with Clang's address sanitizer both hung under the previous shim, and were stopped after 4 s.
-Both end under this one, with the wall clock shifted by exactly the amount that was set. `time` and `gettimeofday` are shifted too, and the monotonic clock is left alone. The three tests of clocks pass in the ordinary build. No test in the tree is known to fail with the change undone, since only those two programs met the hang.
+**A reviewer who did not write that last change (778b44e) checked it, and found it as strict.** It touches no assertion, limit,
+step or seed. As before, only a reading of the clock before the shim has loaded is not shifted. The shim's shared settings are
+mapped before the lookup, so a shifted reading never finds them missing. Two small programs that were built with Clang's address
+sanitizer both hung under the previous shim, and were stopped after 4 s. Both end under this one, with the wall clock shifted by
+exactly the amount that was set. `time` and `gettimeofday` are shifted too, and the monotonic clock is left alone. The three tests
+of clocks pass in the ordinary build. No test in the tree is known to fail with the change undone, since only those two programs
+met the hang.
 
 ## The round of real data, from 19c4ca3 (2027-01-05)
 
@@ -196,27 +232,31 @@ The other changes are to tests without faults.
 | The first fault among many files, and a file that changes | d4f2139, 4ccb89d | All headers are read before grids are compared, and the check of files moved into the library. | They are as strict, except that a bad header is now named before an earlier grid that does not match. |
 | Refusals of model grids, unset arrays, one thread in a worker, the catalog's pages, the census's fetcher, and the map | cbb926c, b02e718, a262ea8, 2b27179, d4f2139 | The behavior or the class that each tested was replaced on purpose. | They are obsolete, and the new behavior has tests of its own. The map's margins are a few pixels wider. |
 
-**What was run.** Each restored test and each new case ran once, and passed. With the narrower exemptions, the simulator passed all 67,000 seeds of its six campaigns.
-The restorations have not yet been checked by anyone but their author.
+**What was run.** Each restored test and each new case ran once, and passed. With the narrower exemptions, the simulator passed
+all 67,000 seeds of its six campaigns. The restorations have not yet been checked by anyone but their author.
 
-**One fault test failed, and its steps are unchanged.** In `test_gather.py`, the census on five machines with the death of m0 left one
-survivor that could give the catalog, where the test demands two. We reproduced it by making m1 the coordinator. The output's replicas are then m3 and m0, and m0 has the
-only disk that the test does not stall. So m0 syncs the catalog and dies, m3 syncs it a moment later, and the job ends with those two as its holders before the death
-can be noticed. The catalog was right and both replicas had been synced, so we think that the test is wrong for the census. The proposed replacement waits for the
-eviction of such a victim before it frees the other disks.
+**One fault test failed, and its steps are unchanged.** In `test_gather.py`, the census on five machines with the death of m0 left
+one survivor that could give the catalog, where the test demands two. We reproduced it by making m1 the coordinator. The output's
+replicas are then m3 and m0, and m0 has the only disk that the test does not stall. So m0 syncs the catalog and dies, m3 syncs it
+a moment later, and the job ends with those two as its holders before the death can be noticed. The catalog was right and both
+replicas had been synced, so we think that the test is wrong for the census. The proposed replacement waits for the eviction of
+such a victim before it frees the other disks.
 
-**A second reviewer checked that proposal: the old test is wrong for the census, but the proposal is not as strict.** The reviewer made m1 the coordinator,
-and ran the old steps three times on each load. Each census ended on m3 and m0 with no recovery, and each of the two then wrote the right catalog alone, m0 once it
-had power again. That is what is promised, so it is wrong to demand two holders among the survivors. But the gathered list left two survivors with the result each time,
-so nothing shows that its case is wrong, and the proposal changes its timing too. With either load, no case would be left in which the other disks come back
-while the only machine that could sync is dead and not yet evicted. A replacement must leave the list's steps alone, and keep that order of events for the census.
+**A second reviewer checked that proposal: the old test is wrong for the census, but the proposal is not as strict.** The reviewer
+made m1 the coordinator, and ran the old steps three times on each load. Each census ended on m3 and m0 with no recovery, and each
+of the two then wrote the right catalog alone, m0 once it had power again. That is what is promised, so it is wrong to demand two
+holders among the survivors. But the gathered list left two survivors with the result each time, so nothing shows that its case is
+wrong, and the proposal changes its timing too. With either load, no case would be left in which the other disks come back while
+the only machine that could sync is dead and not yet evicted. A replacement must leave the list's steps alone, and keep that order
+of events for the census.
 
 A third reviewer checked the replacement that went in. Only the census waits for the eviction, and it still demands two survivors that can
 each give the catalog. A new case keeps the old steps and timing, and demands two holders once the dead machine is back. So no order of events was lost.
 
 **What is still open.**
 
-- The checker of outcomes still allows a sound job to fail on a bad machine if the run also had a partition, a pause or a fault of a disk or of the ledger, even one that ended long before.
+- The checker of outcomes still allows a sound job to fail on a bad machine if the run also had a partition, a pause or a fault of
+  a disk or of the ledger, even one that ended long before.
 - The checker of pauses does not ask whether another machine had room for blocks that could not be spilled.
 - The output has a third replica only from 16 machines on, and no test in `tests/cluster` kills one of three.
 

@@ -3,9 +3,12 @@
 2027-01-04
 
 ## What was done
-Those who wrote Blockwork could not see what would trip an analyst. So a reviewer who had read only the README and `docs/` installed Blockwork and wrote two new jobs. One, in C++ with its own CMake project, followed drifters that move between blocks. The other, in Python, computed the distance from the coast in a real altimetry file, and wrote it to Zarr.
+Those who wrote Blockwork could not see what would trip an analyst. So a reviewer who had read only the README and `docs/`
+installed Blockwork and wrote two new jobs. One, in C++ with its own CMake project, followed drifters that move between blocks.
+The other, in Python, computed the distance from the coast in a real altimetry file, and wrote it to Zarr.
 
-Both jobs ran as first written. Both matched a serial calculation, after `kill -9` of the coordinator's machine, and also after Ctrl-C and `resume`. The reviewer then made about 40 mistakes on purpose.
+Both jobs ran as first written. Both matched a serial calculation, after `kill -9` of the coordinator's machine, and also after
+Ctrl-C and `resume`. The reviewer then made about 40 mistakes on purpose.
 
 ## Bugs
 | what was seen | the cause |
@@ -30,17 +33,24 @@ These matter most. A mistake that is made in the same way every time is determin
 Bounds are not checked by default, because indexing is the inner loop of every stencil. We did not measure what checking would cost.
 
 ## Messages and documents
-Some mistakes gave compiler errors of up to 168 lines. These now begin with the remedy, for a callback's parameters, a merge's functions, `swap_ghosts` of a vector, and a missing `-std=c++20`. In Python, the message now says what is wrong for a misspelt field, a state that `each` replaced by accident, a `combine` that returns nothing, and `load(dataset)`. The documents did not explain `CMAKE_PREFIX_PATH`, how to write a CMake project, how to limit the
-cores that the build uses, or what the progress lines mean.
+Some mistakes gave compiler errors of up to 168 lines. These now begin with the remedy, for a callback's parameters, a merge's
+functions, `swap_ghosts` of a vector, and a missing `-std=c++20`. In Python, the message now says what is wrong for a misspelt
+field, a state that `each` replaced by accident, a `combine` that returns nothing, and `load(dataset)`. The documents did not
+explain `CMAKE_PREFIX_PATH`, how to write a CMake project, how to limit the cores that the build uses, or what the progress lines
+mean.
 
 ## The persistence example
-`--check` reported that the merge of `examples/persistence.cpp` is not associative. Its list is now sorted, and its bound on a tree's size is checked in `prune` and no longer carried in the value. Joins of equal height are ordered by the edge of the grid that they came from, because the order of such ties decides which nodes of the tree are kept.
+`--check` reported that the merge of `examples/persistence.cpp` is not associative. Its list is now sorted, and its bound on a
+tree's size is checked in `prune` and no longer carried in the value. Joins of equal height are ordered by the edge of the grid
+that they came from, because the order of such ties decides which nodes of the tree are kept.
 
 ## What was left as it was
-- A `combine` of `int` for values of `double` truncates them, as C++ does anywhere. If a callback has `auto` parameters, a copy of the state is noticed only in the likely forms.
+- A `combine` of `int` for values of `double` truncates them, as C++ does anywhere. If a callback has `auto` parameters, a copy of
+  the state is noticed only in the likely forms.
 - A pointer or a C array in the state, `exchange` without `<Message>`, and a `load` of the wrong type still give long errors.
 - A script that never calls `run` ends with no message. Each run without `--dir` leaves a directory behind.
 - `status` of a finished job shows its machines as alive. The last progress line once said round 194, for a job that ended in round 203.
 - `write_zarr` cannot set attributes such as units. There is no `blockwork --version`.
 
-Since then `--version` has been added, and `status` shows the machines of a finished job as "ended". A `combine` of `int` for values of `double` no longer compiles: see [quiet-mistakes](../quiet-mistakes.md).
+Since then `--version` has been added, and `status` shows the machines of a finished job as "ended". A `combine` of `int` for
+values of `double` no longer compiles: see [quiet-mistakes](../quiet-mistakes.md).

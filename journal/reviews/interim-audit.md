@@ -20,23 +20,28 @@ This is not the round's final audit. The code kept changing, so each result name
    second holder, which was paused for 15 s as it began. It then named itself as a machine on which the same command writes the output again.
    Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended.
    17ba10f makes it wait for the ledger; the audit was not repeated after that.
-3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a machine "cut off
-   from another" while no fault was in force, mostly after about 4 s. `PathWatch` polls the kernel, and counted each poll that found a packet in flight, without asking whether
-   an acknowledgement had come since the poll before. With windows of 0.27 s and a poll every 0.25 s, a busy worker polled just after each send.
-   Loopback acknowledges at once, so no test on one host saw it. 7959014 fixes it: with no faults, one of four jobs had such an eviction on 0a0df51,
-   and none of six on c50c22e. The third series had none that a fault did not explain. The audit's checker did not find this, since an eviction costs only time.
+3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a
+   machine "cut off from another" while no fault was in force, mostly after about 4 s. `PathWatch` polls the kernel, and counted
+   each poll that found a packet in flight, without asking whether an acknowledgement had come since the poll before. With windows
+   of 0.27 s and a poll every 0.25 s, a busy worker polled just after each send. Loopback acknowledges at once, so no test on one
+   host saw it. 7959014 fixes it: with no faults, one of four jobs had such an eviction on 0a0df51, and none of six on c50c22e.
+   The third series had none that a fault did not explain. The audit's checker did not find this, since an eviction costs only
+   time.
 4. **Short censuses are slower than at 19c4ca3**; see the timings.
 
-Three smaller things were seen on the way. A machine whose blocks are hot because they *wait*, as those of the audit's own job do, can be taken for a slow
-machine and evicted (`move-by-replay`, three times in six jobs without faults). During a replay, a machine inflated 54 to 85 chunks where it otherwise inflates 32.
-Under `blockwork node`, the counts of input in `--json` are those of one machine.
+Three smaller things were seen on the way. A machine whose blocks are hot because they *wait*, as those of the audit's own job do,
+can be taken for a slow machine and evicted (`move-by-replay`, three times in six jobs without faults). During a replay, a machine
+inflated 54 to 85 chunks where it otherwise inflates 32. Under `blockwork node`, the counts of input in `--json` are those of one
+machine.
 
 ## The series
 
-The audit's own job, the [recording job](../../tests/audit/README.md), has a second plan now, with windows, three merges along axes, an exchange and two steps that write a table.
-A third of these jobs are not deterministic, so a row that survives from discarded work would show. Beside them ran censuses of deflated files, in twelve
-windows with blocks that split the chunks, half of them on a curvilinear C-grid with labels. The second series is the earlier audit's, with its workload unchanged. A *lane* is a sequence of jobs of one kind, and a series runs
-several lanes side by side. The records of the series are large, and were not kept in `bench/`.
+The audit's own job, the [recording job](../../tests/audit/README.md), has a second plan now, with windows, three merges along
+axes, an exchange and two steps that write a table. A third of these jobs are not deterministic, so a row that survives from
+discarded work would show. Beside them ran censuses of deflated files, in twelve windows with blocks that split the chunks, half
+of them on a curvilinear C-grid with labels. The second series is the earlier audit's, with its workload unchanged. A *lane* is a
+sequence of jobs of one kind, and a series runs several lanes side by side. The records of the series are large, and were not kept
+in `bench/`.
 
 | | first | second | third |
 | --- | --- | --- | --- |
@@ -58,8 +63,8 @@ several lanes side by side. The records of the series are large, and were not ke
 | longest stall, and wait for status (s) | 17.3, 1.5 | 22.0, 1.5 | 13.0, 1.5 |
 | the checker's verdict | passed | **failed**: finding 2 | **failed**: finding 1, and under 100 faults |
 
-In the last part of the second series, every link was capped at 100 Mbit/s. In the first, the machine that only watched lacked the input files for three minutes, so
-about 45 censuses were seen only by the statuses that the other machines asked for.
+In the last part of the second series, every link was capped at 100 Mbit/s. In the first, the machine that only watched lacked the
+input files for three minutes, so about 45 censuses were seen only by the statuses that the other machines asked for.
 
 Three more jobs on c50c22e were made to end badly. With a damaged chunk on every machine, all 16 exited with status 2 and left no file. With damage on one
 machine only, the job recovered once and wrote the right catalog. With 12 machines killed, the job paused and no machine had a catalog; when they
@@ -106,9 +111,9 @@ Seconds from the last machine's launch to the catalog, as the range of three run
 | `drill` | | | 2.17 to 2.25 | | | |
 | `huge`, one run each | 743 GB, made up | | | 49.5 | | 54.8, in round 280 |
 
-None of the 71 undisturbed runs had an eviction or a quarantine. From the last piece of the result to the catalog took at most 0.2 s (0.55 s for `huge`), and the
-last machine exited about 0.1 s later. On `default-long`, a machine's processor time is 3.6 s against 2.2 s at 19c4ca3; we did not find out why. With files, the job
-begins after 0.4 s against 0.15 s.
+None of the 71 undisturbed runs had an eviction or a quarantine. From the last piece of the result to the catalog took at most
+0.2 s (0.55 s for `huge`), and the last machine exited about 0.1 s later. On `default-long`, a machine's processor time is 3.6 s
+against 2.2 s at 19c4ca3; we did not find out why. With files, the job begins after 0.4 s against 0.15 s.
 
 Every load gave the same bytes on every commit and with every death. The drills and `model` passed the reference whole, and `default-long` and the deflated
 loads in two snapshots. `census`, `default` and `huge` were compared only with other runs.
@@ -138,15 +143,17 @@ failed (5 and 2), and 16 new machines of the same size. Faults are drawn from th
 | longest stall, and wait for status (s) | 15.7, 1.5 | 19.6, 1.5 |
 | the checker's verdict | passed | passed |
 
-Each of the three inputs gave one catalog, which passed the reference. All 121 files of labels had the same values, which passed too. In the old lanes, every link was
-capped at 100 Mbit/s for 96 s, and for most of the run some machines were also converting the first series' labels.
+Each of the three inputs gave one catalog, which passed the reference. All 121 files of labels had the same values, which passed
+too. In the old lanes, every link was capped at 100 Mbit/s for 96 s, and for most of the run some machines were also converting
+the first series' labels.
 
 Findings 1 and 2 did not recur. Each had appeared only once, so their regression tests are better evidence of the fixes than this is.
 
-**Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a partition or for missed heartbeats (finding 3).
-But 33 evictions in the three runs were for slowness (`move-by-replay`), and 28 of them named a machine other than the one that the job had made slow:
-7 in the new lanes, 20 in the old, and 1 without faults. That kind of eviction did not exist when the old lanes last ran. We take it for the case noted above, of hot blocks that wait,
-and did not confirm that. It changed no answer, and the checker does not look for it.
+**Healthy machines are still evicted, though no longer as cut off.** Six windowed jobs without faults had no eviction for a
+partition or for missed heartbeats (finding 3). But 33 evictions in the three runs were for slowness (`move-by-replay`), and 28 of
+them named a machine other than the one that the job had made slow: 7 in the new lanes, 20 in the old, and 1 without faults. That
+kind of eviction did not exist when the old lanes last ran. We take it for the case noted above, of hot blocks that wait, and did
+not confirm that. It changed no answer, and the checker does not look for it.
 
 The timings are in seconds, taken as above. The versions alternated, three runs each. The table has every run; they are not in `timings-windows.csv`.
 
@@ -155,7 +162,8 @@ The timings are in seconds, taken as above. The versions alternated, three runs 
 | `default-long` | 1.97, 1.71, 1.72 | 1.94, 1.99, 1.91 | 2.93, 2.65, 2.52 | 2.42, 2.43, 2.50 |
 | `huge`, one run each | | 34.3 | | 42.7, in round 280 |
 
-Undisturbed, `default-long` is still 13% slower than at 19c4ca3 by the medians, and with a death it is 8% faster. Each load gave the same bytes in every run as in the
-earlier audit, and no undisturbed run had an eviction. The catalog of `huge` has still not been compared with the reference.
+Undisturbed, `default-long` is still 13% slower than at 19c4ca3 by the medians, and with a death it is 8% faster. Each load gave
+the same bytes in every run as in the earlier audit, and no undisturbed run had an eviction. The catalog of `huge` has still not
+been compared with the reference.
 
 The repeat did not check any later commit, the three jobs that were made to end badly, the other loads' timings, or the rest of the list above.
