@@ -7,12 +7,11 @@
 #include <thread>
 
 #include "protocol/result_reader.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/input.hpp"
 
 namespace bw {
 namespace {
-
-constexpr Clock::duration status_timeout = 2s;
 
 [[noreturn]] void throw_result_is_gone(const PreparedJob& job, const Record& record) {
   throw JobFailed(
@@ -45,7 +44,9 @@ void keep_status_fresh(const std::stop_token& stop, const LedgerPlace& place,
     while (!woken.wait_for(lock, stop, 250ms, [&] { return stop.stop_requested(); })) {
       const std::uint64_t latest = outputs.progress();
       if (std::exchange(progress, latest) != latest) progressed_at = Clock::now();
-      if (Clock::now() - progressed_at > pace::output_stall_timeout - status_timeout) continue;
+      if (Clock::now() - progressed_at >
+          Timeouts::output_stall_timeout - Timeouts::delivery_takeover)
+        continue;
       if (!ledger) ledger.emplace(place);
       if (!ledger->latest().record) ledger->refresh(500ms);
       ledger->sequence();
@@ -63,7 +64,7 @@ bool is_delivered(const LedgerClient& ledger) {
 // has written it, and not who is about to: a machine that made such a claim might then die.
 void wait_for_first_holder(LedgerClient& ledger) {
   Clock::time_point status_at = Clock::now();
-  while (!is_delivered(ledger) && Clock::now() < status_at + status_timeout) {
+  while (!is_delivered(ledger) && Clock::now() < status_at + Timeouts::delivery_takeover) {
     const Bytes coordinator_status = to_bytes(ledger.latest().coordinator_status);
     std::this_thread::sleep_for(50ms);
     ledger.refresh();

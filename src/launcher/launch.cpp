@@ -25,7 +25,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   for (const std::string& line : options.announcements) say(line);
   if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
   EventLog log(job.dir.log("launcher"), "launcher");
-  log.write(job.resumed ? "resumed" : "launched", "");
+  log.write(job.resumed ? Event::resumed : Event::launched, "");
   const LedgerReading before = take_up_ledger(job);
   OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
@@ -39,7 +39,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
   const Outcome outcome = *ledger.latest().record->outcome;
-  log.write("ended", outcome.reason);
+  log.write(Event::ended, outcome.reason);
   if (outcome.kind != OutcomeKind::done) {
     if (!ledger.latest().record->commit) outputs.on_job_over();  // a resume would begin afresh
     throw_failure(outcome.kind, outcome.reason);
@@ -48,7 +48,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   machines.warn_of_faults_not_reached(options.faults);
 
   std::optional<Result> result = deliver(job, ledger, outputs, before.ended(), [&](Result& ours) {
-    if (!job.setup.plan.outputs.empty()) log.write("published", "");
+    if (!job.setup.plan.outputs.empty()) log.write(Event::published, "");
     ours.input_counts = total_input_counts(machines.input_counters());
     ours.spilled_bytes = machines.spilled_bytes();
     if (ours.spilled_bytes > 0) {
@@ -57,7 +57,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
     }
     say_what_auto_chose(ours);
     write_output(ours, finish, options);
-    log.write("delivered", "");
+    log.write(Event::delivered, "");
   });
   if (!result) point_elsewhere(*ledger.latest().record, options);
   return result;

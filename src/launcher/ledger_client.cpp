@@ -73,7 +73,7 @@ void LedgerClient::sequence() {
 }
 
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
-  const Clock::time_point deadline = Clock::now() + 15s;
+  const Clock::time_point deadline = Clock::now() + Timeouts::launcher_amend;
   while (Clock::now() < deadline) {
     if (!refresh()) {
       std::this_thread::sleep_for(100ms);
@@ -82,7 +82,7 @@ void LedgerClient::amend(const std::function<bool(Record&)>& change) {
     std::optional<Record> record = latest_.record;
     if (!record || !change(*record)) return;
     const std::uint64_t expected = record->version++;
-    const auto swap = await<Ledger::CasResult>(3s, [&](auto done) {
+    const auto swap = await<Ledger::CasResult>(Timeouts::launcher_write, [&](auto done) {
       ledger_->compare_and_swap(expected, to_bytes(*record), std::move(done));
     });
     if (swap == Ledger::CasResult::won) {

@@ -23,7 +23,7 @@ class LedgerClient {
   explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
   // False if there was no answer in time, in which case latest() stays as it was.
-  bool refresh(Clock::duration timeout = 2500ms);
+  bool refresh(Clock::duration timeout = Timeouts::launcher_read);
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }

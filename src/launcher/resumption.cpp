@@ -22,7 +22,7 @@ void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
   const StopSignals signals;  // Python's own handler would not run until the wait was over
   say("the ledger does not answer; waiting for it");
   for (bool answered = false; !answered;) {
-    std::this_thread::sleep_for(pace::ledger_retry);
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
     answered = ledger.refresh();
     if (StopSignals::count() == 0) continue;
     throw JobFailed(fmt::format(
@@ -36,8 +36,7 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   ledger.refresh();
   if (!ledger.latest().record || ledger.latest().ended()) return false;
   const Bytes first_status = to_bytes(ledger.latest().coordinator_status);
-  const Duration timeout =
-      std::max(job.setup.settings.timeouts.failure, pace::default_failure_timeout);
+  const Duration timeout = std::max(job.setup.settings.timeouts.failure, Timeouts::default_failure);
   if (status_moves(ledger, Clock::now() + timeout)) return true;
   if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
   return to_bytes(ledger.latest().coordinator_status) != first_status;

@@ -107,8 +107,8 @@ std::optional<Bytes> SharedWork::await(std::size_t part) {
         return compute_and_publish(part);
       }
     }
-    std::this_thread::sleep_for(
-        std::clamp<Duration>(waited / 4, pace::shared_work_min_poll, pace::shared_work_max_poll));
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 4, bw::Timeouts::shared_work_min_poll,
+                                                     bw::Timeouts::shared_work_max_poll));
   }
 }
 

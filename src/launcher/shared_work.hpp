@@ -14,8 +14,8 @@ namespace bw {
 class SharedWork {
  public:
   struct Timeouts {
-    Duration takeover = pace::shared_work_takeover;
-    Duration max_age = pace::shared_work_max_age;
+    Duration takeover = bw::Timeouts::shared_work_takeover;
+    Duration max_age = bw::Timeouts::shared_work_max_age;
   };
 
   SharedWork(storage::Registers& registers, std::string machine, const ComputePart& compute,

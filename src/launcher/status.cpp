@@ -161,7 +161,7 @@ Status status_of(const LedgerReading& reading) {
 }
 
 Status look_up_status(const JobDir& dir) {
-  const Clock::time_point deadline = Clock::now() + 1400ms;
+  const Clock::time_point deadline = Clock::now() + Timeouts::status_command;
   const JobFile job = dir.read();
   bool running = dir.in_use();
   // A group that the job is shared with cannot have the key to etcd, which would let it write.

@@ -71,7 +71,7 @@ class Watch {
         replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
                      Readers::as_directory);
       } catch (const JobFailed& error) {
-        log_.write("record-not-copied", error.what());
+        log_.write(Event::record_not_copied, error.what());
       }
     }
     Status status = status_of(ledger_.latest());
@@ -82,7 +82,7 @@ class Watch {
   // After a signal: one more commit if it can be had soon, and then out.
   void wind_down(const Status& status) {
     if (!stopping_) {
-      stopping_ = {Clock::now() + grace_to_save - 2s, status.counters.commits};
+      stopping_ = {Clock::now() + Timeouts::grace_to_save - 2s, status.counters.commits};
       display_.announce("saving before it stops; Ctrl-C to quit at once");
       machines_.ask_to_save();
     }
@@ -95,7 +95,7 @@ class Watch {
   }
 
   [[noreturn]] void stop(std::string_view why) {
-    log_.write("stopped", why);
+    log_.write(Event::stopped, why);
     throw JobFailed(
         fmt::format("{}; continue with: blockwork resume {}", why, job_.dir.path().string()));
   }

@@ -29,7 +29,7 @@ struct NodeContext {
   Congestion congestion() const { return worse(congestion_here, congestion_anywhere); }
   const Timeouts& timeouts() const { return settings.timeouts; }
   Duration scaled_failure_timeout() const {
-    constexpr Duration usual = pace::default_failure_timeout;
+    constexpr Duration usual = Timeouts::default_failure;
     return timeouts().failure + (congestion().scaled_for_congestion(usual) - usual);
   }
 

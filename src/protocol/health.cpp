@@ -24,8 +24,8 @@ std::string one_short_line(std::string_view text) {
 }
 
 Duration first_quarantine(Kind kind) {
-  if (kind == Kind::lost || kind == Kind::out_of_memory) return pace::quarantine_after_losses;
-  return kind == Kind::hung ? pace::quarantine_after_hang : pace::quarantine_after_error;
+  if (kind == Kind::lost || kind == Kind::out_of_memory) return Timeouts::quarantine_after_losses;
+  return kind == Kind::hung ? Timeouts::quarantine_after_hang : Timeouts::quarantine_after_error;
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ void Health::add(Incident incident) {
   if (++history.failures > 1 || incident.kind != Kind::lost) {
     const Duration length =
         std::clamp<Duration>(2 * std::chrono::seconds(history.quarantine_seconds),
-                             first_quarantine(incident.kind), pace::max_quarantine);
+                             first_quarantine(incident.kind), Timeouts::max_quarantine);
     history.quarantine_seconds = length / std::chrono::seconds(1);
     history.quarantined = true;
   }

@@ -10,7 +10,8 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "protocol/messages.hpp"
+#include "protocol/events.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 
@@ -79,8 +80,8 @@ class Host {
 
   virtual Time now() = 0;
 
-  // For the log, the timeline and the simulator's count of rare paths. `event` is a fixed word.
-  virtual void note(std::string_view event, const std::string& detail) = 0;
+  // Adds a line to the job's log. The simulator also counts these, to see which paths it reaches.
+  virtual void note(Event event, const std::string& detail) = 0;
 };
 
 struct SpillExtent {

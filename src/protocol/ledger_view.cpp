@@ -32,7 +32,7 @@ void LedgerView::refresh(Duration age) {
     silent_ = !entry;
     context_.advance_clock();
     if (entry) return on_entry(*entry, *asked_at_, known);
-    context_.host.note("ledger-silent", "the ledger does not answer");
+    context_.host.note(Event::ledger_unreachable, "the ledger does not answer");
     status_seen_at_.reset();  // the coordinator may not be able to reach it either
     status_stalled_for_ = {};
   });
@@ -71,7 +71,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
       checkpoint_history_ = coordinator_status.checkpoints;
     }
   } catch (const Malformed&) {
-    context_.host.note("pulse-malformed", "the coordinator's pulse cannot be read");
+    context_.host.note(Event::status_malformed, "the coordinator's pulse cannot be read");
   }
   // One from an older epoch may be a deposed coordinator's.
   const bool beats = coordinator_status.epoch >= record_.view->epoch &&
@@ -91,7 +91,8 @@ void LedgerView::propose(Record next) {
         proposing_ = false;
         context_.advance_clock();
         if (result == Ledger::CasResult::won) return learn(next);
-        context_.host.note(result == Ledger::CasResult::lost ? "swap-lost" : "swap-unknown", "");
+        context_.host.note(result == Ledger::CasResult::lost ? Event::cas_lost : Event::cas_unknown,
+                           "");
         unsure_ = record_.version < next.version;
         refresh({});
       });

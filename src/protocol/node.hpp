@@ -21,7 +21,7 @@ class Node {
        NodeHost& host);
 
   void start();
-  void tick();  // every pace::tick
+  void tick();  // every Timeouts::tick
 
   void on_message(NodeMessage message);
   void on_broken(const Address& node, Lane lane);

@@ -2,7 +2,7 @@
 
 #include <blockwork/options.hpp>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 
@@ -26,7 +26,7 @@ struct Settings {
   // A smaller state stays in memory, since it would cost a system call and free next to nothing.
   std::uint64_t min_spill_bytes = 2048;
   // The end of a round that took a worker this long is reported before the next callback begins.
-  Duration slow_round = std::chrono::milliseconds(40);
+  Duration slow_round = Timeouts::worker_progress_interval;
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
   // How many nodes each passes a new record on to.

@@ -1,200 +1,286 @@
 #pragma once
 
+// Every duration that the protocol and the runtime wait for. None of them bears on safety: a wrong
+// value costs time, or evicts a machine needlessly, but cannot change an answer.
+
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
 
 namespace bw {
 
+using namespace std::chrono_literals;
+
 using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::nanoseconds;          // on one process's steady clock
 using Seconds = std::chrono::duration<double>;  // for estimates
 
-// The protocol's pace. None of these bears on safety.
-namespace pace {
-using namespace std::chrono_literals;
-
-inline constexpr Duration tick = 25ms;  // between calls of Node::tick
-inline constexpr Duration status_interval = 100ms;
-inline constexpr Duration default_failure_timeout = 1500ms;  // see Timeouts
-inline constexpr Duration disk_timeout =
-    30s;  // a disk that answers nothing for this long has failed
-
-// `--commit auto` commits this often if it can afford to, and begins a checkpoint this often
-// whatever it costs. It asks at least `checkpoint_lead` before the first of these is over.
-inline constexpr Duration checkpoint_interval = 1min;
-inline constexpr Duration max_checkpoint_interval = 10min;
-inline constexpr Duration checkpoint_lead = 5s;
-// A checkpoint is taken inside a window once this long has passed without one between windows.
-inline constexpr Duration max_wait_for_window = 45s;
-// In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some would
-// run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
-inline constexpr Duration slow_callback = 250ms;
-// What even an empty checkpoint is taken to cost.
-inline constexpr Duration min_checkpoint_cost = 20ms;
-inline constexpr Duration checkpoint_cost_per_machine = 1ms;
-
-// A callback that has run this long is shown in status. One that also takes far longer than its
-// peers is announced a little later, and its block is run elsewhere after `min_hang` at the
-// soonest.
-inline constexpr Duration long_callback = 2s;
-inline constexpr Duration announce_callback_after = 10s;
-inline constexpr Duration min_hang = 30s;
-
-// While one turn of a worker's loop lasts, its node asks the kernel this often what it is doing.
-inline constexpr Duration long_worker_turn = 1s;
-
-// A machine's first quarantine is several times as long as its failure takes to repair.
-inline constexpr Duration quarantine_after_losses = 10s;
-inline constexpr Duration quarantine_after_error = 30s;
-inline constexpr Duration quarantine_after_hang = 10 * min_hang;
-inline constexpr Duration max_quarantine = 2h;
-inline constexpr Duration failures_remembered = 10min;  // after the last one, or the release
-inline constexpr Duration first_probation = 1s;         // see probation() in quarantine.hpp
-inline constexpr Duration max_probation = 1min;
-
-// A machine that was evicted for a broken link or a full disk is avoided for this long at first.
-inline constexpr Duration first_avoidance = 5s;
-
-// A replica of the output asks again for a machine's list of pieces after this long.
-inline constexpr Duration piece_list_timeout = 1s;
-// If the machine that writes the output files gets no further for this long, another begins to.
-inline constexpr Duration output_stall_timeout = 10s;
-
-// How long a lock is waited for, in case its holder has just been killed.
-inline constexpr Duration killed_process_exits = 1s;
-// Where a file system has no locks, a holder on another machine loses its directory once it has not
-// renewed its lease for this long. A resume may wait for two leases before its node starts.
-inline constexpr Duration lease_expiry = 4s;
-
-// An uneven load counts once it has lasted this long, since first iterations touch fresh pages.
-// That strikes all machines alike, so one that is slow as a whole is believed sooner. Once it has
-// no blocks left to be timed by, it is tried again after `slowness_remembered`.
-inline constexpr Duration imbalance_lasts = 2s;
-inline constexpr Duration slowness_lasts = 200ms;
-inline constexpr Duration slowness_remembered = 1min;
-// What even the replay of an idle machine's blocks is taken to cost, for the new epoch and its
-// connections. A starved machine is evicted only once it has lost that much time.
-inline constexpr Duration min_replay_cost = 300ms;
-inline constexpr Duration replay_cost_per_machine = 1ms;
-// One pause of a machine counts as starvation for this long at most, so it evicts nobody.
-inline constexpr Duration max_stall_counted = 300ms;
-// A worker that a signal has kept from running for this long is stopped, and not merely throttled.
-inline constexpr Duration max_throttled_stop = 150ms;
-
-// What a store has refused is written again after the first of these. While the job is paused for
-// it, the wait grows to the second. Status stops saying so once no store has failed for the third.
-inline constexpr Duration min_store_retry = 2s;
-inline constexpr Duration max_store_retry = 30s;
-inline constexpr Duration store_pause_ends_after = 10s;
-
-inline constexpr Duration tolerable_lag = 350ms;
-inline constexpr Duration longest_lag = 20s;
-
-// A handshake that is not answered is begun again, and the next is given twice as long.
-inline constexpr Duration min_handshake_timeout = 2s;
-inline constexpr Duration max_handshake_timeout = 16s;
-// After failing to accept or make a connection for a reason that may pass.
-inline constexpr Duration accept_retry = 50ms;
-// How often a receiver probes an idle connection, to clear away those from dead machines.
-inline constexpr std::chrono::seconds keep_alive_of_receiver = 60s;
-
-// Work that machines share before a job begins (bw::share_work). Another machine takes over a part
-// that has not been published in this time.
-inline constexpr Duration shared_work_takeover = 3s;
-// An older result may be from before the files were changed, and is not used.
-inline constexpr Duration shared_work_max_age = 60s;
-// How often a machine that waits asks the ledger: at first, and in the end.
-inline constexpr Duration shared_work_min_poll = 10ms;
-inline constexpr Duration shared_work_max_poll = 250ms;
-
-// How often a worker reads its use of memory: at its machine's limit, far from it, and while idle.
-inline constexpr Duration min_memory_reading = 100us;
-inline constexpr Duration max_memory_reading = 25ms;
-inline constexpr Duration idle_memory_reading = 250ms;
-// A worker whose disk takes no more spilled states waits, and tries again this often. It reports
-// that once it has lasted, so that machines whose disks fill together are not evicted one by one.
-inline constexpr Duration spill_retry = 250ms;
-inline constexpr Duration spill_failure_lasts = 1s;
-
-// How long a launcher that cannot go on without the ledger waits after a read that got no answer.
-inline constexpr Duration ledger_retry = 500ms;
-
-}  // namespace pace
-
-// The durations that follow from `--failure-timeout`.
+// A job's Settings hold one of these. It has two settings; the functions derive durations from
+// them, and the static members do not depend on them. Where one duration must be shorter than
+// another, say so in are_ordered().
 struct Timeouts {
-  // Below this, a tick and a coordinator status would be too large a part of it.
-  static constexpr Duration min_failure = std::chrono::milliseconds(250);
-  static constexpr Duration max_failure = std::chrono::minutes(10);
+  // ---- The settings
 
-  Duration failure = pace::default_failure_timeout;  // a machine not heard for this long is dead
+  static constexpr Duration default_failure = 1500ms;
+  // Below this, a tick and a status interval would be too large a part of the timeout.
+  static constexpr Duration min_failure = 250ms;
+  static constexpr Duration max_failure = 10min;
 
-  // Or for this long, once its connection has broken.
+  // A machine that has not been heard for this long is evicted. It is `--failure-timeout`.
+  Duration failure = default_failure;
+  // A disk that has answered no request for this long has failed.
+  Duration disk = 30s;
+
+  // ---- Heartbeats and failure detection
+
+  // The host calls Node::tick this often.
+  static constexpr Duration tick = 25ms;
+  // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
+  constexpr Duration heartbeat() const { return std::min(failure, default_failure) * 2 / 15; }
+  // While its blocks advance, a node sends heartbeats this often instead, and a worker reports to
+  // its node this often.
+  static constexpr Duration node_progress_interval = 50ms;
+  static constexpr Duration worker_progress_interval = 40ms;
+  // Once the connection to a machine has broken, this takes the place of the failure timeout.
   constexpr Duration after_break() const { return failure / 5; }
-  // Reports also carry progress, so they do not become rarer with a longer timeout.
-  constexpr Duration heartbeat() const {
-    return std::min(failure, pace::default_failure_timeout) * 2 / 15;
-  }
+  // How long a coordinator waits for machines at the start, and after everything has stopped.
+  constexpr Duration wait_for_members() const { return std::max<Duration>(10s, failure); }
+  // When most machines go unheard at once, the fault is probably the coordinator's. It gives them
+  // this much longer, so that they can replace it before it evicts them.
+  constexpr Duration grace_for_majority() const { return scaled(2s); }
 
-  // The rest do not shrink below their defaults, since TCP's retransmissions do not.
-  // At the start, and after everything has stopped.
-  constexpr Duration wait_for_members() const {
-    return std::max<Duration>(std::chrono::seconds(10), failure);
-  }
+  // ---- The coordinator and its election
+
+  // The coordinator writes its status to the ledger this often, and reads the record this often.
+  static constexpr Duration status_interval = 100ms;
+  static constexpr Duration ledger_read_interval = 500ms;
+  // A coordinator whose status has not changed for this long may be replaced.
+  static constexpr Duration status_stalled = 4 * status_interval;
+  // The first candidate may take over at once, the second after one turn, the next two after two
+  // turns, the next four after three, and so on.
+  static constexpr Duration election_turn = 200ms;
+  // The other nodes leave the writing of the first record to the bootstrap node for this long.
+  static constexpr Duration bootstrap_head_start = 2s;
+  // A node that the relay tree has not given a new record in this time gets it directly.
+  static constexpr Duration resend_record = 500ms;
+  // A round of pings that has not been answered in this time is given up.
+  static constexpr Duration ping_timeout = 400ms;
+
+  // ---- Connections. These do not shrink below their defaults, since TCP's retransmissions do not.
+
+  // A connection breaks if the peer's kernel acknowledges none of its packets for this long.
+  constexpr Duration node_connect() const { return scaled(1250ms); }
+  constexpr Duration worker_connect() const { return scaled(3500ms); }
+  constexpr Duration control_unacknowledged() const { return scaled(1500ms); }
+  constexpr Duration bulk_unacknowledged() const { return scaled(3s); }
+  // Bulk connections to one node that keep breaking for this long count as a partition, unless two
+  // of the breaks are further apart than the gap.
+  constexpr Duration outage_is_partition() const { return scaled(3s); }
+  constexpr Duration outage_gap() const { return scaled(15s); }
+  // A handshake that is not answered is begun again, and the next is given twice as long.
+  static constexpr Duration min_handshake_timeout = 2s;
+  static constexpr Duration max_handshake_timeout = 16s;
+  // How long to wait after failing to accept or make a connection for a reason that may pass.
+  static constexpr Duration accept_retry = 50ms;
+  // How often a receiver probes an idle connection, to clear away those from dead machines.
+  static constexpr std::chrono::seconds keep_alive_of_receiver = 60s;
+
+  // ---- Congestion
+
+  // Round-trip times between these two lengthen every wait for another machine.
+  static constexpr Duration tolerable_lag = 350ms;
+  static constexpr Duration longest_lag = 20s;
+  // A node goes on reporting a high round-trip time, and a growing send queue, for this long.
+  static constexpr Duration min_lag_remembered = 20s;
+  static constexpr Duration backlog_remembered = 1500ms;
+
+  // ---- Checkpoints
+
+  // `--commit auto` commits this often if it can afford to, and begins a checkpoint this often
+  // whatever it costs. It begins at least `checkpoint_lead` before the first of these is over.
+  static constexpr Duration checkpoint_interval = 1min;
+  static constexpr Duration max_checkpoint_interval = 10min;
+  static constexpr Duration checkpoint_lead = 5s;
+  // A checkpoint is taken inside a window once this long has passed without one between windows.
+  static constexpr Duration max_wait_for_window = 45s;
+  // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
+  // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
+  static constexpr Duration slow_callback = 250ms;
+  // What even an empty checkpoint is taken to cost.
+  static constexpr Duration min_checkpoint_cost = 20ms;
+  static constexpr Duration checkpoint_cost_per_machine = 1ms;
+  // A worker estimates the size of its blocks' states at most this often.
+  static constexpr Duration size_sample_interval = 200ms;
+  // After SIGTERM a node asks for a commit, and stays this long to help with it.
+  static constexpr Duration grace_to_save = 20s;
+
+  // ---- Replicas and the output
+
+  // A request for blobs is repeated to the next source after this long, plus time for its bytes.
+  static constexpr Duration min_transfer_timeout = 1s;
+  // With only one source, the timeout grows with the slowest answer of the last
+  // `slow_answer_remembered`, up to this limit.
+  static constexpr Duration max_learned_transfer_timeout = 8s;
+  static constexpr Duration slow_answer_remembered = 30s;
+  // The record's lists of holders are brought up to date at most this often.
+  static constexpr Duration holder_update_interval = 500ms;
+  // How long to keep trying for a second replica of the result before finishing with one.
+  static constexpr Duration last_try_for_result_replica = 2s;
+  // A replica of the output asks again for a machine's list of pieces after this long.
+  static constexpr Duration piece_list_timeout = 1s;
+  // If the machine that writes the output files gets no further for this long, another begins to.
+  static constexpr Duration output_stall_timeout = 10s;
+
+  // ---- Disks
+
+  // A disk that has refused a write is tested this often with a small one.
+  static constexpr Duration disk_probe_interval = 2s;
+  // What a store has refused is written again after the first of these. While the job is paused for
+  // it, the wait grows to the second. The pause ends once no store has failed for the third.
+  static constexpr Duration min_store_retry = 2s;
+  static constexpr Duration max_store_retry = 30s;
+  static constexpr Duration store_pause_ends_after = 10s;
+  // How long a lock is waited for, in case its holder has just been killed.
+  static constexpr Duration killed_process_exits = 1s;
+  // Where a file system has no locks, a holder on another machine loses its directory once it has
+  // not renewed its lease for this long. A resume may wait for two leases before its node starts.
+  static constexpr Duration lease_expiry = 4s;
+  // How often a process that waits looks at a lock, and at a lease.
+  static constexpr Duration lock_poll = 2ms;
+  static constexpr Duration lease_poll = 20ms;
+  // How long a node waits for a line of its log to be written, and for a disk's thread to end.
+  static constexpr Duration log_write = 20ms;
+  static constexpr Duration io_thread_exit = 250ms;
+
+  // ---- Workers and callbacks
+
+  // A thread in each worker shows this often that its process is running.
+  static constexpr Duration worker_beat = 250ms;
+  // A worker whose beats cease is replaced after the failure timeout if the kernel says that it is
+  // stopped, and otherwise after this long: it may be in a frozen control group, or just swapping.
+  static constexpr Duration worker_frozen = 20s;
   // A worker that is outside any callback and shows no activity for this long is replaced.
-  constexpr Duration blocked_worker() const {
-    return std::max<Duration>(std::chrono::seconds(30), 2 * failure);
-  }
-  // A connection breaks if the peer's kernel answers none of its packets for this long.
-  constexpr Duration node_connect() const { return scaled_ms(1250); }
-  constexpr Duration worker_connect() const { return scaled_ms(3500); }
-  constexpr Duration control_unacknowledged() const { return scaled_ms(1500); }
-  constexpr Duration bulk_unacknowledged() const { return scaled_ms(3000); }
-  // Connections for replicas that keep breaking for this long are a partition, unless there is such
-  // a gap between two breaks.
-  constexpr Duration outage_is_partition() const { return scaled_ms(3000); }
-  constexpr Duration outage_gap() const { return scaled_ms(15000); }
-  // When most machines fall silent at once, the fault is probably the coordinator's. This gives
-  // them time to replace it before it evicts them.
-  constexpr Duration grace_for_majority() const { return scaled_ms(2000); }
+  constexpr Duration blocked_worker() const { return std::max(disk, 2 * failure); }
+  // While one turn of a worker's loop lasts, its node asks the kernel this often what it is doing.
+  static constexpr Duration long_worker_turn = 1s;
+  // A callback that has run this long is shown in status. One that also takes far longer than its
+  // peers is announced a little later, and its block is run elsewhere after `min_hang` at the
+  // soonest.
+  static constexpr Duration long_callback = 2s;
+  static constexpr Duration announce_callback_after = 10s;
+  static constexpr Duration min_hang = 30s;
 
+  // ---- Machines that fail or are slow
+
+  // A machine's first quarantine is several times as long as its failure takes to repair.
+  static constexpr Duration quarantine_after_losses = 10s;
+  static constexpr Duration quarantine_after_error = 30s;
+  static constexpr Duration quarantine_after_hang = 10 * min_hang;
+  static constexpr Duration max_quarantine = 2h;
+  // A machine's failures are forgotten this long after the last one, or after its release.
+  static constexpr Duration failures_remembered = 10min;
+  // See probation() in quarantine.hpp.
+  static constexpr Duration first_probation = 1s;
+  static constexpr Duration max_probation = 1min;
+  // A machine that was evicted for a broken link or a full disk is avoided for this long at first.
+  static constexpr Duration first_avoidance = 5s;
+  // An uneven load counts only once it has lasted this long, since first iterations are slowed by
+  // page faults. Those strike all machines alike, so a machine that is slow as a whole is believed
+  // sooner. Once it has no blocks to be timed by, it is tried again after `slowness_remembered`.
+  static constexpr Duration imbalance_lasts = 2s;
+  static constexpr Duration slowness_lasts = 200ms;
+  static constexpr Duration slowness_remembered = 1min;
+  // What even the replay of an idle machine's blocks is taken to cost, for the new epoch and its
+  // connections. A starved machine is evicted only once it has lost that much time.
+  static constexpr Duration min_replay_cost = 300ms;
+  static constexpr Duration replay_cost_per_machine = 1ms;
+  // One pause of a machine counts as starvation for this long at most, so it evicts nobody.
+  static constexpr Duration max_stall_counted = 300ms;
+  // A worker that a signal has kept from running for this long is stopped, and not merely
+  // throttled.
+  static constexpr Duration max_throttled_stop = 150ms;
+
+  // ---- Memory
+
+  // How often a worker measures its memory: at its machine's limit, far from it, and while idle.
+  static constexpr Duration min_memory_reading = 100us;
+  static constexpr Duration max_memory_reading = 25ms;
+  static constexpr Duration idle_memory_reading = 250ms;
+  // A worker whose disk takes no more spilled states tries again this often. It reports the failure
+  // only once it has lasted, so that machines whose disks fill together are not evicted one by one.
+  static constexpr Duration spill_retry = 250ms;
+  static constexpr Duration spill_failure_lasts = 1s;
+
+  // ---- The ledger
+
+  // A call that the ledger has not answered in this time has failed.
+  static constexpr Duration ledger_call = 2s;
+  // A request that meets the death of etcd's leader hangs for seconds, though a new one would
+  // succeed much sooner. So tries start short, and grow only as far as a slow network demands.
+  static constexpr Duration min_etcd_try = 300ms;
+  static constexpr Duration max_etcd_try = 2s;
+  // All machines make their first read at once, and one that gave up early would add a handshake.
+  static constexpr Duration first_etcd_read = 1s;
+  // How long to wait once every member of etcd has been tried in vain.
+  static constexpr Duration etcd_retry = 25ms;
+
+  // ---- The launcher
+
+  // How long a launcher waits for one read of the ledger, for one compare-and-swap, and for a whole
+  // change of the record with its retries.
+  static constexpr Duration launcher_read = 2500ms;
+  static constexpr Duration launcher_write = 3s;
+  static constexpr Duration launcher_amend = 15s;
+  // How long a launcher that cannot go on without the ledger waits after a read that got no answer.
+  static constexpr Duration ledger_retry = 500ms;
+  // `blockwork status` answers within this time, even if the ledger does not.
+  static constexpr Duration status_command = 1400ms;
+  // The second holder of the result writes the output if the first shows no sign for this long.
+  static constexpr Duration delivery_takeover = 2s;
+  // Work that machines share before a job begins (bw::share_work): another machine takes over a
+  // part that has not been published in this time.
+  static constexpr Duration shared_work_takeover = 3s;
+  // An older result may be from before the files were changed, and is not used.
+  static constexpr Duration shared_work_max_age = 60s;
+  // How often a machine that waits for shared work asks the ledger: at first, and in the end.
+  static constexpr Duration shared_work_min_poll = 10ms;
+  static constexpr Duration shared_work_max_poll = 250ms;
+
+  // Every node asserts this as it starts.
   constexpr bool are_ordered() const {
-    return pace::tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
+    return min_failure <= failure && failure <= max_failure &&
+           // A machine that is alive is heard again before a broken connection evicts it, and
+           // losing two heartbeats does not evict it either.
+           tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
+           // A connection outlasts any pause that the failure detector tolerates.
            failure <= control_unacknowledged() && failure < grace_for_majority() &&
-           bulk_unacknowledged() < outage_gap();
+           // Successive breaks of a bulk connection belong to one outage.
+           bulk_unacknowledged() < outage_gap() &&
+           // The last try for a replica ends before its failed transfers cause another eviction.
+           last_try_for_result_replica < outage_is_partition() &&
+           // The watchdog leaves alone a worker that is idle, or stopped within the timeout.
+           idle_memory_reading < long_worker_turn && 2 * long_worker_turn < blocked_worker() &&
+           failure < blocked_worker() &&
+           // A disk is probed again before a pause for full stores is taken to have ended.
+           disk_probe_interval <= min_store_retry && min_store_retry < store_pause_ends_after &&
+           disk_probe_interval < disk &&
+           // A checkpoint inside a window can still be committed on time.
+           max_wait_for_window + checkpoint_lead < checkpoint_interval &&
+           long_callback < announce_callback_after && announce_callback_after < min_hang &&
+           // A launcher hears that a call of the ledger has failed before it gives up on the call.
+           max_etcd_try <= ledger_call && ledger_call < launcher_read &&
+           ledger_call < launcher_write && delivery_takeover < output_stall_timeout;
   }
 
  private:
-  constexpr Duration scaled_ms(std::int64_t by_default) const {
-    return std::max(failure, pace::default_failure_timeout) * by_default /
-           (pace::default_failure_timeout / std::chrono::milliseconds(1));
+  // Grows in proportion to a failure timeout that is longer than the default.
+  constexpr Duration scaled(std::chrono::milliseconds by_default) const {
+    return std::max(failure, default_failure) * by_default.count() / (default_failure / 1ms);
   }
 };
 static_assert(Timeouts{Timeouts::min_failure}.are_ordered() && Timeouts().are_ordered() &&
               Timeouts{Timeouts::max_failure}.are_ordered());
 
-// What is known of full links: on one machine, or the worst of the whole job. Heartbeats queue
-// there behind bulk traffic, so every wait for another machine grows with the lag.
-struct Congestion {
-  std::uint32_t lag_ms = 0;  // how long the packets that do arrive take; 0 while that is tolerable
-  bool backed_up = false;    // bulk traffic is moving, but slower than it is sent
-
-  Duration lag() const { return std::chrono::milliseconds(lag_ms); }
-
-  // The default failure timeout grows by twice the lag that is not tolerable, and other waits in
-  // proportion.
-  Duration scaled_for_congestion(Duration wait) const {
-    using namespace pace;
-    const Duration excess = std::clamp(lag(), tolerable_lag, longest_lag) - tolerable_lag;
-    return wait + wait * (2 * excess / 1ms) / (default_failure_timeout / 1ms);
-  }
-
-  friend bool operator==(const Congestion&, const Congestion&) = default;
-};
-
-inline Congestion worse(const Congestion& a, const Congestion& b) {
-  return {std::max(a.lag_ms, b.lag_ms), a.backed_up || b.backed_up};
-}
+using pace = Timeouts;  // the former name, until all work in progress has left it
 
 }  // namespace bw

@@ -1,10 +1,9 @@
 #pragma once
 
+#include "protocol/timeouts.hpp"
 #include "storage/io_thread.hpp"
 
 namespace bw::storage {
-
-inline constexpr Clock::duration ledger_deadline = std::chrono::seconds(2);
 
 // What a kind of ledger implements: the calls of Ledger, but blocking. Each of the three is called
 // from a thread of its own, so they may overlap with each other but not with themselves.

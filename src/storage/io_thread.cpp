@@ -4,13 +4,9 @@
 #include <csignal>
 #include <deque>
 
+#include "protocol/timeouts.hpp"
+
 namespace bw::storage {
-namespace {
-
-// How long the destructor waits for the task in hand.
-constexpr std::chrono::milliseconds timeout{250};
-
-}  // namespace
 
 struct IoThread::Queue {
   struct Waiting {
@@ -53,7 +49,8 @@ IoThread::~IoThread() {
   queue_->stopping = true;
   queue_->tasks.clear();
   queue_->changed.notify_all();
-  const bool idle = queue_->changed.wait_for(lock, timeout, [&] { return !queue_->busy; });
+  const bool idle =
+      queue_->changed.wait_for(lock, Timeouts::io_thread_exit, [&] { return !queue_->busy; });
   lock.unlock();
   idle ? thread_.join() : thread_.detach();
 }

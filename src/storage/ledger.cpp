@@ -92,7 +92,7 @@ void check_ledger(const LedgerPlace& place) {
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post) {
   using namespace storage;
   return with_deadlines(place.endpoints.empty() ? directory_ledger(place.dir) : etcd_ledger(place),
-                        ledger_deadline, std::move(post));
+                        Timeouts::ledger_call, std::move(post));
 }
 
 }  // namespace bw

@@ -20,7 +20,7 @@ class Lease {
  public:
   // Null if it cannot be had, and errno says why: EBUSY if another holds it. Blocks for up to
   // `expiry` if the last holder was on another machine and did not give it up.
-  static std::unique_ptr<Lease> acquire(const Path& path, Duration expiry = pace::lease_expiry);
+  static std::unique_ptr<Lease> acquire(const Path& path, Duration expiry = Timeouts::lease_expiry);
   // Whether a live process on this machine holds it.
   static bool is_held_here(const Path& path);
 

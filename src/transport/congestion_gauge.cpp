@@ -3,8 +3,8 @@
 namespace bw {
 
 void CongestionGauge::measure(Duration lag) {
-  const auto lag_ms =
-      static_cast<std::uint32_t>(std::min(lag, pace::longest_lag) / std::chrono::milliseconds(1));
+  const auto lag_ms = static_cast<std::uint32_t>(std::min(lag, Timeouts::longest_lag) /
+                                                 std::chrono::milliseconds(1));
   std::uint32_t worst_ms = lag_here_ms_;
   while (lag_ms > worst_ms && !lag_here_ms_.compare_exchange_weak(worst_ms, lag_ms)) {
   }

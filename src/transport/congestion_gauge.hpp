@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "protocol/timeouts.hpp"
+#include "protocol/congestion.hpp"
 
 namespace bw {
 

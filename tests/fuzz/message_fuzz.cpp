@@ -1,6 +1,6 @@
 // What arrives from other machines.
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 #include "sample_record.hpp"
 #include "target.hpp"
 

@@ -13,14 +13,14 @@ TEST(BackgroundLog, GoesOnWhileItsFileHangsAndKeepsTheOrder) {
   const fs::path path = fs::temp_directory_path() / ("blockwork-log-" + std::to_string(getpid()));
   ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);  // opening it hangs until somebody reads
   BackgroundLog log(path, "m0");
-  for (const char* event : {"first", "second"}) log.write(event, "");
+  for (const Event event : {Event::launched, Event::ended}) log.write(event, "");
 
   std::ifstream file(path);
   fs::remove(path);
-  for (const char* event : {"first", "second"}) {
+  for (const Event event : {Event::launched, Event::ended}) {
     std::string line;
     std::getline(file, line);
-    EXPECT_NE(line.find(event), std::string::npos) << line;
+    EXPECT_NE(line.find(name_of(event)), std::string::npos) << line;
   }
 }
 

@@ -56,7 +56,7 @@ struct Spilling : testing::Test, Host, SpillHost {
   }
 
   Time now() override { return time; }
-  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+  void note(Event /*event*/, const std::string& /*detail*/) override {}
   std::uint64_t bytes_to_free(std::uint64_t /*largest*/) override {
     return excess_elsewhere + (blocks.size() - disk.size() > room ? 1 : 0);
   }
@@ -130,7 +130,7 @@ TEST_F(Spilling, AFullDiskLosesNothingAndIsReportedOnceItHasLasted) {
   is_full = true;
   make_room();
   EXPECT_TRUE(spiller.blocked_until() && spiller.lasting_error().empty() && !is_spilled(3));
-  time += pace::spill_failure_lasts;
+  time += Timeouts::spill_failure_lasts;
   make_room();
   EXPECT_EQ(spiller.lasting_error(), "full");
   is_full = false;

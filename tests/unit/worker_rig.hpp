@@ -12,7 +12,7 @@ namespace bw {
 // Records what a worker's parts ask of their host.
 struct RecordingHost : WorkerHost {
   Time now() override { return time; }
-  void note(std::string_view /*event*/, const std::string& /*detail*/) override { ++events; }
+  void note(Event /*event*/, const std::string& /*detail*/) override { ++events; }
   void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage message) override {
     to_peers.push_back(std::move(message));
   }

@@ -4,7 +4,7 @@
 // blocks have come, announces the round, and times the saving for the policy's next decision.
 
 #include "protocol/coordinator/checkpoint_policy.hpp"
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 

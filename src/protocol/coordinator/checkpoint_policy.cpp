@@ -21,7 +21,7 @@ constexpr double latency_decay = 0.9;
 constexpr std::size_t failures_remembered = 4;
 
 Seconds cost_at(CheckpointPolicy::Size size, double seconds_per_byte) {
-  return pace::min_checkpoint_cost + pace::checkpoint_cost_per_machine * size.machines +
+  return Timeouts::min_checkpoint_cost + Timeouts::checkpoint_cost_per_machine * size.machines +
          Seconds(seconds_per_byte * static_cast<double>(size.bytes));
 }
 
@@ -76,7 +76,8 @@ bool CheckpointPolicy::is_due_between_windows(Size size) const {
 }
 
 bool CheckpointPolicy::may_await_window() const {
-  return history_.since_commit < pace::max_wait_for_window && history_.failures_since_commit < 3;
+  return history_.since_commit < Timeouts::max_wait_for_window &&
+         history_.failures_since_commit < 3;
 }
 
 // The better of the last two timings counts, so that one stall does not put off the next for long.
@@ -98,10 +99,10 @@ Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const 
   // It is asked for early enough to be committed within the minute. The slowest block has to finish
   // its round and catch up with the furthest, and only then does the saving begin.
   const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
-  const Seconds lead = pace::checkpoint_lead + latency;
-  const Seconds timely = std::max<Seconds>(pace::checkpoint_interval - lead, affordable);
+  const Seconds lead = Timeouts::checkpoint_lead + latency;
+  const Seconds timely = std::max<Seconds>(Timeouts::checkpoint_interval - lead, affordable);
   // Any checkpoint is committed a round after it is asked for, at the soonest.
-  const Seconds otherwise = std::min<Seconds>(cheap, pace::max_checkpoint_interval);
+  const Seconds otherwise = std::min<Seconds>(cheap, Timeouts::max_checkpoint_interval);
   return std::min(timely, otherwise - std::min(round_time, otherwise / 20));
 }
 

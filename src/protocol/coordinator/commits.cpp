@@ -6,13 +6,6 @@
 #include "protocol/coordinator.hpp"
 
 namespace bw {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration holder_update_interval = 500ms;
-
-}  // namespace
 
 // None if no commit can be made. A job that never had a second machine keeps a copy to resume from,
 // but one that has lost all but one must not replace a commit that has two copies.
@@ -37,7 +30,7 @@ std::optional<Record> Coordinator::commit(ReplicaMap& copies,
                                   is_asked_to_save();
   if (is_too_far_to_stop || (checkpoint().between_windows &&
                              checkpoints_.is_overtaken(checkpoint_situation(copies), *total))) {
-    context_.host.note("cut-dropped",
+    context_.host.note(Event::checkpoint_dropped,
                        is_asked_to_save()
                            ? "for an earlier one, since the job is about to be stopped"
                            : "for an earlier one, since the window is too long");
@@ -48,7 +41,7 @@ std::optional<Record> Coordinator::commit(ReplicaMap& copies,
   // Blocks cannot be told to wait at a checkpoint that some may be passing. On a slow machine, the
   // end of the next window is far off.
   if (checkpoint().between_windows && !checkpoint().hold && move_pays() && !total->window_end) {
-    context_.host.note("cut-dropped", "for one at which blocks can move");
+    context_.host.note(Event::checkpoint_dropped, "for one at which blocks can move");
     Record next = record();
     next.generation = next.generation + 1;
     return next;
@@ -58,7 +51,7 @@ std::optional<Record> Coordinator::commit(ReplicaMap& copies,
   std::optional<Commit> commit = replicate_checkpoint(copies, needed, *total);
   if (!commit) return std::nullopt;
 
-  context_.host.note("commit", fmt::format("round {}", checkpoint().round.value));
+  context_.host.note(Event::commit, fmt::format("round {}", checkpoint().round.value));
   Record next = record();
   next.generation = next.generation + 1;
   next.commit = std::make_shared<Commit>(std::move(*commit));
@@ -73,7 +66,8 @@ void Coordinator::agree_on_checkpoint(const ReplicaMap& copies, const Progress& 
   if (checkpoint().stage == Checkpoint::Stage::asking) {
     if (!total.limit) return;
     checkpoints_.on_answers(*total.limit);
-    return context_.host.note("cut", fmt::format("after round {}", checkpoint().round.value));
+    return context_.host.note(Event::checkpoint,
+                              fmt::format("after round {}", checkpoint().round.value));
   }
   if (!failure_detector_.absences(view()).silent.empty()) return;
   CheckpointDriver::Situation situation = checkpoint_situation(copies);
@@ -151,11 +145,11 @@ std::optional<Record> Coordinator::repair(ReplicaMap& copies) {
     for (const Shard& shard : record().commit->shards) copies.repair(shard);
   }
 
-  if (context_.now - holders_updated_at_ < holder_update_interval) return std::nullopt;
+  if (context_.now - holders_updated_at_ < Timeouts::holder_update_interval) return std::nullopt;
   std::shared_ptr<const Commit> updated = with_holders(record().commit, copies);
   if (updated == record().commit) return std::nullopt;
   holders_updated_at_ = context_.now;
-  context_.host.note("repair", "more machines hold copies of the last commit");
+  context_.host.note(Event::repair, "more machines hold copies of the last commit");
   Record next = record();
   next.commit = std::move(updated);
   return next;

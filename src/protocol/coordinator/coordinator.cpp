@@ -5,12 +5,8 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
 // A decision looks at every machine, so in a larger job it is made once a tick, not once a report.
 constexpr std::size_t max_machines_for_instant_decisions = 32;
-constexpr Duration ledger_read_interval = 500ms;
-constexpr Duration resend_record_after = 500ms;
 
 }  // namespace
 
@@ -60,8 +56,9 @@ void Coordinator::on_pong(const Pong& pong) {
 
 void Coordinator::tick() {
   // It may have been deposed, or the operator may have spoken.
-  ledger_.refresh(ledger_.can_propose() ? ledger_read_interval : pace::status_interval);
-  if (has_news_ || context_.now - decided_at_ >= pace::status_interval / 2) decide();
+  ledger_.refresh(ledger_.can_propose() ? Timeouts::ledger_read_interval
+                                        : Timeouts::status_interval);
+  if (has_news_ || context_.now - decided_at_ >= Timeouts::status_interval / 2) decide();
 }
 
 void Coordinator::decide() {
@@ -165,7 +162,7 @@ void Coordinator::bring_up_to_date(PeerState& peer, bool is_member) {
   if (is_relayed && known >= peer.told.version) peer.record_sent_at = context_.now;
   const bool is_overdue =
       peer.broken || context_.now - peer.record_sent_at >
-                         context_.congestion().scaled_for_congestion(resend_record_after);
+                         context_.congestion().scaled_for_congestion(Timeouts::resend_record);
   if (!is_overdue && (is_relayed || !is_new_version)) return;
 
   peer.record_sent_at = context_.now;

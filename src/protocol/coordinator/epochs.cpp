@@ -55,11 +55,13 @@ std::optional<Record> Coordinator::change_epoch() {
              (peer.heartbeat->checking || peer.heartbeat->version < commit_version_);
     });
     if (is_checking || missing == missing_) return std::nullopt;
-    context_.host.note("pause", fmt::format("{} blocks have no live copy", count_blocks(missing)));
+    context_.host.note(Event::pause,
+                       fmt::format("{} blocks have no live copy", count_blocks(missing)));
     missing_ = missing;
     return std::nullopt;
   }
-  if (!std::exchange(missing_, {}).empty()) context_.host.note("unpause", "every block has a copy");
+  if (!std::exchange(missing_, {}).empty())
+    context_.host.note(Event::unpause, "every block has a copy");
   if (change.why.empty() || change.view.count_alive() == 0) return std::nullopt;
   return begin_epoch(std::move(change), lost, copies);
 }
@@ -283,11 +285,11 @@ Record Coordinator::begin_epoch(Change change, const BlockRanges& lost,
   note_quarantines(change.health);
   next.health = std::move(change.health);
 
-  const std::string_view event = !view().started() ? "start"
-                                 : change.is_move  ? "move-by-replay"
-                                 : change.rollback ? "rollback"
-                                 : lost.empty()    ? "epoch"
-                                                   : "replay";
+  const Event event = !view().started() ? Event::start
+                      : change.is_move  ? Event::move_by_replay
+                      : change.rollback ? Event::rollback
+                      : lost.empty()    ? Event::epoch
+                                        : Event::replay;
   context_.host.note(event, change.why);
   next.view = std::make_shared<View>(std::move(next_view));
   return next;

@@ -13,7 +13,7 @@ FailureDetector::FailureDetector(NodeContext& context, const View& view,
     if (peer.node.instance != previous.instance) continue;
     peer.heard_at -= std::clamp(previous.silent_for, context_.timeouts().failure,
                                 context.scaled_failure_timeout()) -
-                     pace::status_interval;
+                     Timeouts::status_interval;
   }
 }
 

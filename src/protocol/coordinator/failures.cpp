@@ -207,11 +207,11 @@ void Coordinator::note_quarantines(const Health& next) const {
   for (const auto& [name, history] : next.machines) {
     if (!history.quarantined || history.failures == record().health.of(name).failures) continue;
     context_.host.note(
-        "quarantine",
+        Event::quarantine,
         fmt::format("{} for {} s: {}", name, history.quarantine_seconds, describe(history.last)));
   }
   for (const auto& [name, history] : record().health.machines) {
-    if (history.quarantined && !next.of(name).quarantined) context_.host.note("release", name);
+    if (history.quarantined && !next.of(name).quarantined) context_.host.note(Event::release, name);
   }
 }
 

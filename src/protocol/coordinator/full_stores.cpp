@@ -14,7 +14,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
     advanced_at_ = now;
     pause_.reset();
   }
-  if (pause_ && now - pause_->last_failure > pace::store_pause_ends_after) pause_.reset();
+  if (pause_ && now - pause_->last_failure > Timeouts::store_pause_ends_after) pause_.reset();
 
   count_working_stores(machines);
 
@@ -37,7 +37,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
 
   if (pause_) pause_->last_failure = now;
   const bool is_held_up =
-      job.is_finished || (job.has_outputs && now - advanced_at_ > pace::min_store_retry);
+      job.is_finished || (job.has_outputs && now - advanced_at_ > Timeouts::min_store_retry);
   if (is_held_up && !refusing.empty()) {
     pause_ = Pause{pause_ ? pause_->since : now, now, {}};
     for (const auto& [incarnation, machine] : refusing) pause_->machines.push_back(machine);
@@ -65,7 +65,7 @@ std::vector<MachineId> FullStores::paused_for() const {
 
 Duration FullStores::retry_interval(Time now) const {
   const Duration paused = pause_ ? now - pause_->since : Duration();
-  return std::clamp(paused / 4, pace::min_store_retry, pace::max_store_retry);
+  return std::clamp(paused / 4, Timeouts::min_store_retry, Timeouts::max_store_retry);
 }
 
 }  // namespace bw

@@ -5,7 +5,7 @@
 // ever. So once the evidence points to its size, the blocks stay, and the job pauses until there is
 // room.
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr float times_longer_than_peers = 10;
 constexpr float times_longer_on_each_retry = 8;
-constexpr float min_hang_seconds = std::chrono::duration<float>(pace::min_hang).count();
+constexpr float min_hang_seconds = std::chrono::duration<float>(Timeouts::min_hang).count();
 
 bool is_same_hang_elsewhere(const Incident& incident, const LongCall& call) {
   return incident.kind == Incident::Kind::hung && incident.site->is_at(call.callback.site) &&

@@ -5,7 +5,7 @@
 // machine may wait for each other, so those that are still running are no evidence for each other.
 
 #include "protocol/coordinator/quarantine.hpp"
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 

@@ -60,7 +60,7 @@ void LinkMonitor::avoid(MachineId machine, Time now) {
   if (is_avoided(machine, now)) return;
   History& history = histories_[machine];
   history.avoided_until =
-      now + pace::first_avoidance * (1 << std::min(history.failures++, max_doublings));
+      now + Timeouts::first_avoidance * (1 << std::min(history.failures++, max_doublings));
 }
 
 bool LinkMonitor::keeps_failing(MachineId machine, Time now) const {

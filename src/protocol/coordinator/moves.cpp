@@ -46,13 +46,13 @@ void Coordinator::move_blocks(Record& next) {
   moved.placement = balance(view().placement, costs, capacities(moved, next.health), moved.epoch,
                             rebalancer_.slowness());
   const std::uint32_t count = count_moved(view().placement, moved.placement);
-  if (count == 0) return context_.host.note("move-useless", "no move would even out the load");
+  if (count == 0) return context_.host.note(Event::move_useless, "no move would even out the load");
   std::string why = fmt::format("{} blocks, to even out the load", count);
   for (const auto& [machine, slowness] : rebalancer_.slowness() | std::views::take(4)) {
     why += fmt::format("; {} is {:.1f} times as slow as others", view().member(machine).node.name,
                        slowness);
   }
-  context_.host.note("move", why);
+  context_.host.note(Event::move, why);
   next.counters.blocks_moved += count;
   next.view = std::make_shared<View>(std::move(moved));
 }

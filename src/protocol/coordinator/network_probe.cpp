@@ -1,13 +1,6 @@
 #include "protocol/coordinator/network_probe.hpp"
 
 namespace bw {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration give_up_after = 400ms;
-
-}  // namespace
 
 NetworkProbe::NetworkProbe(NodeContext& context)
     : context_(context), serial_(context.self.instance.value) {}
@@ -22,7 +15,7 @@ std::vector<Address> NetworkProbe::others(const View& view) const {
 }
 
 void NetworkProbe::advance(const View& view) {
-  if (missing_ > 0 && context_.host.now() - sent_at_ > give_up_after) {
+  if (missing_ > 0 && context_.host.now() - sent_at_ > Timeouts::ping_timeout) {
     missing_ = 1;
     on_pong({serial_, {}});
   }

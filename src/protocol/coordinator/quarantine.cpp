@@ -75,7 +75,7 @@ std::optional<Health> QuarantineTimer::expire(const Health& health, Time now) co
   for (const auto& [machine, history] : health.machines) {
     if (history.last.kind == Kind::not_started) continue;  // until it joins
     const Duration length = history.quarantined ? std::chrono::seconds(history.quarantine_seconds)
-                                                : pace::failures_remembered;
+                                                : Timeouts::failures_remembered;
     if (now - since_.at(machine).time < length) continue;
     if (!next) next = health;
     if (history.quarantined) {
@@ -90,7 +90,7 @@ std::optional<Health> QuarantineTimer::expire(const Health& health, Time now) co
 Duration probation(const MachineHistory& history) {
   if (!history.quarantined || history.failures < failures_before_probation) return {};
   const std::uint32_t doublings = std::min(history.failures - failures_before_probation, 16U);
-  return std::min(pace::first_probation * (1 << doublings), pace::max_probation);
+  return std::min(Timeouts::first_probation * (1 << doublings), Timeouts::max_probation);
 }
 
 bool is_fault_of_job(const Incident& incident, const Health& health,

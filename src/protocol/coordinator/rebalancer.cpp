@@ -48,7 +48,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   if (const auto promised = std::exchange(promised_iteration_seconds_, std::nullopt);
       promised && busiest->load.busiest_seconds > *promised * max_shortfall &&
       slowness_of(busiest->machine) == 1) {
-    distrust_slowness_until_ = now + pace::slowness_remembered;
+    distrust_slowness_until_ = now + Timeouts::slowness_remembered;
   }
   estimate_slowness(machines, now);
 
@@ -74,8 +74,8 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   if (excess <= 0 || (!is_steady && !is_held_up_by_slow_machine)) return observe_nothing(now);
 
   const Duration must_last = has_idle_machine && is_steady ? Duration()
-                             : is_held_up_by_slow_machine  ? pace::slowness_lasts
-                                                           : pace::imbalance_lasts;
+                             : is_held_up_by_slow_machine  ? Timeouts::slowness_lasts
+                                                           : Timeouts::imbalance_lasts;
   prospect_ = {Seconds(excess * iterations_left), must_last, at_best};
 }
 
@@ -98,7 +98,7 @@ void Rebalancer::estimate_slowness(std::span<const Sample> machines, Time now) {
     }
   }
   std::erase_if(found_slow_at_, [&](const auto& entry) {
-    return now < distrust_slowness_until_ || now - entry.second > pace::slowness_remembered;
+    return now < distrust_slowness_until_ || now - entry.second > Timeouts::slowness_remembered;
   });
   std::erase_if(slowness_,
                 [&](const auto& entry) { return !found_slow_at_.contains(entry.first); });

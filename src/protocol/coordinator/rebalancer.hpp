@@ -4,7 +4,7 @@
 // takes a whole commit, so it is made only when it will be repaid.
 
 #include "layout/balance.hpp"
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 

@@ -9,13 +9,6 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-// A cut may have healed, or a disk been freed. If not, this is over before the failed transfers can
-// get anyone evicted again.
-constexpr Duration last_try_for_a_copy = 2s;
-static_assert(last_try_for_a_copy < Timeouts{Timeouts::min_failure}.outage_is_partition());
-
 // How often a machine on probation is admitted, to be the result's second holder.
 constexpr std::uint32_t max_tries_for_replica = 8;
 
@@ -42,7 +35,7 @@ std::optional<Record> Coordinator::finish(ReplicaMap& copies,
   if (result_shards.empty()) return std::nullopt;
   if (is_complete && (!pieces.empty() || has_outputs()) &&
       !std::exchange(has_noted_pieces_, true)) {
-    context_.host.note("pieces", "every piece of the result has been made");
+    context_.host.note(Event::result_made, "every piece of the result has been made");
   }
 
   // The first holder writes the output.
@@ -93,7 +86,8 @@ bool Coordinator::may_end_with(const std::vector<MachineId>& holders, ReplicaMap
     return false;
   if (!alone_since_) alone_since_ = context_.now;
   if (!health_when_first_alone_) health_when_first_alone_ = record().health;
-  if (view().count_alive() == 1 || context_.now - *alone_since_ >= last_try_for_a_copy) {
+  if (view().count_alive() == 1 ||
+      context_.now - *alone_since_ >= Timeouts::last_try_for_result_replica) {
     return true;
   }
   copies.try_flapping_machines(result_shards, root);

@@ -44,7 +44,7 @@ std::optional<Record> Coordinator::choose_schedules() {
     if (!next) next = record();
     next->schedules[merge->index] = choice;
     context_.host.note(
-        "schedule",
+        Event::schedule,
         fmt::format("index {}: {}, for {} bytes that grow {:.2f} times and combine in {} ns, on {}",
                     merge->index, describe(choice.schedule, choice.split_levels),
                     sample.value_bytes, sample.growth, sample.combine_time.count(),

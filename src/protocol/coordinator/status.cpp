@@ -32,14 +32,14 @@ void Coordinator::publish_status() {
   status_.silent = failure_detector_.absences(view()).silent;
   const JobState state = job_state(total.recovering);
   const bool is_news = state != status_.state || status_.epoch != view().epoch;
-  if (!is_news && context_.now - published_at_ < pace::status_interval) return;
+  if (!is_news && context_.now - published_at_ < Timeouts::status_interval) return;
 
   published_at_ = context_.now;
   ++status_.sequence;
   status_.epoch = view().epoch;
   status_.state = state;
   if (total.slowest && total.slowest != status_.round && *total.slowest <= last_noted_round) {
-    context_.host.note("round", fmt::format("every block is past {}", total.slowest->value));
+    context_.host.note(Event::round, fmt::format("every block is past {}", total.slowest->value));
   }
   status_.round = total.slowest.value_or(status_.round);
   if (!total.recovering && total.slowest) status_.progress = total.fraction;
@@ -49,7 +49,7 @@ void Coordinator::publish_status() {
   const bool was_paused_for_room = !status_.full_stores.empty();
   status_.full_stores = full_stores_.paused_for();
   if (!was_paused_for_room && !status_.full_stores.empty()) {
-    context_.host.note("no-room", "the job is paused, since no store takes its result");
+    context_.host.note(Event::no_room, "the job is paused, since no store takes its result");
   }
   status_.output_is_missing = !missing_.empty() && output_.is_committed_log_missing();
   status_.long_callbacks.clear();

@@ -23,9 +23,10 @@ double median_of(std::vector<double> values) {
 std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
     std::span<const Sample> machines, Seconds unsaved, Time now) {
   // No decision is made while the ledger is being written, and nothing is known of that time.
-  const Seconds elapsed = std::min(now - std::exchange(observed_at_, now), pace::status_interval);
+  const Seconds elapsed =
+      std::min(now - std::exchange(observed_at_, now), Timeouts::status_interval);
   const std::map<MachineId, Seconds> lost_before = std::exchange(time_lost_, {});
-  if (now - evicted_at_ > pace::failures_remembered) recent_evictions_ = 0;
+  if (now - evicted_at_ > Timeouts::failures_remembered) recent_evictions_ = 0;
 
   std::vector<double> shares;
   std::vector<double> blocks;
@@ -38,7 +39,7 @@ std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
   const double usual_blocks = median_of(std::move(blocks));
   // Where every machine is short of processors, their shares also swing more.
   const Seconds fixed_cost =
-      (pace::min_replay_cost + pace::replay_cost_per_machine * machines.size()) /
+      (Timeouts::min_replay_cost + Timeouts::replay_cost_per_machine * machines.size()) /
       std::max(usual_share, min_processor_share);
 
   std::optional<Straggler> slowest;

@@ -9,7 +9,7 @@
 
 #include <span>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw {
 

@@ -14,7 +14,7 @@ class CallbackTimer {
   // `mark` is empty if the worker is in no callback.
   void observe(std::uint16_t slot, std::optional<CallbackMark> mark, Time now);
 
-  // Leaves out whatever took less than pace::long_callback.
+  // Leaves out whatever took less than Timeouts::long_callback.
   CallbackTimes times(Time now) const;
 
  private:

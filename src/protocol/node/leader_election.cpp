@@ -5,16 +5,10 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration bootstrap_head_start = 2s;
 // In a job no larger than this, the bootstrap node writes the first record without reading the
 // ledger.
 constexpr std::uint32_t max_machines_to_bootstrap_unread = 16;
 constexpr int uneasy_after_heartbeats = 3;
-constexpr Duration stalled_after = 4 * pace::status_interval;
-// The first in line may take over at once, the next a turn later, then two more, then four.
-constexpr Duration turn = 200ms;
 constexpr int vote_lasts_heartbeats = 4;
 constexpr std::size_t challengers = 5;
 
@@ -43,7 +37,7 @@ void LeaderElection::on_vote(const TakeoverVote& vote) {
 void LeaderElection::take_over_to_unpause() {
   const Record& record = ledger_.record();
   if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
-  if (!ledger_.can_propose()) return ledger_.refresh(pace::status_interval);
+  if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
   if (std::exchange(stepped_in_at_, record.commit->generation) != record.commit->generation) {
     stepped_in_for_.clear();
   }
@@ -80,8 +74,8 @@ void LeaderElection::tick() {
   if (!broken_ && absence < uneasy_after_heartbeats * context_.timeouts().heartbeat()) return;
 
   // Thousands may be watching, so those far down the line look less often.
-  const Duration wait = turn * std::bit_width(rank());
-  ledger_.refresh(pace::status_interval / 2 + wait / 4);
+  const Duration wait = Timeouts::election_turn * std::bit_width(rank());
+  ledger_.refresh(Timeouts::status_interval / 2 + wait / 4);
   if (time_since_heard() >
       context_.scaled_failure_timeout() - uneasy_after_heartbeats * context_.timeouts().heartbeat())
     send_vote();
@@ -93,7 +87,7 @@ void LeaderElection::tick() {
   std::erase_if(voters_, [&](auto& one) {
     return context_.now - one.second > vote_lasts_heartbeats * context_.timeouts().heartbeat();
   });
-  if (ledger_.status_stalled_for() >= stalled_after + wait) {
+  if (ledger_.status_stalled_for() >= Timeouts::status_stalled + wait) {
     take_over("its pulse has stopped");
   } else if (ledger_.coordinator_status().reached > 0 &&
              voters_.size() + 1 > ledger_.coordinator_status().reached) {
@@ -119,7 +113,7 @@ std::size_t LeaderElection::rank() const {
 void LeaderElection::found() {
   ledger_.refresh(std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
-  if (!is_bootstrap_node_ && context_.now < bootstrap_head_start) return;
+  if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;
   // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
   if (!ledger_.was_read() &&
       (!is_bootstrap_node_ || context_.settings.machines > max_machines_to_bootstrap_unread))
@@ -133,9 +127,9 @@ void LeaderElection::found() {
 }
 
 void LeaderElection::take_over(std::string_view why) {
-  if (!ledger_.can_propose()) return ledger_.refresh(pace::status_interval);
+  if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
   Record next = ledger_.record();
-  context_.host.note(voters_.empty() ? "takeover" : "takeover-with-support",
+  context_.host.note(voters_.empty() ? Event::takeover : Event::takeover_with_votes,
                      "from " + next.view->coordinator.name + ": " + std::string(why));
   // An eviction counts a restart of this node, unless it lasted too briefly even to be admitted.
   const NodeInfo& last = next.view->coordinator;

@@ -2,17 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "core/require.hpp"
 #include "protocol/relay.hpp"
 
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration progress_interval = 50ms;
 constexpr std::size_t crashes_remembered = 8;
-constexpr Duration lag_remembered_at_least = 20s;
-constexpr Duration backlog_remembered = 1500ms;
 
 bool is_news(const Heartbeat& now, const Heartbeat& before) {
   const auto key = [](const Heartbeat& r) {
@@ -46,6 +42,7 @@ Node::Node(const detail::Plan& plan, const Settings& settings, NodeInfo self,
 }
 
 void Node::start() {
+  BW_REQUIRE(context_.timeouts().are_ordered());
   context_.host_time = context_.host.now();
   begin_incarnation();
   tick();
@@ -79,7 +76,7 @@ void Node::watch_workers() {
   }
   const Duration timeout = context_.timeouts().blocked_worker();
   if (const auto slot = watchdog_.find_blocked(context_.now, timeout)) {
-    context_.host.note("worker-blocked",
+    context_.host.note(Event::worker_blocked,
                        fmt::format("worker {} is blocked outside any callback", *slot));
     on_worker_lost(std::nullopt);
   }
@@ -90,13 +87,14 @@ void Node::watch_workers() {
 void Node::gauge_congestion() {
   const Congestion measured = context_.host.take_measured_congestion();
   Congestion& here = context_.congestion_here;
-  if (measured.backed_up) backed_up_until_ = context_.now + backlog_remembered;
+  if (measured.backed_up) backed_up_until_ = context_.now + Timeouts::backlog_remembered;
   here.backed_up = context_.now < backed_up_until_;
   if (context_.now > lag_until_) here.lag_ms = 0;
-  if (measured.lag() > pace::tolerable_lag && measured.lag_ms >= here.lag_ms) {
-    if (here.lag_ms == 0) context_.host.note("lag", "a link is crowded, so waits are lengthened");
+  if (measured.lag() > Timeouts::tolerable_lag && measured.lag_ms >= here.lag_ms) {
+    if (here.lag_ms == 0)
+      context_.host.note(Event::congestion, "a link is crowded, so waits are lengthened");
     here.lag_ms = measured.lag_ms;
-    lag_until_ = context_.now + std::max(context_.now, lag_remembered_at_least);
+    lag_until_ = context_.now + std::max(context_.now, Timeouts::min_lag_remembered);
   }
   context_.host.allow_for(context_.congestion());
 }
@@ -175,7 +173,7 @@ void Node::on_record(const Record& before) {
     admitted_ = true;
     configure_workers();
   } else if (admitted_ || named) {
-    context_.host.note("rejoin", "this machine was evicted, and starts afresh");
+    context_.host.note(Event::rejoin, "this machine was evicted, and starts afresh");
     begin_incarnation();
   }
   if (coordinator_) coordinator_->on_record(before);
@@ -239,7 +237,7 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
 void Node::on_worker_lost(std::optional<Crash> crash) {
   context_.advance_clock();
   if (record().outcome) return;
-  context_.host.note("worker-lost",
+  context_.host.note(Event::worker_lost,
                      "a worker died or stopped, so all of this machine's start afresh");
   if (crash) {
     crash->incarnation = worker_group_->incarnation;
@@ -332,7 +330,7 @@ void Node::heartbeat() {
       heartbeat.progress.load.has_value() != reported_.progress.load.has_value() ||
       heartbeat.output.pieces_made != reported_.output.pieces_made;
   if (!is_news(heartbeat, reported_) &&
-      age < (has_moved ? progress_interval : context_.timeouts().heartbeat())) {
+      age < (has_moved ? Timeouts::node_progress_interval : context_.timeouts().heartbeat())) {
     return;
   }
   reported_ = heartbeat;

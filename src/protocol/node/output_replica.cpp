@@ -42,7 +42,7 @@ bool OutputReplica::is_listed() const {
 void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignment) {
   const auto is_first = [](const auto& one) { return one && one->rank == 0; };
   if (is_first(assignment) && !is_first(assignment_)) {
-    context_.host.note("output-writer",
+    context_.host.note(Event::output_writer,
                        record_.counters.recoveries == 0
                            ? "this machine is to write the output"
                            : "this machine is to write the output, after a recovery");
@@ -66,7 +66,7 @@ void OutputReplica::on_pieces(const PiecesGiven& given) {
 
 void OutputReplica::on_missing(Hash blob) {
   if (!fetcher_.has(blob)) return;
-  context_.host.note("output-damaged", "the replica of the output on this disk is incomplete");
+  context_.host.note(Event::output_damaged, "the replica of the output on this disk is incomplete");
   fetcher_.mark_corrupt([&](Hash hash) { return hash == blob; });
   synced_ = 0;
   restart();

@@ -42,7 +42,7 @@ void PieceList::serve(const PiecesWanted& request) const {
 void PieceList::on_missing(Hash blob) {
   for (Entry& entry : entries_) {
     if (entry.piece.hash != blob || std::exchange(entry.lost, true)) continue;
-    if (lost_count_++ == 0) context_.host.note("piece-lost", "the disk has lost some output");
+    if (lost_count_++ == 0) context_.host.note(Event::piece_lost, "the disk has lost some output");
   }
 }
 

@@ -3,9 +3,6 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration probe_interval = 2s;
 constexpr std::size_t probe_bytes = 4096;
 
 }  // namespace
@@ -203,7 +200,8 @@ void ReplicaManager::on_fetched(Hash manifest, Hash hash, Bytes blob,
 
 void ReplicaManager::give_up(Hash manifest) {
   const LocalReplica& replica = replicas_.at(manifest);
-  if (replica.manifest) context_.host.note("copy-damaged", "a copy on this disk is incomplete");
+  if (replica.manifest)
+    context_.host.note(Event::replica_damaged, "a copy on this disk is incomplete");
   own_shards_failed_ = own_shards_failed_ || replica.origin == LocalReplica::Origin::own;
   replicas_.erase(manifest);
   changed_();
@@ -212,8 +210,8 @@ void ReplicaManager::give_up(Hash manifest) {
 // What had not been synced may be gone, and the disk is not used again until it passes a probe.
 void ReplicaManager::on_write_failed() {
   if (std::exchange(writable_, false)) {
-    context_.host.note("store-failing", "cannot write to " + context_.self.store);
-    probe_at_ = context_.host_time + probe_interval;
+    context_.host.note(Event::store_failing, "cannot write to " + context_.self.store);
+    probe_at_ = context_.host_time + Timeouts::disk_probe_interval;
   }
   std::erase_if(replicas_, [&](const auto& entry) {
     const LocalReplica& replica = entry.second;
@@ -285,7 +283,7 @@ void ReplicaManager::probe() {
     store_.sync([this, written](bool synced) {
       failed_syncs_ += synced ? 0 : 1;
       writable_ = written && synced;
-      if (!writable_) probe_at_ = context_.host_time + probe_interval;
+      if (!writable_) probe_at_ = context_.host_time + Timeouts::disk_probe_interval;
       // Copies that a failure made it drop may be whole after all.
       if (writable_) look_for_replicas();
       changed_();

@@ -3,13 +3,9 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::uint64_t window_bytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t overhead_bytes = 2048;  // so that the window bounds the count as well
 constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
-constexpr Duration slow_answer_counts_for = 30s;
-constexpr Duration longest_learned_timeout = 8s;
 
 }  // namespace
 
@@ -78,7 +74,7 @@ void Transfer::on_broken(const Address& node) {
 
 void Transfer::tick() {
   if (!asked_.empty() && context_.now - heard_at_ > timeout()) {
-    context_.host.note("transfer-timeout", "a machine did not send the copies asked of it");
+    context_.host.note(Event::transfer_timeout, "a machine did not send the copies asked of it");
     try_next_source();
   }
   ask();
@@ -88,16 +84,21 @@ void Transfer::tick() {
 // The lag is added once: failures from before it was known are no sign of a still longer one.
 Duration Transfer::timeout() const {
   const Duration once =
-      1s + std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
+      Timeouts::min_transfer_timeout +
+      std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
   // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
   const Duration learned =
-      sources_.size() == 1 ? std::min(3 * slowest_answer(), longest_learned_timeout) : 0s;
-  const Duration for_lag = context_.congestion().scaled_for_congestion(1s) - 1s;
+      sources_.size() == 1 ? std::min(3 * slowest_answer(), Timeouts::max_learned_transfer_timeout)
+                           : 0s;
+  const Duration for_lag =
+      context_.congestion().scaled_for_congestion(Timeouts::min_transfer_timeout) -
+      Timeouts::min_transfer_timeout;
   return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) + for_lag;
 }
 
 Duration Transfer::slowest_answer() const {
-  const bool is_recent = context_.now - context_.slowest_answer_at < slow_answer_counts_for;
+  const bool is_recent =
+      context_.now - context_.slowest_answer_at < Timeouts::slow_answer_remembered;
   return is_recent ? context_.slowest_answer : Duration();
 }
 

@@ -30,7 +30,7 @@ class WatchedStore final : public Store {
   void tick() {
     if (stalled_ || unanswered_ == 0 || context_.now - heard_at_ < timeout_) return;
     stalled_ = true;
-    context_.host.note("store-stalled", context_.self.store + " does not answer");
+    context_.host.note(Event::store_stalled, context_.self.store + " does not answer");
   }
 
   bool stalled() const { return stalled_; }
@@ -50,7 +50,7 @@ class WatchedStore final : public Store {
   NodeContext& context_;
   std::size_t unanswered_ = 0;
   Time heard_at_{};
-  Duration timeout_ = pace::disk_timeout;
+  Duration timeout_ = context_.timeouts().disk;
   bool stalled_ = false;
 };
 

@@ -7,7 +7,7 @@
 #include <blockwork/detail/plan.hpp>
 
 #include "protocol/block_order.hpp"
-#include "protocol/messages.hpp"
+#include "protocol/messages/worker.hpp"
 #include "protocol/plan/block_state.hpp"
 
 namespace bw {

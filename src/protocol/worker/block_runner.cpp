@@ -25,7 +25,7 @@ bool BlockRunner::run_for(Duration slice) {
     execution_->executor.guard(*block, block->round, [this, block] { take_turn(*block); });
     const Time start = std::exchange(now, env_.host.now());
     LoadMeter::charge(*block, now - start);
-    if (now - start >= pace::slow_callback && block->load.iteration_seconds) {
+    if (now - start >= Timeouts::slow_callback && block->load.iteration_seconds) {
       scheduler_.keep_in_step(block->round);
     }
   } while (now < end && !reporter_.is_urgent());

@@ -9,7 +9,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/worker.hpp"
 
 namespace bw {
 

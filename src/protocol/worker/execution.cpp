@@ -26,7 +26,7 @@ void Execution::trim_history(Round slowest) {
   if (replay.log_mode() == Replay::LogMode::logging) {
     if (env_.settings.recovery == Recovery::replay) {
       if (has_room) return;
-      env_.host.note("log-over-budget", "until the next commit, recovery is by rollback");
+      env_.host.note(Event::log_over_budget, "until the next commit, recovery is by rollback");
     }
     replay.drop_log();
   }

@@ -5,10 +5,6 @@
 namespace bw {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration report_interval = 40ms;
-constexpr Duration size_sample_interval = 200ms;
 constexpr std::size_t blocks_in_size_sample = 4;
 // If sampling is slow, it is done less often, so that it takes at most this fraction of the time.
 constexpr int time_per_size_sample = 200;
@@ -33,7 +29,8 @@ std::optional<Time> ProgressReporter::report() {
   const bool has_progressed = progress_.slowest != reported_.slowest || load_meter_.has_news();
   if (!is_urgent && !has_progressed) return std::nullopt;
   const Time now = env_.host.now();
-  if (!is_urgent && now < reported_at_ + report_interval) return reported_at_ + report_interval;
+  if (!is_urgent && now < reported_at_ + Timeouts::worker_progress_interval)
+    return reported_at_ + Timeouts::worker_progress_interval;
 
   progress_.fraction = running ? execution_->sequence->fraction(blocks_.slowest()) : 1;
   if (!execution_) progress_.state_bytes = 0;
@@ -99,7 +96,8 @@ void ProgressReporter::sample_state_size() {
     progress_.state_bytes += serialized_size(sequence.at(sequence.last()).start);
   }
   const Time end = env_.host.now();
-  next_size_sample_ = end + std::max(size_sample_interval, (end - start) * time_per_size_sample);
+  next_size_sample_ =
+      end + std::max(Timeouts::size_sample_interval, (end - start) * time_per_size_sample);
 }
 
 }  // namespace bw

@@ -62,7 +62,7 @@ bool Replay::match(const Envelope& envelope) {
   const auto receipt = std::ranges::lower_bound(expected_, key, {}, &Receipt::key);
   if (receipt == expected_.end() || receipt->key() != key) return false;
   if (receipt->matched || receipt->digest != digest_of(envelope.body)) {
-    invalidate("letter-differs");
+    invalidate(Event::envelope_differs);
   } else {
     receipt->matched = true;
     set_unmatched(unmatched_ - 1);
@@ -76,7 +76,7 @@ void Replay::set_unmatched(std::size_t count) {
   if (status_ != Status::invalid) status_ = count > 0 ? Status::verifying : Status::verified;
 }
 
-void Replay::invalidate(std::string_view event) {
+void Replay::invalidate(Event event) {
   if (std::exchange(status_, Status::invalid) == Status::invalid) return;
   host_.note(event, "the replay cannot be trusted, so all blocks will roll back");
 }

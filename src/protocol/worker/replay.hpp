@@ -54,7 +54,7 @@ class Replay {
   bool is_repeat(const Envelope& envelope) { return unmatched_ > 0 && match(envelope); }
 
   // Only the first call is logged as an event. There is no way back.
-  void invalidate(std::string_view event);
+  void invalidate(Event event);
 
   Status status() const { return status_; }
 

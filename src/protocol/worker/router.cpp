@@ -23,7 +23,8 @@ void Router::add_to(Batches& batches, Envelope&& envelope) const {
 
 void Router::deliver(LocalBlock& block, Envelope&& envelope) {
   // Only a replay that took another way than the first run can send to a round that is over.
-  if (envelope.round < block.round) return execution_->replay.invalidate("letter-unexpected");
+  if (envelope.round < block.round)
+    return execution_->replay.invalidate(Event::envelope_unexpected);
   const bool is_current = envelope.round == block.round;
   block.mailbox.put(std::move(envelope), block.round);
   if (is_current && block.phase == LocalBlock::Phase::sent && block.has_its_envelopes()) {
@@ -68,7 +69,7 @@ void Router::on_message(PeerMessage message) {
     // Each epoch has its own broadcast tree, in which every worker asks for its values again.
   } else if (const auto* wanted = std::get_if<ValueWanted>(&message.body)) {
     if (!broadcasts.on_wanted(message.from, *wanted)) {
-      execution_->replay.invalidate("value-forgotten");
+      execution_->replay.invalidate(Event::value_forgotten);
     }
   } else {
     const auto& given = std::get<ValueGiven>(message.body);
@@ -98,7 +99,7 @@ void Router::on_envelopes(Epoch epoch, WorkerId from, std::vector<Envelope> enve
 }
 
 void Router::on_value(bool is_as_before) {
-  if (!is_as_before) execution_->replay.invalidate("value-differs");
+  if (!is_as_before) execution_->replay.invalidate(Event::value_differs);
   scheduler_.wake_parked();
 }
 
@@ -122,7 +123,7 @@ void Router::begin_replay(Epoch known) {
       placement.ranges, [&](const Placement::Range& range) { return range.since > known; });
   if (is_halted(execution_) || !has_restored_blocks) return;
   Replay& replay = execution_->replay;
-  if (!replay.covers(env_.committed())) return replay.invalidate("log-incomplete");
+  if (!replay.covers(env_.committed())) return replay.invalidate(Event::log_incomplete);
 
   const auto is_restored = [&](BlockId block) { return placement.find(block).since > known; };
   replay.expect_again_from(is_restored);

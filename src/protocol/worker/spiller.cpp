@@ -59,9 +59,9 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
     blockage_.reset();
   } catch (const SpillFailed& error) {
     spill_host_->return_free_memory();
-    if (!blockage_) host_.note("spill-failed", error.what());
+    if (!blockage_) host_.note(Event::spill_failed, error.what());
     blockage_ = {error.what(), blockage_ ? blockage_->since : start, host_.now()};
-    rest_ = {host_.now() + pace::spill_retry};
+    rest_ = {host_.now() + Timeouts::spill_retry};
   }
 }
 
@@ -103,7 +103,7 @@ std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
   });
   if (error) throw SpillFailed(*error);
   if (largest_state_bytes_ == 0 && written_bytes > 0)
-    host_.note("spill", "memory is short, so blocks' states are spilled to the disk");
+    host_.note(Event::spill, "memory is short, so blocks' states are spilled to the disk");
   largest_state_bytes_ = std::max(largest_state_bytes_, written_bytes);
   return written_bytes;
 }
@@ -114,7 +114,7 @@ std::optional<Time> Spiller::blocked_until() const {
 
 std::string Spiller::lasting_error() const {
   const bool has_lasted =
-      blockage_ && blockage_->last_try - blockage_->since >= pace::spill_failure_lasts;
+      blockage_ && blockage_->last_try - blockage_->since >= Timeouts::spill_failure_lasts;
   return has_lasted ? blockage_->error : "";
 }
 

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/timeouts.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -12,7 +13,7 @@ namespace bw {
 EventLog::EventLog(fs::path path, std::string author)
     : path_(std::move(path)), author_(std::move(author)) {}
 
-void EventLog::write(std::string_view event, std::string_view detail, Time at) {
+void EventLog::write(Event event, std::string_view detail, Time at) {
   using Json = nlohmann::ordered_json;
   if (bytes_left_ == 0) return;
   if (!file_) {
@@ -20,7 +21,8 @@ void EventLog::write(std::string_view event, std::string_view detail, Time at) {
     storage::share_as_directory(file_.get(), path_);
   }
   const std::chrono::duration<double> time = at.time_since_epoch();
-  const Json note = {{"time", time.count()}, {"by", author_}, {"event", event}, {"detail", detail}};
+  const Json note = {
+      {"time", time.count()}, {"by", author_}, {"event", name_of(event)}, {"detail", detail}};
   const std::string line = note.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
   if (::write(file_.get(), line.data(), line.size()) > 0) {
     bytes_left_ -= std::min<std::uint64_t>(bytes_left_, line.size());
@@ -35,20 +37,19 @@ std::string_view EventLog::last_note_in(std::string_view line) {
 BackgroundLog::BackgroundLog(fs::path path, std::string author)
     : log_(std::make_shared<EventLog>(std::move(path), std::move(author))) {}
 
-void BackgroundLog::write(std::string_view event, std::string_view detail) {
+void BackgroundLog::write(Event event, std::string_view detail) {
   constexpr std::size_t max_waiting = 10'000;
-  constexpr Clock::duration longest_wait = 20ms;
   if (thread_.waiting() >= max_waiting) return;
   const bool keeps_up =
       !last_written_.valid() || last_written_.wait_for(0s) == std::future_status::ready;
   const auto written = std::make_shared<std::promise<void>>();
   last_written_ = written->get_future();
-  thread_.run([log = log_, written, event = std::string(event), detail = std::string(detail),
+  thread_.run([log = log_, written, event, detail = std::string(detail),
                at = EventLog::Time::clock::now()] {
     log->write(event, detail, at);
     written->set_value();
   });
-  if (keeps_up) last_written_.wait_for(longest_wait);
+  if (keeps_up) last_written_.wait_for(Timeouts::log_write);
 }
 
 }  // namespace bw

@@ -3,6 +3,7 @@
 #include <future>
 #include <string_view>
 
+#include "protocol/events.hpp"
 #include "runtime/system.hpp"
 #include "storage/io_thread.hpp"
 
@@ -16,7 +17,7 @@ class EventLog {
   EventLog(fs::path path, std::string author);
 
   using Time = std::chrono::system_clock::time_point;
-  void write(std::string_view event, std::string_view detail, Time at = Time::clock::now());
+  void write(Event event, std::string_view detail, Time at = Time::clock::now());
 
   // A kill or a full disk can truncate an event, and the next one then follows on the same line.
   static std::string_view last_note_in(std::string_view line);
@@ -34,7 +35,7 @@ class BackgroundLog {
  public:
   BackgroundLog(fs::path path, std::string author);
 
-  void write(std::string_view event, std::string_view detail);
+  void write(Event event, std::string_view detail);
 
  private:
   std::shared_ptr<EventLog> log_;

@@ -4,7 +4,7 @@
 #include <set>
 #include <thread>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/worker.hpp"
 #include "runtime/machine/setup.hpp"
 
 namespace bw {

@@ -55,13 +55,13 @@ class NodeProcess final : public NodeHost {
                     node_.on_worker_message(slot, std::move(message));
                   },
                   [this](const std::string& what, std::optional<Crash> crash) {
-                    note("worker-ended", what);
+                    note(Event::worker_ended, what);
                     node_.on_worker_lost(crash);
                   }}),
         node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {}
 
   void run() {
-    note("node-started", node_name(self_.address));
+    note(Event::node_started, node_name(self_.address));
     node_.start();
     schedule_tick();
     io_.run();
@@ -91,9 +91,9 @@ class NodeProcess final : public NodeHost {
     send_event(event_socket_, {.ended = true});
   }
 
-  void note(std::string_view event, const std::string& detail) override {
+  void note(Event event, const std::string& detail) override {
     log_.write(event, detail);
-    if (event == "swap-unknown") count_failed_swap();
+    if (event == Event::cas_unknown) count_failed_swap();
   }
 
   void send(const Address& node, Lane lane, NodeMessage message) override {
@@ -131,7 +131,7 @@ class NodeProcess final : public NodeHost {
     if (given == nullptr || !given->blob) return node_.on_message(std::move(message));
     check_blob(io_, *given->blob, given->hash, [this, checked = *given](bool matches) mutable {
       if (!matches) {
-        note("blob-damaged", "a replica from another machine did not match its hash");
+        note(Event::blob_damaged, "a replica from another machine did not match its hash");
         checked.blob.reset();
       }
       node_.on_message(std::move(checked));
@@ -139,7 +139,7 @@ class NodeProcess final : public NodeHost {
   }
 
   void schedule_tick() {
-    ticker_.expires_after(pace::tick);
+    ticker_.expires_after(Timeouts::tick);
     ticker_.async_wait([this](const asio::error_code&) {
       handle_stop_request();
       if (memory_.is_filling_up()) malloc_trim(0);  // Free the buffers that checkpoints have used.
@@ -169,7 +169,7 @@ class NodeProcess final : public NodeHost {
   void handle_stop_request() {
     if (asked_to_stop == 0) return;
     if (!leave_at_) {
-      leave_at_ = Clock::now() + grace_to_save;
+      leave_at_ = Clock::now() + Timeouts::grace_to_save;
       node_.save_soon();
     }
     if (Clock::now() > *leave_at_) _exit(1);

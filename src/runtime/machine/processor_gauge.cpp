@@ -36,7 +36,7 @@ ProcessorUse ProcessorGauge::use() const {
   for (const Sample& sample : busy_samples_) {
     used += sample.used;
     wanted +=
-        std::min(sample.elapsed, pace::max_stall_counted) * sample.cores_wanted * (1 - asleep);
+        std::min(sample.elapsed, Timeouts::max_stall_counted) * sample.cores_wanted * (1 - asleep);
   }
   const double busy = static_cast<double>(std::ranges::count(was_busy_, true)) /
                       static_cast<double>(was_busy_.size());

@@ -7,7 +7,7 @@
 #include <blockwork/bytes.hpp>
 #include <deque>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {

@@ -89,9 +89,7 @@ class WorkerProcess final : public WorkerHost {
 
   Time now() override { return Clock::now().time_since_epoch(); }
 
-  void note(std::string_view event, const std::string& detail) override {
-    log_.write(event, detail);
-  }
+  void note(Event event, const std::string& detail) override { log_.write(event, detail); }
 
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override {
     send_frame(machine, slot, std::move(message), throttled_);
@@ -220,7 +218,7 @@ class WorkerProcess final : public WorkerHost {
                          machine.worker_group.ports.at(slot)};
     return remote_.connect(
         to, [this, incarnation, slot, peer = machine.node.name](std::string_view why) {
-          note("connection-broke", fmt::format("to {}.{}: {}", peer, slot, why));
+          note(Event::connection_broke, fmt::format("to {}.{}: {}", peer, slot, why));
           connections_.erase({incarnation, slot});
           input_.on_broken(incarnation);
           input_.between_callbacks([this, incarnation] { worker_.on_broken(incarnation); });
@@ -255,7 +253,7 @@ void start_beating(WorkerLiveness& liveness) {
     liveness.beating_thread = gettid();
     while (true) {
       liveness.beats.fetch_add(1, std::memory_order_relaxed);
-      std::this_thread::sleep_for(WorkerLiveness::beat_interval);
+      std::this_thread::sleep_for(Timeouts::worker_beat);
     }
   }).detach();
 }

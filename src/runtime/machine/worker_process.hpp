@@ -12,8 +12,6 @@ namespace bw {
 // What a node can still find out about a worker that has stopped or died. It lies in memory that
 // the two share.
 struct alignas(64) WorkerLiveness {
-  static constexpr std::chrono::milliseconds beat_interval = 250ms;
-
   std::atomic<std::uint64_t> beats;  // incremented by a thread that does nothing else
   std::atomic<pid_t> beating_thread;
   std::atomic<std::uint64_t> loop_turns;  // of the main thread, which wakes up even when idle

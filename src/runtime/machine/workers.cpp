@@ -5,15 +5,12 @@
 
 #include <csignal>
 
+#include "protocol/timeouts.hpp"
 #include "runtime/memory.hpp"
 #include "runtime/words.hpp"
 
 namespace bw {
 namespace {
-
-// How long a worker's beats may stop when /proc does not show it as stopped. It may be in a frozen
-// control group, but it may also just be waiting for swap.
-constexpr Duration max_unexplained_stall = 20s;
 
 // The rings between a machine's workers may take up to this fraction of its memory.
 constexpr std::uint64_t memory_per_ring_budget = 32;
@@ -138,7 +135,7 @@ void Workers::sample_processors() {
   if (!in_callback.empty()) {
     const Process& process = *in_callback[samples_taken_++ % in_callback.size()];
     const char state = thread_state(process.pid, process.pid);
-    const bool is_throttled = state == 'T' && now - process.ran_at < pace::max_throttled_stop;
+    const bool is_throttled = state == 'T' && now - process.ran_at < Timeouts::max_throttled_stop;
     sample.is_asleep = state != 'R' && !is_throttled;
   }
   processors_.add(sample);
@@ -151,8 +148,8 @@ void Workers::look_for_activity(std::uint16_t slot) {
   const WorkerLiveness& liveness = liveness_[slot];
   const std::uint64_t turns = liveness.loop_turns;
   if (std::exchange(process.loop_turns, turns) == turns && !liveness.in_callback) {
-    process.in_one_turn += pace::tick;
-    if (process.in_one_turn < pace::long_worker_turn) return;
+    process.in_one_turn += Timeouts::tick;
+    if (process.in_one_turn < Timeouts::long_worker_turn) return;
     const std::uint64_t ticks = thread_clock_ticks(process.pid, process.pid);
     const bool has_run = std::exchange(process.clock_ticks, ticks) != ticks;
     if (has_run || thread_state(process.pid, process.pid) == 'R') ++process.activity;
@@ -186,14 +183,14 @@ bool Workers::check_stop(std::uint16_t slot) {
   Process& process = processes_[slot];
   const std::uint64_t beats = liveness_[slot].beats;
   process.stalled =
-      std::exchange(process.beats, beats) == beats ? process.stalled + pace::tick : 0s;
+      std::exchange(process.beats, beats) == beats ? process.stalled + Timeouts::tick : 0s;
   if (process.stalled < job_.settings.timeouts.failure) return false;
 
   const pid_t thread = liveness_[slot].beating_thread;
   const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);
   if (state == 'X' || state == 'Z') return check_exit(slot);
   if (state == 'R') process.stalled = 0s;  // It is only waiting for a core.
-  if (state != 'T' && state != 't' && process.stalled < max_unexplained_stall) return false;
+  if (state != 'T' && state != 't' && process.stalled < Timeouts::worker_frozen) return false;
   lose(fmt::format("worker {} has stopped", slot), std::nullopt);
   return true;
 }

@@ -7,6 +7,7 @@
 
 #include <blockwork/errors.hpp>
 
+#include "protocol/timeouts.hpp"
 #include "storage/blocking_ledger.hpp"
 #include "storage/checked_value.hpp"
 #include "storage/etcd/gateway.hpp"
@@ -16,10 +17,7 @@ namespace bw::storage {
 namespace {
 
 // Leaves time to hand back what was learned before the ledger's own deadline.
-constexpr Clock::duration call_time = ledger_deadline * 9 / 10;
-
-// All machines make their first read at once. One that gave up early would only add a handshake.
-constexpr Clock::duration timeout_under_congestion = std::chrono::seconds(1);
+constexpr Clock::duration call_time = Timeouts::ledger_call * 9 / 10;
 
 // Whether both replies can belong to one history. Members that lost their disks can form a quorum
 // that has forgotten what it acknowledged.
@@ -46,7 +44,7 @@ class EtcdLedger final : public BlockingLedger {
  public:
   explicit EtcdLedger(const LedgerPlace& place)
       : keys_(place.key),
-        reads_(place, timeout_under_congestion),
+        reads_(place, Timeouts::first_etcd_read),
         swaps_(place),
         statuses_(place),
         members_(place.endpoints.size()) {}

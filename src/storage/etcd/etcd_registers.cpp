@@ -11,7 +11,7 @@ namespace {
 class EtcdRegisters final : public Registers {
  public:
   explicit EtcdRegisters(const LedgerPlace& place)
-      : prefix_(place.key + "/registers/"), gateway_(place, ledger_deadline / 2) {}
+      : prefix_(place.key + "/registers/"), gateway_(place, Timeouts::ledger_call / 2) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
@@ -30,7 +30,8 @@ class EtcdRegisters final : public Registers {
 
  private:
   std::optional<EtcdReply> call(const std::string& request) {
-    const auto answer = gateway_.call(transaction_path, request, Clock::now() + ledger_deadline);
+    const auto answer =
+        gateway_.call(transaction_path, request, Clock::now() + Timeouts::ledger_call);
     return answer.body ? parse_reply(*answer.body) : std::nullopt;
   }
 

@@ -8,16 +8,13 @@
 
 #include "core/fork_guard.hpp"
 #include "core/require.hpp"
+#include "protocol/timeouts.hpp"
 
 namespace bw::storage {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A request that meets the death of the leader hangs for seconds, though a new one would succeed
-// much sooner. So tries start short, and grow only as far as a slow network or disk demands.
-constexpr Clock::duration min_timeout = 300ms;
-constexpr Clock::duration max_timeout = 2s;
 constexpr std::size_t max_reply_bytes = 64 << 20;
 
 std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* text) {
@@ -111,7 +108,7 @@ struct Gateway::Curl {
 };
 
 Gateway::Gateway(LedgerPlace place, Clock::duration first_timeout)
-    : place_(std::move(place)), timeout_(std::max(first_timeout, min_timeout)) {
+    : place_(std::move(place)), timeout_(std::max(first_timeout, Timeouts::min_etcd_try)) {
   BW_REQUIRE(!place_.endpoints.empty());
 }
 
@@ -124,14 +121,16 @@ Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
     const auto start = Clock::now();
     const Outcome outcome = attempt(path, request, std::min(deadline, start + timeout_));
     if (outcome == Outcome::answered) {
-      timeout_ = std::clamp(3 * (Clock::now() - start), min_timeout, max_timeout);
+      timeout_ =
+          std::clamp(3 * (Clock::now() - start), Timeouts::min_etcd_try, Timeouts::max_etcd_try);
       answer.body = std::move(curl_->reply);
       break;
     }
-    if (outcome == Outcome::timed_out) timeout_ = std::min(timeout_ * 4 / 3, max_timeout);
+    if (outcome == Outcome::timed_out)
+      timeout_ = std::min(timeout_ * 4 / 3, Timeouts::max_etcd_try);
     answer.repeated |= outcome != Outcome::not_sent;
     turn_to_next_member();
-    if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(25ms);
+    if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(Timeouts::etcd_retry);
   }
   return answer;
 }

@@ -30,7 +30,7 @@ Acceptor::Acceptor(asio::io_context& io, const Secret& secret, std::string name,
       on_open_(std::move(on_open)),
       max_handshakes_(max_handshakes()),
       opened_event_(io, checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {
-  keep_alive(listening.get(), pace::keep_alive_of_receiver);  // Accepted sockets inherit this.
+  keep_alive(listening.get(), Timeouts::keep_alive_of_receiver);  // Accepted sockets inherit this.
   const auto protocol = bound_endpoint(listening.get()).protocol();
   acceptor_.assign(protocol, listening.release());
   accept();
@@ -56,7 +56,7 @@ void Acceptor::accept() {
       return accept();
     }
     // The process is out of descriptors or memory, which may pass.
-    retry_timer_.expires_after(pace::accept_retry);
+    retry_timer_.expires_after(Timeouts::accept_retry);
     retry_timer_.async_wait([this](const asio::error_code&) { accept(); });
   });
 }

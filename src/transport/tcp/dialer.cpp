@@ -137,7 +137,7 @@ void Dialer::poll() {
   if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {
     handshake_waited_ += PathWatch::poll_interval;
     if (handshake_waited_ >= gauge_.worst().scaled_for_congestion(handshake_timeout_)) {
-      handshake_timeout_ = std::min(2 * handshake_timeout_, pace::max_handshake_timeout);
+      handshake_timeout_ = std::min(2 * handshake_timeout_, Timeouts::max_handshake_timeout);
       redial();
     }
   }

@@ -22,7 +22,7 @@ class Liveness : public Checker {
       return machine.up() && machine.disk.slow > 0;
     });
     const Duration disk_latency = slow ? Disk::slowest : hardware.disk_latency;
-    const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * pace::tick +
+    const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * Timeouts::tick +
                            4 * blocks * disk_latency;
     return 60s + 2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +

@@ -107,7 +107,7 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
         const Eviction eviction(run.world());
         ASSERT_FALSE(run.finish().violation);
         const Duration unheard = eviction.at.value() - 1s;
-        EXPECT_GT(unheard, timeout - scenario.settings.timeouts.heartbeat() - 2 * pace::tick);
+        EXPECT_GT(unheard, timeout - scenario.settings.timeouts.heartbeat() - 2 * Timeouts::tick);
         // A takeover also waits for the coordinator status to stall, and for the other machines to
         // be heard.
         EXPECT_LT(unheard, timeout + (machine == 0 ? 700ms : 100ms));

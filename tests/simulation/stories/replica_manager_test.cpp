@@ -47,7 +47,7 @@ struct Surroundings : NodeHost, Store {
   }
   Store& store() override { return *this; }
   Time now() override { return {}; }
-  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+  void note(Event /*event*/, const std::string& /*detail*/) override {}
 
   // A replica manager has no use for the rest.
   std::uint64_t random() override { std::abort(); }

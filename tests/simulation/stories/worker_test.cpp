@@ -12,7 +12,7 @@ namespace {
 // Keeps only the worker's last word on its progress, and how much it has saved.
 struct Listener : WorkerHost {
   Time now() override { return time; }
-  void note(std::string_view /*event*/, const std::string& /*detail*/) override {}
+  void note(Event /*event*/, const std::string& /*detail*/) override {}
   void send(const Member& /*machine*/, std::uint16_t /*slot*/, PeerMessage message) override {
     sent.push_back(std::move(message));
   }

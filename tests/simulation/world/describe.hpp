@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw::sim {
 

@@ -17,11 +17,11 @@ void NodeProcess::start() {
   NodeHost& host = *this;
   node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
   node_->start();
-  world_.timeline.after(world_.random.between(0ms, pace::tick), *this, [this] { tick(); });
+  world_.timeline.after(world_.random.between(0ms, Timeouts::tick), *this, [this] { tick(); });
 }
 
 void NodeProcess::tick() {
-  world_.timeline.after(pace::tick, *this, [this] { tick(); });
+  world_.timeline.after(Timeouts::tick, *this, [this] { tick(); });
   node_->tick();
 }
 
@@ -44,8 +44,8 @@ Congestion NodeProcess::take_measured_congestion() {
 
 Store& NodeProcess::store() { return machine.disk; }
 
-void NodeProcess::note(std::string_view event, const std::string& detail) {
-  world_.event(event, &machine, detail);
+void NodeProcess::note(Event event, const std::string& detail) {
+  world_.event(name_of(event), &machine, detail);
 }
 
 Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
@@ -104,7 +104,7 @@ void NodeProcess::lose(WorkerProcess& worker, Time when, std::optional<Crash> cr
 
 ProcessorUse NodeProcess::processor_use() {
   const auto has_just_worked = [&](const WorkerProcess* worker) {
-    return world_.now() < worker->busy_until() + pace::status_interval;
+    return world_.now() < worker->busy_until() + Timeouts::status_interval;
   };
   return {.share = 1.0F / static_cast<float>(machine.slowness),
           .is_busy = std::ranges::any_of(worker_group_, has_just_worked)};

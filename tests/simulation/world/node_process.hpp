@@ -30,7 +30,7 @@ class NodeProcess final : public Process, private NodeHost {
 
  private:
   Time now() override;
-  void note(std::string_view event, const std::string& detail) override;
+  void note(Event event, const std::string& detail) override;
   std::uint64_t random() override;
   Store& store() override;
   Ledger& ledger() override { return ledger_; }

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "protocol/messages.hpp"
+#include "protocol/messages/node.hpp"
 
 namespace bw::sim {
 

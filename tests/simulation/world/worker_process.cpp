@@ -128,8 +128,8 @@ SpillHost* WorkerProcess::spill_host() {
 
 Time WorkerProcess::now() { return machine.clock() + spent_; }
 
-void WorkerProcess::note(std::string_view event, const std::string& detail) {
-  if (alive()) world_.event(event, &machine, detail);
+void WorkerProcess::note(Event event, const std::string& detail) {
+  if (alive()) world_.event(name_of(event), &machine, detail);
 }
 
 void WorkerProcess::enter_callback(BlockId block, Round round) {

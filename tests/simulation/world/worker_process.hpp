@@ -37,7 +37,7 @@ class WorkerProcess final : public Process, private WorkerHost {
 
  private:
   Time now() override;
-  void note(std::string_view event, const std::string& detail) override;
+  void note(Event event, const std::string& detail) override;
   void send(const Member& machine, std::uint16_t slot, PeerMessage message) override;
   void hang_up(IncarnationId incarnation) override;
   void tell_node(FromWorker message) override;

@@ -1,4 +1,4 @@
-#include "protocol/messages.hpp"
+#include "protocol/messages/worker.hpp"
 
 #include <algorithm>
 

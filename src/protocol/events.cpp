@@ -1,0 +1,68 @@
+#include "protocol/events.hpp"
+
+namespace bw {
+
+std::string_view name_of(Event event) {
+  // clang-format off
+  switch (event) {
+    case Event::start: return "start";
+    case Event::epoch: return "epoch";
+    case Event::replay: return "replay";
+    case Event::rollback: return "rollback";
+    case Event::move: return "move";
+    case Event::move_useless: return "move-useless";
+    case Event::move_by_replay: return "move-by-replay";
+    case Event::pause: return "pause";
+    case Event::unpause: return "unpause";
+    case Event::no_room: return "no-room";
+    case Event::checkpoint: return "cut";
+    case Event::checkpoint_dropped: return "cut-dropped";
+    case Event::commit: return "commit";
+    case Event::repair: return "repair";
+    case Event::schedule: return "schedule";
+    case Event::round: return "round";
+    case Event::result_made: return "pieces";
+    case Event::quarantine: return "quarantine";
+    case Event::release: return "release";
+    case Event::node_started: return "node-started";
+    case Event::takeover: return "takeover";
+    case Event::takeover_with_votes: return "takeover-with-support";
+    case Event::rejoin: return "rejoin";
+    case Event::worker_ended: return "worker-ended";
+    case Event::worker_blocked: return "worker-blocked";
+    case Event::worker_lost: return "worker-lost";
+    case Event::congestion: return "lag";
+    case Event::ledger_unreachable: return "ledger-silent";
+    case Event::cas_lost: return "swap-lost";
+    case Event::cas_unknown: return "swap-unknown";
+    case Event::status_malformed: return "pulse-malformed";
+    case Event::store_failing: return "store-failing";
+    case Event::store_stalled: return "store-stalled";
+    case Event::replica_damaged: return "copy-damaged";
+    case Event::blob_damaged: return "blob-damaged";
+    case Event::transfer_timeout: return "transfer-timeout";
+    case Event::output_writer: return "output-writer";
+    case Event::output_damaged: return "output-damaged";
+    case Event::piece_lost: return "piece-lost";
+    case Event::connection_broke: return "connection-broke";
+    case Event::log_over_budget: return "log-over-budget";
+    case Event::spill: return "spill";
+    case Event::spill_failed: return "spill-failed";
+    case Event::log_incomplete: return "log-incomplete";
+    case Event::envelope_differs: return "letter-differs";
+    case Event::envelope_unexpected: return "letter-unexpected";
+    case Event::value_differs: return "value-differs";
+    case Event::value_forgotten: return "value-forgotten";
+    case Event::launched: return "launched";
+    case Event::resumed: return "resumed";
+    case Event::stopped: return "stopped";
+    case Event::ended: return "ended";
+    case Event::published: return "published";
+    case Event::delivered: return "delivered";
+    case Event::record_not_copied: return "record-not-copied";
+  }
+  // clang-format on
+  return "unknown";
+}
+
+}  // namespace bw

@@ -1,0 +1,128 @@
+#pragma once
+
+// The messages that nodes exchange. A heartbeat and its reply each carry the sender's whole state
+// and not a change to it, so the next one makes up for any that is lost.
+
+#include "protocol/congestion.hpp"
+#include "protocol/messages/record.hpp"
+#include "protocol/messages/worker.hpp"
+
+namespace bw {
+
+// The manifest of the pieces that one machine's blocks give to a gathered list.
+struct Pieces {
+  Hash manifest;
+  std::uint64_t bytes = 0;
+};
+
+struct RunningCallback {
+  CallSite site;
+  float seconds = 0;  // so far
+};
+
+// The callbacks of one machine that have taken long.
+struct CallbackTimes {
+  std::optional<RunningCallback> running;           // the longest
+  std::map<std::uint32_t, float> finished_seconds;  // the longest of each step
+  float recent_seconds = 0;                         // of the last to finish, if that was lately
+};
+
+// What the operating system has lately given the workers of one machine.
+struct ProcessorUse {
+  // The processor time that they got while they computed, as a share of what the machine's cores
+  // could have given them. Nothing if they have hardly computed, or their callbacks mostly sleep.
+  std::optional<float> share{};
+  bool is_busy = false;  // some worker has been in a callback for nearly all of the time
+};
+
+// What a node sends to the coordinator, several times a second and whenever it has news.
+struct Heartbeat {
+  NodeInfo node;
+  std::uint64_t serial = 0;                         // rises with each heartbeat
+  bool coordinator_unreachable = false;             // the node hears no replies
+  std::shared_ptr<const WorkerGroup> worker_group;  // null once its incarnation has been admitted
+  IncarnationId incarnation;
+  std::uint64_t version = 0;  // of the newest record that the node knows
+  Progress progress;          // of all its workers
+
+  // The machine's shards of the open checkpoint, once all its blocks are saved; their size, counted
+  // as Progress::state_bytes is; and the cost of each block, if the blocks wait to be moved.
+  std::optional<std::vector<Shard>> shards;
+  std::uint64_t saved_bytes = 0;
+  std::vector<BlockCost> costs;
+
+  std::optional<Shard> result;   // the last plan state, on the root block's machine
+  std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`
+  std::set<Hash> holds;          // manifests that it has synced, with every blob that they name
+  std::set<Hash> needs;          // manifests that its workers are waiting to be restored from
+  std::set<IncarnationId> unreachable;  // by its workers, or by its transfers of replicas
+  bool checking = false;       // it is still verifying the replicas that it found on its disk
+  bool store_failing = false;  // it cannot save its own blocks in this generation
+  bool takes_replicas = true;  // its disk can be written, even if its own shards are damaged
+  bool save_soon = false;      // the job is about to be stopped
+  std::vector<Crash> crashes;
+  CallbackTimes callbacks{};
+  ProcessorUse processors{};
+  Congestion congestion{};  // as this machine has lately measured it
+  OutputReport output{};
+};
+
+// Asks a node to fetch a shard and so become one of its holders.
+struct ReplicateRequest {
+  Hash manifest;
+  std::vector<Address> sources;
+  bool for_pieces = false;  // a replay leaves these as they are, so they outlast the generation
+
+  friend bool operator==(const ReplicateRequest&, const ReplicateRequest&) = default;
+};
+
+// What the coordinator sends to each node, at the rate of heartbeats and whenever it has news.
+struct HeartbeatReply {
+  std::uint64_t version = 0;  // of the record that the rest belongs to
+  std::uint64_t serial = 0;   // rises with each reply
+  NodeInstanceId to;
+  Checkpoint checkpoint;
+  std::vector<ReplicateRequest> replicate_requests;
+  bool ledger_unreachable = false;  // the coordinator cannot reach the ledger
+  Congestion congestion{};          // the worst that any machine reports
+  std::optional<OutputAssignment> output{};
+};
+
+// From a node that cannot hear the coordinator, to one that might replace it.
+struct TakeoverVote {
+  NodeInstanceId from;
+  NodeInstanceId against;
+  // The job has paused for lack of replicas, and the record lists the sender as their holder.
+  bool holds_missing_blocks = false;
+};
+
+struct BlobsWanted {
+  Address reply_to;
+  std::vector<Hash> hashes;
+};
+struct BlobGiven {
+  Hash hash;
+  std::optional<Bytes> blob;  // empty if the sender has no intact copy
+};
+
+// Each lane has its own connections, so that replicas never delay heartbeats.
+enum class Lane : std::uint8_t { control, bulk };
+
+// The coordinator measures the network with these. The pong is padded to `bytes`.
+struct Ping {
+  static constexpr std::uint32_t max_bytes = 2 << 20;
+
+  Address reply_to;
+  std::uint64_t serial = 0;
+  std::uint32_t bytes = 0;
+  Lane lane = Lane::control;  // for the pong
+};
+struct Pong {
+  std::uint64_t serial = 0;
+  Bytes padding;
+};
+
+using NodeMessage = std::variant<Heartbeat, Update, HeartbeatReply, TakeoverVote, BlobsWanted,
+                                 BlobGiven, Ping, Pong, PiecesWanted, PiecesGiven>;
+
+}  // namespace bw
