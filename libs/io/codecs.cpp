@@ -176,6 +176,15 @@ bool is_checksum(const Codec& codec) {
   return codec.kind == Codec::Kind::fletcher32 || codec.kind == Codec::Kind::crc32c;
 }
 
+// A small chunk's second buffer stays in the processor's cache. A large one's costs fresh pages.
+bool is_undone_in_place(const Codec& codec, std::size_t chunk_bytes) {
+  constexpr std::size_t min_bytes = 1 << 20;
+  constexpr std::uint32_t max_element_bytes = 16;
+  if (std::getenv("BLOCKWORK_TRIAL_SCRATCH")) return false;
+  return codec.kind == Codec::Kind::shuffle && chunk_bytes >= min_bytes &&
+         !codec.parameters.empty() && codec.parameters[0] <= max_element_bytes;
+}
+
 }  // namespace
 
 In verify_crc32c(In bytes) {
@@ -198,6 +207,11 @@ void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Co
   for (std::size_t i = 0; i < codecs.size(); ++i) {
     if (i >= 32 || (skipped >> i & 1) == 0) applied.push_back(&codecs[i]);
   }
+  const Codec* last_step = nullptr;
+  if (!applied.empty() && is_undone_in_place(*applied.front(), out.size())) {
+    last_step = applied.front();
+    applied.erase(applied.begin());
+  }
   thread_local std::array<Scratch, 2> scratch;
   std::size_t turn = 0;
   for (std::size_t i = applied.size(); i-- > 0;) {
@@ -212,6 +226,7 @@ void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Co
   }
   require(stored.size() == out.size(), "it has the wrong size");
   if (stored.data() != out.data()) std::memcpy(out.data(), stored.data(), out.size());
+  if (last_step != nullptr) unshuffle_in_place(out, last_step->parameters[0]);
   for (Scratch& one : scratch) one.finish();
 }
 

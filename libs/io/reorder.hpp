@@ -29,6 +29,8 @@ void gather_cells(const std::byte* first, std::int64_t stride, std::int64_t coun
 
 // Shuffled bytes are the first bytes of all elements, then the second bytes, and so on.
 void unshuffle(std::span<const std::byte> in, std::size_t element_bytes, std::span<std::byte> out);
+// The same with no second buffer of that size. It needs a few pages for each byte of an element.
+void unshuffle_in_place(std::span<std::byte> bytes, std::size_t element_bytes);
 
 // Puts in C order the cells of an array of this shape whose axes were stored in `order`, which is a
 // permutation of them.

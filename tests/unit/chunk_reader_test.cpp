@@ -23,6 +23,7 @@ constexpr std::int64_t chunk_bytes = 20 * columns * sizeof(int);
 struct LoneWorker final : detail::WorkerContext {
   std::span<std::byte> shared_memory() const override { return {}; }
   int workers() const override { return 1; }
+  int spare_cores() const override { return 1; }
   std::optional<BlockId> running_block() const override { return std::nullopt; }
   const Decomposition& decomposition() const override { return blocks; }
   bool checks_file(const std::string&) const override { return false; }
@@ -128,7 +129,7 @@ TEST_F(ChunkReaderTest, ThoseWhoWaitedForAChunkGetItsErrorAndLaterCallersTryAgai
   std::filesystem::copy_file(path, copy);
   std::fstream(copy).seekp(sound.array->locate(sound.index).offset) << "damage";
   const Chunk chunk = chunk_of(open({copy}, "u"));
-  ChunkCache cache(zeros(10 * chunk_bytes));
+  ChunkCache cache(zeros(10 * chunk_bytes), ChunkReader::find_offered);
   const auto error_since = [&](std::uint64_t version) -> std::string {
     try {
       cache.try_get(chunk, version);

@@ -106,9 +106,9 @@ TEST_F(ChunkTableTest, AtTheBudgetTheLeastRecentlyUsedGoesUnlessItIsPinned) {
   EXPECT_FALSE(load(9));
 }
 
-TEST_F(ChunkTableTest, ReadingAheadTakesHalfAndEvictsNothingThatIsWanted) {
-  for (int chunk = 0; chunk < 8; ++chunk) EXPECT_EQ(load(chunk, Priority::read_ahead), chunk < 4);
-  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_TRUE(has(chunk));
+TEST_F(ChunkTableTest, ReadingAheadLeavesAnEighthAndEvictsNothingThatIsWanted) {
+  for (int chunk = 0; chunk < 10; ++chunk) EXPECT_EQ(load(chunk, Priority::ahead), chunk < 7);
+  for (int chunk = 0; chunk < 7; ++chunk) EXPECT_TRUE(has(chunk));
 }
 
 TEST_F(ChunkTableTest, ChunksOfWindowsLongPastNeedNoRelease) {

@@ -36,7 +36,7 @@ struct Peer {
   friend auto operator<=>(const Peer&, const Peer&) = default;
 };
 
-// Threads other than the worker's own may call only the first four of these, and can_poll().
+// Threads other than the worker's own may call only the first five of these, and can_poll().
 class WorkerContext {
  public:
   using Duration = std::chrono::nanoseconds;
@@ -52,6 +52,8 @@ class WorkerContext {
   // held. Its pages cost nothing until they are touched. Empty if the system has refused to map it.
   virtual std::span<std::byte> shared_memory() const = 0;
   virtual int workers() const = 0;  // on this machine
+  // Each worker's share of the host's cores that no worker occupies.
+  virtual int spare_cores() const = 0;
 
   // The block whose callback the calling thread is running, if it is running one.
   virtual std::optional<BlockId> running_block() const = 0;

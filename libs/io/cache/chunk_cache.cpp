@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 #include <cstring>
+#include <ranges>
 #include <thread>
 #include <vector>
 
@@ -21,6 +22,8 @@ constexpr std::int64_t min_bytes_per_gap_byte = 12;
 // An uncompressed chunk of this size is read straight into its place. A smaller one is read along
 // with its neighbors, and then copied.
 constexpr std::int64_t min_direct_bytes = 256 << 10;
+
+constexpr std::size_t max_searched_chunks = 64;  // for one that this process can decode
 
 // A job that needs no more than this is spared the cost of huge pages.
 constexpr std::size_t small_page_bytes = 7 << 20;
@@ -55,7 +58,9 @@ struct ChunkCache::Shared {
     return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
   }
 
-  SharedMonitor monitor{};
+  SharedMutex mutex{};
+  EventCount changes{};
+  EventCount arrivals{};
   ChunkTable table;
   std::atomic<std::uint32_t> trims = 0;
 };
@@ -66,6 +71,8 @@ struct ChunkCache::Read {
   Entry* entry;
   ChunkLocation location{};
 
+  bool is_direct() const { return location.bytes == 0; }  // also if it was never written
+
   bool follows(const Read& before) const {
     const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
     return location.file == before.location.file && gap >= 0 &&
@@ -73,45 +80,49 @@ struct ChunkCache::Read {
   }
 };
 
-ChunkCache::ChunkCache(Buffer memory)
-    : shared_(Shared::in(memory)), huge_pages_(memory, overhead_bytes + small_page_bytes) {}
+ChunkCache::ChunkCache(Buffer memory, FindArray find_array)
+    : shared_(Shared::in(memory)),
+      find_array_(find_array),
+      huge_pages_(memory, overhead_bytes + small_page_bytes) {}
 
 std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
 
 ChunkCache::State ChunkCache::state(const Chunk& chunk) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry == nullptr ? State::absent : entry->state();
 }
 
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry == nullptr ? std::chrono::nanoseconds() : entry->cost;
 }
 
 ChunkCache::State ChunkCache::want(const Chunk& chunk, std::int64_t last_window, bool queue) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry == nullptr) return State::absent;
   shared_.table.want(*entry, last_window);
-  if (queue && entry->state() == State::absent) shared_.table.set_state(*entry, State::queued);
+  if (queue && (entry->state() == State::absent || entry->state() == State::deferred)) {
+    shared_.table.set_state(*entry, State::queued);
+  }
   return entry->state();
 }
 
 void ChunkCache::release(const Chunk& chunk, std::int64_t cells, Demand demand) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry != nullptr) shared_.table.release(*entry, cells, demand);
 }
 
 void ChunkCache::reach_window(std::uint32_t epoch, std::int64_t window) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   shared_.table.reach_window(getpid(), epoch, window);
 }
 
 Cells ChunkCache::try_get(const Chunk& chunk, std::uint64_t known_version) {
-  Lock lock(shared_.monitor);
+  Lock lock(shared_.mutex);
   if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {
     const State state = entry->state();
     if (state == State::ready) return pin(*entry);
@@ -121,29 +132,58 @@ Cells ChunkCache::try_get(const Chunk& chunk, std::uint64_t known_version) {
       if (entry->is_bad_input) throw BadInput(text);
       throw std::runtime_error(text);
     }
-    if (Cells cells = fill(lock, *entry, chunk, Priority::now)) return cells;
+    if (Cells cells = fill(lock, *entry, chunk)) return cells;
     settle(*entry, State::absent);
   }
   lock.unlock();
   return load_privately(chunk);
 }
 
-Cells ChunkCache::try_decode(const Chunk& chunk, Priority priority) {
-  Lock lock(shared_.monitor);
+Cells ChunkCache::try_decode(const Chunk& chunk) {
+  Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find(key_of(chunk));
   if (entry != nullptr && entry->state() == State::ready) return pin(*entry);
   if (entry == nullptr || entry->state() != State::stored) return nullptr;
-  Cells cells = fill(lock, *entry, chunk, priority);
-  if (!cells) shared_.table.set_state(*entry, State::stored);  // nobody has seen the claim
-  return cells;
+  return fill(lock, *entry, chunk);
+}
+
+bool ChunkCache::decode_next() noexcept {
+  Chunk chunk;
+  Cells cells;  // unpinning it takes the lock
+  Lock lock(shared_.mutex);
+  Entry* next = nullptr;
+  for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
+    // An array that a callback has opened may be unknown to the other workers.
+    chunk = {find_array_(entry->key().array), entry->key().index};
+    if (!chunk.array) continue;
+    next = entry;
+    break;
+  }
+  if (next == nullptr) return false;
+  try {
+    cells = fill(lock, *next, chunk);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): whoever views it will throw
+  }
+  return true;
+}
+
+std::uint64_t ChunkCache::arrivals() const { return shared_.arrivals.count(); }
+
+void ChunkCache::wait_for_arrival(std::uint64_t known_arrivals) {
+  shared_.arrivals.wait(known_arrivals, std::chrono::hours(1));
+}
+
+void ChunkCache::wake_decoders() {
+  const Lock lock(shared_.mutex);
+  shared_.arrivals.announce(EventCount::all);
 }
 
 // Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns null,
-// with the claim and the lock still held.
-Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority) {
+// with the claim and the lock still held. A stored chunk has its room already.
+Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
-  entry.cells = shared_.table.allocate(chunk.decoded_bytes(), priority);
+  if (!is_stored) entry.cells = shared_.table.allocate(chunk.decoded_bytes(), Priority::now);
   if (entry.cells.empty()) return nullptr;
   lock.unlock();
   const Clock::time_point start = Clock::now();
@@ -165,7 +205,7 @@ Cells ChunkCache::pin(Entry& entry) {
   shared_.table.pin(entry);
   return {entry.cells.data(), [this, &entry](const std::byte*) {
             if (is_abandoned_) return;
-            const Lock lock(shared_.monitor);
+            const Lock lock(shared_.mutex);
             shared_.table.unpin(entry);
           }};
 }
@@ -173,7 +213,7 @@ Cells ChunkCache::pin(Entry& entry) {
 // Gives up a claim. Needs the lock.
 void ChunkCache::settle(Entry& entry, State state) {
   shared_.table.set_state(entry, state);
-  shared_.monitor.announce_change();
+  shared_.changes.announce(EventCount::all);
 }
 
 // Gives up a claim. If the error cannot be passed on, each waiter meets it by itself.
@@ -186,7 +226,7 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
     text = thrown.what();
     is_bad_input = dynamic_cast<const BadInput*>(&thrown) != nullptr;
   }
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   const Buffer copy = text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::now);
   settle(entry, copy.empty() ? State::absent : State::failed);
   std::ranges::copy(std::as_bytes(std::span(text)).first(copy.size()), copy.begin());
@@ -195,25 +235,42 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
   entry.is_bad_input = is_bad_input;
 }
 
-bool ChunkCache::claim_if_queued(const Chunk& chunk) {
-  const Lock lock(shared_.monitor);
+bool ChunkCache::claim_for_reading(const Chunk& chunk) {
+  const Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find(key_of(chunk));
-  if (entry == nullptr || entry->state() != State::queued) return false;
+  if (entry == nullptr) return false;
+  if (entry->state() != State::queued && entry->state() != State::deferred) return false;
   shared_.table.set_state(*entry, State::reading);
   return true;
 }
 
+void ChunkCache::defer(std::span<const Chunk> chunks) {
+  const Lock lock(shared_.mutex);
+  for (const Chunk& chunk : chunks) {
+    Entry* entry = shared_.table.find(key_of(chunk));
+    if (entry != nullptr && entry->state() == State::queued) settle(*entry, State::deferred);
+  }
+}
+
 ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   return *shared_.table.find(key_of(chunk));
 }
 
-void ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
+std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
   std::vector<Read> reads;
+  std::vector<Chunk> deferred;
   for (const Chunk& chunk : chunks) {
     Read read{&chunk, &claimed(chunk)};
     try {
-      if (begin_read(read)) reads.push_back(std::move(read));
+      if (!is_read_directly(chunk)) read.location = chunk.array->locate(chunk.index);
+      if (!allocate_for(read)) {
+        deferred.push_back(chunk);
+      } else if (read.is_direct()) {
+        load_directly(read);
+      } else {
+        reads.push_back(std::move(read));
+      }
     } catch (...) {
       fail(*read.entry, std::current_exception());
     }
@@ -227,31 +284,29 @@ void ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
     finish_reads(rest.first(count));
     rest = rest.subspan(count);
   }
+  return deferred;
 }
 
-// Returns whether the chunk now has a buffer for its stored bytes. If not, it has been settled.
-bool ChunkCache::begin_read(Read& read) {
-  const Chunk& chunk = *read.chunk;
+// The room for the cells is taken now too, or stored chunks could fill the memory and leave none in
+// which to decode them. If there is no room, the chunk is deferred.
+bool ChunkCache::allocate_for(Read& read) {
   Entry& entry = *read.entry;
-  if (!is_read_directly(chunk)) read.location = chunk.array->locate(chunk.index);
-  const bool is_direct = read.location.bytes == 0;  // also if it was never written
-
-  Lock lock(shared_.monitor);
-  Buffer& buffer = is_direct ? entry.cells : entry.stored;
-  buffer = shared_.table.allocate(is_direct ? chunk.decoded_bytes() : read.location.bytes,
-                                  Priority::read_ahead);
+  const Lock lock(shared_.mutex);
   entry.skipped_codecs = read.location.skipped_codecs;
-  if (buffer.empty()) {
-    settle(entry, State::absent);
-    return false;
+  entry.cells = shared_.table.allocate(read.chunk->decoded_bytes(), Priority::ahead);
+  if (!entry.cells.empty() && !read.is_direct()) {
+    entry.stored = shared_.table.allocate(read.location.bytes, Priority::ahead);
   }
-  if (!is_direct) return true;
-  lock.unlock();
-  huge_pages_.prepare(buffer, shared_.trims);
-  chunk.load(buffer);
-  lock.lock();
-  settle(entry, State::ready);
-  return false;
+  const bool has_room = read.is_direct() ? !entry.cells.empty() : !entry.stored.empty();
+  if (!has_room) settle(entry, State::deferred);
+  return has_room;
+}
+
+void ChunkCache::load_directly(const Read& read) {
+  huge_pages_.prepare(read.entry->cells, shared_.trims);
+  read.chunk->load(read.entry->cells);
+  const Lock lock(shared_.mutex);
+  settle(*read.entry, State::ready);
 }
 
 void ChunkCache::finish_reads(std::span<const Read> reads) {
@@ -273,29 +328,30 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
     for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
     return;
   }
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   const Clock::duration cost = (Clock::now() - start) / reads.size();
   for (const Read& read : reads) {
     read.entry->cost = cost;
     shared_.table.set_state(*read.entry, State::stored);
   }
-  shared_.monitor.announce_change();
+  shared_.changes.announce(EventCount::all);
+  shared_.arrivals.announce(static_cast<int>(reads.size()));
 }
 
-std::uint64_t ChunkCache::version() const { return shared_.monitor.version(); }
+std::uint64_t ChunkCache::version() const { return shared_.changes.count(); }
 
 void ChunkCache::wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout) {
-  shared_.monitor.wait_for_change(known_version, timeout);
+  shared_.changes.wait(known_version, timeout);
 }
 
 void ChunkCache::trim() {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   shared_.table.trim();
   ++shared_.trims;
 }
 
 std::size_t ChunkCache::extent_bytes() {
-  const Lock lock(shared_.monitor);
+  const Lock lock(shared_.mutex);
   return shared_.table.arena().extent();
 }
 

@@ -4,7 +4,7 @@
 #include <exception>
 
 #include "io/cache/chunk_table.hpp"
-#include "io/cache/shared_monitor.hpp"
+#include "io/cache/shared_sync.hpp"
 #include "io/huge_pages.hpp"
 #include "io/stored_array.hpp"
 
@@ -23,15 +23,16 @@ inline ChunkKey key_of(const Chunk& chunk) {
 class ChunkCache {
  public:
   using State = ChunkTable::State;
-  using Priority = ChunkTable::Priority;
+  using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);  // or null
 
   // Of the memory, this much more than the budget goes to the table. Little of it is touched.
   static constexpr std::size_t overhead_bytes = detail::WorkerContext::index_bytes;
 
   // `memory` starts as zeros, and is shared with any other processes that use it in this way.
-  explicit ChunkCache(Buffer memory);
+  ChunkCache(Buffer memory, FindArray find_array);
 
   std::size_t budget_bytes() const;
+  std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
   State state(const Chunk& chunk);
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
@@ -45,13 +46,24 @@ class ChunkCache {
   // error that another thread has met since `known_version` is thrown here too; after an older one
   // the chunk is read again.
   Cells try_get(const Chunk& chunk, std::uint64_t known_version);
-  // The same without any reading: null unless the chunk is stored or ready, and has room.
-  Cells try_decode(const Chunk& chunk, Priority priority);
+  // The same without any reading: null unless the chunk is stored or ready.
+  Cells try_decode(const Chunk& chunk);
 
-  // For reading ahead. A claim on a queued chunk must be followed by read_claimed(), which joins
-  // neighbors in a file into one read. Its errors go to those who wait for the chunks.
-  bool claim_if_queued(const Chunk& chunk);
-  void read_claimed(std::span<const Chunk> chunks) noexcept;
+  // For reading ahead. A claim on a chunk that is queued or deferred must be followed by
+  // read_claimed(), which joins neighbors in a file into one read. Its errors go to those who wait
+  // for the chunks. It returns those for which there was no room, which are now deferred.
+  bool claim_for_reading(const Chunk& chunk);
+  std::vector<Chunk> read_claimed(std::span<const Chunk> chunks) noexcept;
+  // Tells those who wait for these chunks to read them themselves.
+  void defer(std::span<const Chunk> chunks);
+
+  // Decodes the machine's chunk that has been stored for longest, and returns whether there was
+  // one. Its errors go to those who want the chunk.
+  bool decode_next() noexcept;
+  // This count rises whenever a chunk is stored, which ends one thread's wait.
+  std::uint64_t arrivals() const;
+  void wait_for_arrival(std::uint64_t known_arrivals);
+  void wake_decoders();
 
   // The version rises whenever a chunk that was claimed is given up.
   std::uint64_t version() const;
@@ -65,19 +77,22 @@ class ChunkCache {
 
  private:
   using Entry = ChunkTable::Entry;
-  using Lock = std::unique_lock<SharedMonitor>;
+  using Priority = ChunkTable::Priority;
+  using Lock = std::unique_lock<SharedMutex>;
   struct Shared;
   struct Read;
 
   Cells pin(Entry& entry);
-  Cells fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority);
+  Cells fill(Lock& lock, Entry& entry, const Chunk& chunk);
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
-  bool begin_read(Read& read);
+  bool allocate_for(Read& read);
+  void load_directly(const Read& read);
   void finish_reads(std::span<const Read> reads);
 
   Shared& shared_;
+  FindArray find_array_;
   HugePageMapper huge_pages_;
   bool is_abandoned_ = false;
 };

@@ -35,6 +35,14 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
+// Inflating costs about twice what a light analysis does, so more would mostly be idle.
+int decoder_threads(const detail::WorkerContext* worker) {
+  constexpr int max_threads = 3;
+  if (const char* trial = std::getenv("BLOCKWORK_TRIAL_DECODERS"))
+    return worker ? std::atoi(trial) : 0;
+  return worker != nullptr ? std::min(worker->spare_cores(), max_threads) : 0;
+}
+
 std::size_t lookahead(const ChunkPart& part) {
   return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
                                  max_lookahead_chunks);
@@ -52,14 +60,14 @@ struct ChunkReader::Pending {
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
     : worker_(worker),
-      cache_(memory),
-      read_ahead_(cache_, worker != nullptr ? read_threads : 0, max_reading_bytes(worker)) {
+      cache_(memory, find_offered),
+      read_ahead_(cache_, worker != nullptr ? read_threads : 0, max_reading_bytes(worker)),
+      decoders_(cache_, decoder_threads(worker)) {
   if (worker == nullptr) return;
   Scratch::keep_at_most(cache_.budget_bytes() / 4 / worker->workers());
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
-  network_.emplace(
-      Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_, find_offered}});
+  network_.emplace(Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_}});
 }
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
@@ -91,7 +99,7 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
       }
       return true;
     });
-    if (!serve() && done == 0 && !read_ahead_.decode_one()) wait(pending, version);
+    if (!serve() && done == 0 && !cache_.decode_next()) wait(pending, version);
   }
   for (const auto& [key, part] : to_release) release(planner, part);
 }
@@ -137,9 +145,8 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
 
     const bool is_queued = queue && !is_at_hand && read_ahead_.is_available();
     const State state = cache_.want(part.chunk, planner.last_window(part), is_queued);
-    if (state == State::queued || state == State::reading || state == State::stored) {
-      coming.push_back(part.chunk);
-    }
+    if (state == State::queued) coming.push_back(part.chunk);
+    if (part.chunk.array->is_compressed()) decoders_.start();
   }
   read_ahead_.add(std::move(coming), need);
 }
@@ -220,8 +227,8 @@ void ChunkReader::on_lost(std::uint16_t machine) {
 }
 
 std::optional<Duration> ChunkReader::step(bool is_idle) {
-  if (network_->server.step() || (is_idle && read_ahead_.decode_one())) return Duration();
-  if (network_->server.has_pending() || read_ahead_.has_pending()) return poll_interval;
+  if (network_->server.step() || (is_idle && cache_.decode_next())) return Duration();
+  if (network_->server.has_pending() || read_ahead_.is_busy()) return poll_interval;
   return trim_if_unused();
 }
 

@@ -4,6 +4,7 @@
 
 #include "io/cache/chunk_planner.hpp"
 #include "io/cache/chunk_server.hpp"
+#include "io/cache/decoders.hpp"
 #include "io/cache/mapped_chunks.hpp"
 
 namespace bw::io {
@@ -13,6 +14,7 @@ namespace bw::io {
 //
 //   ChunkCache, ChunkTable    the chunks of one machine, in memory that its workers share
 //   ReadAhead                 the threads that read stored bytes
+//   Decoders                  the threads that decode them, if there are cores to spare
 //   MappedChunks              uncompressed chunks that the system has in memory, and need no copy
 //   ChunkPlanner, BlockMap    which machine reads a chunk, and when it is no longer needed
 //   ChunkFetcher, ChunkServer the two ends of a request between machines
@@ -24,8 +26,9 @@ class ChunkReader final : public detail::InputService {
   using Visit = std::function<void(std::size_t position, Piece)>;
 
   static ChunkReader& of_this_process();
-  // Lets other machines ask for the array's chunks, for as long as it lives.
+  // Lets other workers have the array's chunks read or decoded here, for as long as it lives.
   static void offer(const std::shared_ptr<const StoredArray>& array);
+  static std::shared_ptr<const StoredArray> find_offered(std::uint64_t id);  // or null
 
   // Without a worker there are no threads, since the program may yet fork.
   ChunkReader(Buffer memory, detail::WorkerContext* worker);
@@ -50,7 +53,6 @@ class ChunkReader final : public detail::InputService {
     ChunkServer server;
   };
 
-  static std::shared_ptr<const StoredArray> find_offered(std::uint64_t id);
   bool may_use_network() const;
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
@@ -63,6 +65,7 @@ class ChunkReader final : public detail::InputService {
   detail::WorkerContext* worker_;
   ChunkCache cache_;
   ReadAhead read_ahead_;
+  Decoders decoders_;
   MappedChunks mapped_{static_cast<std::int64_t>(cache_.budget_bytes()) /
                        (worker_ != nullptr ? worker_->workers() : 1)};
   ChunkPlanner::Memo memo_;

@@ -40,7 +40,7 @@ std::byte* gather(const CellsWanted& wanted, int axis, std::int64_t cell_bytes,
 }  // namespace
 
 void ChunkServer::on_request(detail::Peer from, const CellsWanted& wanted) {
-  const Request request{from, {find_array_(wanted.chunk.array), wanted.chunk.index}, wanted};
+  const Request request{from, {cache_.find_array(wanted.chunk.array), wanted.chunk.index}, wanted};
   const Chunk& chunk = request.chunk;
   if (!chunk.array || !lies_in_a_chunk(wanted, *chunk.array) || !read_ahead_.is_available()) {
     return answer(request, nullptr);
@@ -72,7 +72,7 @@ bool ChunkServer::step() {
     }
     Cells cells;
     try {
-      cells = cache_.try_decode(request->chunk, ChunkCache::Priority::now);
+      cells = cache_.try_decode(request->chunk);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
     }
     if (!cells && cache_.state(request->chunk) != state) {  // another worker came between

@@ -12,11 +12,8 @@ namespace bw::io {
 // goes wrong, it refuses, and they read the chunk themselves. For the worker's own thread.
 class ChunkServer {
  public:
-  using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);
-
-  ChunkServer(detail::WorkerContext& worker, ChunkCache& cache, ReadAhead& read_ahead,
-              FindArray find_array)
-      : worker_(worker), cache_(cache), read_ahead_(read_ahead), find_array_(find_array) {}
+  ChunkServer(detail::WorkerContext& worker, ChunkCache& cache, ReadAhead& read_ahead)
+      : worker_(worker), cache_(cache), read_ahead_(read_ahead) {}
 
   void on_request(detail::Peer from, const CellsWanted& wanted);
   void on_lost(std::uint16_t machine);
@@ -39,7 +36,6 @@ class ChunkServer {
   detail::WorkerContext& worker_;
   ChunkCache& cache_;
   ReadAhead& read_ahead_;
-  FindArray find_array_;
   std::list<Request> requests_;                    // as many as the askers have memory for
   std::optional<std::uint64_t> searched_version_;  // of the cache, when none could be answered
   std::uint64_t reassured_version_ = 0;

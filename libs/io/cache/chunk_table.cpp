@@ -11,6 +11,7 @@ ChunkTable::ChunkTable(Buffer index, Buffer buffers)
       empty_(&pool_),
       finished_(&pool_),
       wanted_(&pool_),
+      stored_(&pool_),
       windows_(&pool_) {}
 
 ChunkTable::Entry* ChunkTable::find(ChunkKey key) {
@@ -35,20 +36,21 @@ ChunkTable::Entry* ChunkTable::find_or_add(ChunkKey key) {
 }
 
 void ChunkTable::set_state(Entry& entry, State state) {
-  const bool is_empty = state == State::absent || state == State::failed;
+  const bool is_empty =
+      state == State::absent || state == State::deferred || state == State::failed;
   if (is_empty || state == State::ready || entry.state_ == State::failed) {
     arena_.free(std::exchange(entry.stored, {}));
   }
   if (is_empty) arena_.free(std::exchange(entry.cells, {}));
+  if (entry.state_ == State::stored) stored_.erase(entry.place_among_stored_);
+  if (state == State::stored) entry.place_among_stored_ = stored_.insert(stored_.end(), &entry);
   entry.state_ = state;
   requeue(entry);
 }
 
 Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
-  const std::size_t quarters = priority == Priority::now            ? 4
-                               : priority == Priority::decode_ahead ? 3
-                                                                    : 2;
-  const std::size_t limit = arena_.capacity() / 4 * quarters;
+  const std::size_t limit =
+      arena_.capacity() - (priority == Priority::now ? 0 : arena_.capacity() / 8);
   if (bytes > limit) return {};
   while (true) {
     const bool is_within_limit = arena_.allocated_bytes() + bytes <= limit;
@@ -118,7 +120,8 @@ void ChunkTable::requeue(Entry& entry) {
   entry.queue_ = nullptr;
   const State state = entry.state_;
   if (entry.pins_ > 0 || state == State::reading || state == State::decoding) return;
-  const bool is_empty = state == State::absent || state == State::queued;
+  const bool is_empty =
+      state == State::absent || state == State::deferred || state == State::queued;
   entry.queue_ = is_empty ? &empty_ : entry.is_finished_ ? &finished_ : &wanted_;
   entry.place_ = entry.queue_->insert(entry.queue_->end(), &entry);
 }

@@ -29,18 +29,29 @@ struct Demand {
 class ChunkTable {
  public:
   // absent -> queued -> reading -> stored -> decoding -> ready, though steps may be skipped. One
-  // thread has claimed a chunk that is being read or decoded, and the others wait for it.
-  enum class State : std::uint8_t { absent, queued, reading, stored, decoding, ready, failed };
+  // thread has claimed a chunk that is being read or decoded, and the others wait for it. They also
+  // wait for one that is queued, but not for one that is deferred: that is read ahead only if room
+  // is found for it.
+  enum class State : std::uint8_t {
+    absent,
+    deferred,
+    queued,
+    reading,
+    stored,
+    decoding,
+    ready,
+    failed
+  };
 
   // What a new buffer may cost.
   enum class Priority : std::uint8_t {
-    read_ahead,    // no chunk that is still wanted, and at most half of the memory
-    decode_ahead,  // the same, but three quarters
-    now,           // any chunk that is not pinned
+    ahead,  // no chunk that is still wanted, and an eighth of the memory stays free
+    now,    // any chunk that is not pinned
   };
 
   class Entry {
    public:
+    const ChunkKey& key() const { return key_; }
     State state() const { return state_; }
 
     Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
@@ -63,6 +74,7 @@ class ChunkTable {
     bool is_reused_ = false;
     Queue* queue_ = nullptr;  // null while it may not be evicted
     Queue::iterator place_;
+    Queue::iterator place_among_stored_;
   };
 
   static constexpr std::size_t max_entries = 1 << 17;
@@ -80,6 +92,9 @@ class ChunkTable {
   void set_state(Entry& entry, State state);
   // Empty if there is no room. May evict any chunk that is neither pinned nor claimed.
   Buffer allocate(std::size_t bytes, Priority priority);
+
+  // The chunks that wait to be decoded, in the order in which they were read.
+  const auto& stored() const { return stored_; }
 
   void pin(Entry& entry);
   void unpin(Entry& entry);
@@ -105,6 +120,7 @@ class ChunkTable {
   Entry::Queue empty_;  // these only remember how many cells have been released
   Entry::Queue finished_;
   Entry::Queue wanted_;
+  Entry::Queue stored_;  // each is also in one of the two above
   std::uint32_t epoch_ = 0;
   PoolMap<int, std::int64_t> windows_;  // by worker
   std::int64_t window_ = 0;             // the earliest of those

@@ -9,8 +9,9 @@ namespace {
 constexpr std::int64_t run_bytes = 4 << 20;
 constexpr std::size_t max_run_chunks = 64;  // each may be a file, and so hold a descriptor
 
-// The search for a chunk to decode takes the machine's lock for each, so it stops after this many.
-constexpr std::size_t max_searched_chunks = 64;
+// Nothing announces that the cache has room again, so the threads look, less often as time goes by.
+constexpr std::chrono::nanoseconds min_retry_interval = std::chrono::microseconds(500);
+constexpr std::chrono::nanoseconds max_retry_interval = std::chrono::seconds(1);
 
 using State = ChunkCache::State;
 
@@ -65,57 +66,40 @@ bool ReadAhead::start_thread() {
 void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   if (chunks.empty()) return;
   const std::lock_guard lock(mutex_);
-  to_read_.insert(need == Need::now ? to_read_.begin() : to_read_.end(), chunks.begin(),
-                  chunks.end());
+  if (need == Need::now) {
+    to_read_.insert(to_read_.begin(), chunks.begin(), chunks.end());
+  } else if (deferred_.empty()) {
+    to_read_.insert(to_read_.end(), chunks.begin(), chunks.end());
+  } else {
+    cache_.defer(chunks);
+    deferred_.insert(deferred_.end(), chunks.begin(), chunks.end());
+  }
   threads_.empty() ? void(start_thread()) : has_work_.notify_one();
-  if (need == Need::now) return;  // its caller decodes them
-  // Most are decoded when they are viewed, and never by decode_one().
-  while (!to_decode_.empty()) {
-    const State state = cache_.state(to_decode_.front());
-    if (state != State::ready && state != State::absent && state != State::failed) break;
-    listed_.erase(key_of(to_decode_.front()));
-    to_decode_.pop_front();
-  }
-  for (Chunk& chunk : chunks) {
-    if (listed_.insert(key_of(chunk)).second) to_decode_.push_back(std::move(chunk));
-  }
 }
 
-bool ReadAhead::decode_one() {
-  std::unique_lock lock(mutex_);
-  for (std::size_t at = 0; at < std::min(to_decode_.size(), max_searched_chunks);) {
-    const Chunk chunk = to_decode_[at];
-    const State state = cache_.state(chunk);
-    if (state == State::queued || state == State::reading) {
-      ++at;
-      continue;
-    }
-    listed_.erase(key_of(chunk));
-    to_decode_.erase(to_decode_.begin() + at);
-    if (state != State::stored) continue;
-    lock.unlock();
-    try {
-      cache_.try_decode(chunk, ChunkCache::Priority::decode_ahead);
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): whoever views it will throw
-    }
-    return true;
-  }
-  return false;
-}
-
-bool ReadAhead::has_pending() {
+bool ReadAhead::is_busy() {
   const std::lock_guard lock(mutex_);
-  return !to_decode_.empty();
+  const bool is_stuck = full_since_ && Clock::now() - *full_since_ > max_retry_interval;
+  return !to_read_.empty() || reading_bytes_ > 0 || (!deferred_.empty() && !is_stuck);
+}
+
+bool ReadAhead::may_begin_read() const {
+  if (reading_bytes_ >= max_reading_bytes_) return false;
+  return !to_read_.empty() || (!deferred_.empty() && Clock::now() >= retry_at_);
 }
 
 void ReadAhead::run_thread() {
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_threads_;
-    has_work_.wait(lock, [&] { return is_stopping_ || may_begin_read(); });
-    --idle_threads_;
-    if (is_stopping_) return;
+  while (!is_stopping_) {
+    if (!may_begin_read()) {
+      ++idle_threads_;
+      const bool awaits_room = !deferred_.empty() && reading_bytes_ < max_reading_bytes_;
+      awaits_room ? void(has_work_.wait_until(lock, retry_at_)) : has_work_.wait(lock);
+      --idle_threads_;
+      continue;
+    }
     const std::vector<Chunk> run = claim_run();
+    if (run.empty()) continue;
     std::int64_t bytes = 0;
     for (const Chunk& chunk : run) bytes += chunk.decoded_bytes();
     reading_bytes_ += bytes;
@@ -123,25 +107,40 @@ void ReadAhead::run_thread() {
       idle_threads_ > 0 ? has_work_.notify_one() : void(start_thread());
     }
     lock.unlock();
-    if (!run.empty() && !run[0].array->is_compressed()) was_last_cached_ = is_cached(run[0]);
-    cache_.read_claimed(run);
+    if (!run[0].array->is_compressed()) was_last_cached_ = is_cached(run[0]);
+    std::vector<Chunk> deferred = cache_.read_claimed(run);
     lock.lock();
     reading_bytes_ -= bytes;
+    if (deferred.size() < run.size()) full_since_.reset();
+    if (!deferred.empty()) wait_for_room(std::move(deferred));
   }
 }
 
 std::vector<Chunk> ReadAhead::claim_run() {
+  std::deque<Chunk>& line = to_read_.empty() ? deferred_ : to_read_;
   std::vector<Chunk> run;
   std::int64_t bytes = 0;
-  for (; !to_read_.empty() && run.size() < max_run_chunks; to_read_.pop_front()) {
-    Chunk& next = to_read_.front();
+  for (; !line.empty() && run.size() < max_run_chunks; line.pop_front()) {
+    Chunk& next = line.front();
     const std::int64_t more = next.decoded_bytes();
     if (!run.empty() && (next.array != run.back().array || bytes + more > run_bytes)) break;
-    if (!cache_.claim_if_queued(next)) continue;
+    if (!cache_.claim_for_reading(next)) continue;
     bytes += more;
     run.push_back(std::move(next));
   }
   return run;
+}
+
+// Nobody may be left waiting for a queued chunk meanwhile, so all that are in line are deferred
+// too.
+void ReadAhead::wait_for_room(std::vector<Chunk> deferred) {
+  deferred.insert(deferred.end(), to_read_.begin(), to_read_.end());
+  cache_.defer(std::span(deferred).last(to_read_.size()));
+  to_read_.clear();
+  deferred_.insert(deferred_.begin(), deferred.begin(), deferred.end());
+  const Clock::time_point now = Clock::now();
+  if (!full_since_) full_since_ = now;
+  retry_at_ = now + std::clamp((now - *full_since_) / 16, min_retry_interval, max_retry_interval);
 }
 
 }  // namespace bw::io

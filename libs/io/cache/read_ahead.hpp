@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -9,9 +10,8 @@
 
 namespace bw::io {
 
-// The chunks that this process will want, and the threads that read their stored bytes. Decoding is
-// left to the callers, so that a job computes on no more cores than it has workers. Any thread may
-// use it.
+// The chunks that this process will want, and the threads that read their stored bytes, in order.
+// While the cache has no room for the next, they wait. Any thread may use it.
 class ReadAhead {
  public:
   enum class Need : std::uint8_t { now, later };
@@ -28,18 +28,18 @@ class ReadAhead {
   // Reading it ahead would only take up a buffer for longer.
   bool is_at_hand(const Chunk& chunk);
 
-  // Takes chunks that have been queued, here or by another process, and are not yet ready.
+  // Takes chunks that have been queued, here or by another process.
   void add(std::vector<Chunk> chunks, Need need);
-
-  // Decodes one of them whose bytes have come, and returns whether there was one.
-  bool decode_one();
-  bool has_pending();
+  bool is_busy();  // whether stored bytes may be about to arrive
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   bool start_thread();
-  bool may_begin_read() const { return !to_read_.empty() && reading_bytes_ < max_reading_bytes_; }
+  bool may_begin_read() const;
   void run_thread();
   std::vector<Chunk> claim_run();
+  void wait_for_room(std::vector<Chunk> deferred);
 
   ChunkCache& cache_;
   std::size_t max_threads_;
@@ -48,8 +48,11 @@ class ReadAhead {
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Chunk> to_read_;
-  std::deque<Chunk> to_decode_;
-  std::set<ChunkKey> listed_;  // those of `to_decode_`
+  // Chunks that found no room, and those that were in line behind them. They are read before any
+  // that are added later, unless those are needed now.
+  std::deque<Chunk> deferred_;
+  std::optional<Clock::time_point> full_since_;
+  Clock::time_point retry_at_;
   std::vector<std::thread> threads_;
   std::size_t idle_threads_ = 0;
   bool is_stopping_ = false;

@@ -66,6 +66,7 @@ class InputHost final : public detail::WorkerContext {
 
   std::span<std::byte> shared_memory() const override;
   int workers() const override { return job_.workers; }
+  int spare_cores() const override { return job_.cores_per_worker() - 1; }
   std::optional<BlockId> running_block() const override;
   const Decomposition& decomposition() const override { return job_.plan.decomposition; }
   bool checks_file(const std::string& path) const override;

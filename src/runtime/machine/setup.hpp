@@ -33,10 +33,9 @@ struct JobSetup {
   std::uint64_t memory_bytes = 0;              // of each machine
   std::vector<FaultTrigger> fault_triggers{};  // by rising round
 
+  int cores_per_worker() const { return std::max(1, static_cast<int>(1.001 / workers_per_core)); }
   // How many threads each worker may give to OpenMP and the like.
-  int threads() const {
-    return plan.threads.value_or(std::max(1, static_cast<int>(1.001 / workers_per_core)));
-  }
+  int threads() const { return plan.threads.value_or(cores_per_worker()); }
 };
 
 // Where a node and its workers listen. Hosts are numeric.
