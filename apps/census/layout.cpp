@@ -54,6 +54,7 @@ constexpr double run_bytes_per_cell = 0.8;          // of a window
 constexpr double band_bytes_per_worker = 4 << 20;
 // For each byte of the chunks in it, a cache also holds compressed bytes and gaps.
 constexpr double cache_overhead = 1.3;
+constexpr double decoding_overhead = 1.25;  // a chunk that is being decoded has all of them
 // The engine begins to spill a little above this share of the memory.
 constexpr double usable_memory = 0.8;
 
@@ -115,19 +116,20 @@ bool halve(std::int64_t& count, std::int64_t unit) {
 
 // The bytes that one machine needs for a portion.
 struct MemoryNeeds {
-  double fixed = 0;        // processes, their buffers, and ghosts on their way
-  double states = 0;       // of the blocks, which the engine can spill
-  double batch_input = 0;  // in the cache, so that each chunk is read once
-  double min_cache = 0;    // for the chunks that the workers are using at one moment
-  double decoding = 0;     // if every worker decodes a chunk, which takes room for it in the cache
+  double fixed = 0;          // processes, their buffers, and ghosts on their way
+  double states = 0;         // of the blocks, which the engine can spill
+  double batch_input = 0;    // in the cache, so that each chunk is read once
+  double min_cache = 0;      // for the chunks that the workers are using at one moment
+  double decoding = 0;       // in the cache, for every worker to decode a chunk
   double fetched_share = 0;  // of the cache's size, for cells that come from other machines
 
-  double within(double cache) const {
-    return fixed + states + cache * (1 + fetched_share) + std::min(decoding, cache);
-  }
+  double within(double cache) const { return fixed + states + cache * (1 + fetched_share); }
   double largest_cache_within(double bytes) const {
-    const double room = bytes - fixed - states;
-    return std::max((room - decoding) / (1 + fetched_share), room / (2 + fetched_share));
+    return (bytes - fixed - states) / (1 + fetched_share);
+  }
+  // With room for this batch, and for what is being read meanwhile.
+  double wanted_cache() const {
+    return std::max(batch_input + std::max(batch_input, decoding), min_cache);
   }
 };
 
@@ -172,22 +174,25 @@ class Chooser {
             stages_,
             portion.levels,
             divide_up(block_levels, portion.levels),
+            batches_ahead(needs, cache),
             stripe_for(portion),
-            static_cast<std::uint64_t>(needs.within(std::min(cache, 2 * needs.batch_input))),
+            static_cast<std::uint64_t>(needs.within(std::min(cache, needs.wanted_cache()))),
             cache == usual_cache_bytes_
                 ? std::nullopt
                 : std::optional(static_cast<std::uint32_t>(cache / megabyte)),
-            describe_rereading(portion, unsplit)};
+            describe_spilling(portion, unsplit)};
   }
 
  private:
-  // Blocks are whole chunks in time and depth, so that machines share none. Along y and x the
-  // workers of a machine share chunks at no cost, so a large chunk is divided.
+  // The workers of a machine share chunks at no cost, so a large chunk is divided along y and x,
+  // and along time too if each machine can still have whole ones.
   void choose_blocks() {
     bw::Coords shape = cells_;
     const auto limit = [&](Axis axis, std::int64_t most) {
       const std::int64_t even = divide_up(cells_[axis], divide_up(cells_[axis], most));
-      const bool divides_chunk = axis >= y_axis && chunk_[axis] > even;
+      const bool may_divide =
+          axis == time_axis ? std::ssize(chunk_starts_) + 1 >= resources_.machines : axis >= y_axis;
+      const bool divides_chunk = may_divide && chunk_[axis] > even;
       shape[axis] = std::min(divides_chunk ? even : round_up(even, chunk_[axis]), cells_[axis]);
     };
     const auto halve_while_few = [&](Axis axis, std::int64_t least, std::int64_t wanted) {
@@ -219,8 +224,10 @@ class Chooser {
   // Along time, the chunks of each file start anew.
   std::int64_t next_boundary(Axis axis, std::int64_t cut, std::int64_t length) const {
     if (axis != time_axis || chunk_[axis] == 1) return cut + length;
-    const auto next = std::ranges::upper_bound(chunk_starts_, cut + length - chunk_[axis]);
-    return next == chunk_starts_.end() ? cells_[axis] : *next;
+    const std::int64_t beyond = std::max<std::int64_t>(length - chunk_[axis], 0);
+    const auto next = std::ranges::upper_bound(chunk_starts_, cut + beyond);
+    const std::int64_t end = next == chunk_starts_.end() ? cells_[axis] : *next;
+    return length >= chunk_[axis] ? end : cut + divide_up(end - cut, divide_up(end - cut, length));
   }
 
   Portion wanted_window() const {
@@ -235,11 +242,16 @@ class Chooser {
         round_up(std::max(divide_up(workers_, workers_per_snapshot),
                           divide_up(workers_ * worker_cells, per_snapshot(cells_))),
                  chunk_[time_axis]);
-    const std::int64_t rows = std::min(
-        all_rows, std::max({divide_up(snapshots, longest),
-                            divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
-                            wants_whole_rows() ? std::int64_t{resources_.machines} : 1}));
+    const std::int64_t rows =
+        std::min(all_rows,
+                 std::max({divide_up(snapshots, longest),
+                           divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
+                           wants_whole_rows() ? resources_.machines * rows_in_chunk(longest) : 1}));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
+  }
+
+  std::int64_t rows_in_chunk(std::int64_t row_snapshots) const {
+    return divide_up(chunk_[time_axis], row_snapshots);
   }
 
   // A chunk that two batches share would be read twice.
@@ -253,20 +265,38 @@ class Chooser {
 
   // This only idles some workers.
   void shrink_to_whole_chunks(Portion& portion) const {
-    while (!fits(portion) && halve(portion.row_snapshots, chunk_[time_axis])) continue;
-    const std::int64_t rows_in_chunk = divide_up(chunk_[time_axis], portion.row_snapshots);
-    while (!fits(portion) && halve(portion.rows, rows_in_chunk)) continue;
+    while (gains_by_shrinking(portion) && halve(portion.row_snapshots, chunk_[time_axis])) continue;
+    const std::int64_t unit = rows_in_chunk(portion.row_snapshots);
+    while (gains_by_shrinking(portion) && halve(portion.rows, unit)) continue;
   }
 
-  // Each halving reads the chunks twice as often, so a cache that is too small is the lesser evil.
+  // The room for decoding may be out of reach, however small the portion is.
+  bool gains_by_shrinking(const Portion& portion) const {
+    constexpr double negligible_share = 0.2;
+    const MemoryNeeds needs = needs_of(portion);
+    const double own = needs.states + needs.batch_input;
+    return is_too_large(portion) || (!fits(portion) && own > negligible_share * usable_bytes_);
+  }
+
+  // A chunk that several windows or batches share may have to go through the disk.
   void split_chunks_to_fit(Portion& portion) const {
-    const auto must_shrink = [&] {
+    const auto must_shorten = [&] {
+      if (splits_chunks(portion)) return gains_by_shrinking(portion);
       const MemoryNeeds needs = needs_of(portion);
-      return needs.within(needs.min_cache) > usable_bytes_;
+      return chunk_[time_axis] > 1 && needs.within(needs.batch_input) > usable_bytes_;
     };
-    while (!request_.batch_levels && must_shrink() && halve(portion.levels, 1)) continue;
-    while (must_shrink() && halve(portion.rows, 1)) continue;
-    while (must_shrink() && halve(portion.row_snapshots, 1)) continue;
+    while (must_shorten() && halve(portion.rows, 1)) continue;
+    while (must_shorten() && halve(portion.row_snapshots, 1)) continue;
+    while (!request_.batch_levels && is_too_large(portion) && halve(portion.levels, 1)) continue;
+    while (is_too_large(portion) && halve(portion.rows, 1)) continue;
+    while (is_too_large(portion) && halve(portion.row_snapshots, 1)) continue;
+  }
+  bool is_too_large(const Portion& portion) const {
+    const MemoryNeeds needs = needs_of(portion);
+    return needs.within(needs.min_cache) > usable_bytes_;
+  }
+  bool splits_chunks(const Portion& portion) const {
+    return portion.snapshots() < std::min(chunk_[time_axis], cells_[time_axis]);
   }
 
   // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
@@ -274,6 +304,7 @@ class Chooser {
     const std::vector<std::int64_t> edges = edges_along(grid_, time_axis, portion.row_snapshots);
     const std::int64_t all_rows = std::ssize(edges) - 1;
     const std::int64_t fewest = std::min(portion.rows, all_rows);
+    if (splits_chunks(portion)) return fewest;
     const std::int64_t most = std::min(all_rows, fewest + std::max(fewest, chunk_[time_axis]));
     const auto cost_of = [&](std::int64_t rows) {
       double split_chunks = 0;
@@ -369,18 +400,26 @@ class Chooser {
       needs.min_cache = workers * band_bytes_per_worker;
       return needs;
     }
-    // Chunks are decoded whole, however little of them a batch has. Each worker decodes into a
-    // buffer of its own, and keeps in hand those under one level of its block.
+    // Chunks are decoded whole, however little of them a batch has. Each worker keeps in hand
+    // those under one level of its block.
     const double chunk_bytes = static_cast<double>(chunk_.product()) * stored * cache_overhead;
     const double chunks =
         std::max(batch_cells(portion) * overreach(portion) * machines_per_chunk(portion) /
                      static_cast<double>(chunk_.product()),
                  1.0);
-    needs.decoding = workers * chunk_bytes / 2;
-    needs.batch_input = std::ceil(chunks) * chunk_bytes;
-    needs.min_cache = std::min(needs.batch_input,
-                               workers * static_cast<double>(chunks_under_block_) * chunk_bytes);
+    needs.decoding = workers * chunk_bytes / 2 * decoding_overhead;
     needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
+    const double in_hand = workers * static_cast<double>(chunks_under_block_) * chunk_bytes;
+    if (splits_chunks(portion)) {  // the cache only decodes, and workers copy their snapshots
+      const double block_cells =
+          columns / static_cast<double>(grid_.blocks[y_axis] * grid_.blocks[x_axis]);
+      needs.fixed += std::min(in_hand / static_cast<double>(chunk_[time_axis] * chunk_[depth_axis]),
+                              4 * workers * block_cells * stored);
+      needs.min_cache = 2 * chunk_bytes;
+      return needs;
+    }
+    needs.batch_input = std::ceil(chunks) * chunk_bytes;
+    needs.min_cache = std::min(needs.batch_input, in_hand);
     return needs;
   }
   std::int64_t max_chunks_along_block(Axis axis) const {
@@ -409,17 +448,24 @@ class Chooser {
            along(depth_axis, portion.levels * grid_.blocks[depth_axis]);
   }
 
-  // With room for this batch, and for the next that is being read.
   bool fits(const Portion& portion) const {
     const MemoryNeeds needs = needs_of(portion);
-    return needs.within(std::max(2 * needs.batch_input, needs.min_cache)) <= usable_bytes_;
+    return needs.within(needs.wanted_cache()) <= usable_bytes_;
+  }
+
+  // Enough for every worker to have a chunk to decode, as far as the cache has room for them.
+  static std::int64_t batches_ahead(const MemoryNeeds& needs, double cache) {
+    constexpr double max_batches = 16;
+    if (needs.batch_input == 0) return 1;
+    const double wanted = std::min(needs.decoding / decoding_overhead, cache) / needs.batch_input;
+    return std::llround(std::clamp(wanted, 1.0, max_batches));
   }
 
   // The engine's usual share of the memory, unless two batches need more, or the rest needs it.
   double cache_bytes(const Portion& portion) const {
     const MemoryNeeds needs = needs_of(portion);
     if (source_.computes_cells()) return usual_cache_bytes_;
-    const double wanted = std::max(2 * needs.batch_input, usual_cache_bytes_);
+    const double wanted = std::max(needs.wanted_cache(), usual_cache_bytes_);
     return std::max(std::min(wanted, needs.largest_cache_within(usable_bytes_)), needs.min_cache);
   }
 
@@ -439,16 +485,14 @@ class Chooser {
                                                            : ""));
   }
 
-  // A batch that does not stay in the cache is read for its edges, and again for its interior.
-  std::string describe_rereading(const Portion& portion, const Portion& unsplit) const {
+  std::string describe_spilling(const Portion& portion, const Portion& unsplit) const {
     if (!is_compressed()) return "";
     const bool stays = cache_bytes(portion) >= needs_of(portion).batch_input;
     if (stays && overreach(portion) <= overreach(unsplit)) return "";
     const MemoryNeeds once = needs_of(unsplit);
     return fmt::format(
-        "to fit in memory, the census reads its chunks about {:.0f} times; --memory {} would avoid "
-        "that",
-        std::ceil(overreach(portion)) * (stays ? 1 : 2),
+        "to fit in memory, the census keeps inflated chunks on the local disk; --memory {} would "
+        "avoid that",
         memory_option_for(once.within(once.batch_input) / usable_memory));
   }
 

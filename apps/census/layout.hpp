@@ -27,10 +27,11 @@ struct Layout {
   // A block reads, smooths and labels this many of its levels at a time, in all its snapshots.
   std::int64_t batch_levels = 1;
   std::int64_t batches = 1;                        // in each window
+  std::int64_t batches_ahead = 1;                  // that are being read while one is computed
   std::uint32_t stripe = 0;                        // for bw::PlacementHints
   std::uint64_t memory_bytes = 0;                  // an estimate, for each machine
   std::optional<std::uint32_t> cache_megabytes{};  // for --read-cache, if its default will not do
-  std::string warning{};  // a line for the user, if chunks are read more than once
+  std::string warning{};  // a line for the user, if chunks have to go through the disk
 
   // The cells of a block in one batch, which may be none.
   bw::Box batch_of(const bw::Box& bounds, std::int64_t batch) const;

@@ -90,19 +90,22 @@ class Plan {
     if (box.cells() > 0) source_.prefetch(box);
   }
 
-  void prefetch_next_batch(const bw::Block& block) const {
-    const bw::Decomposition& window = block.decomposition();
-    if (block.iteration() + 1 < layout_.batches) {
-      prefetch(layout_.batch_of(block.bounds(), block.iteration() + 1));
-    } else if (window.window() + 1 < window.window_count()) {
-      prefetch(layout_.batch_of(window.in_window(window.window() + 1).bounds(block.id()), 0));
+  // Most of these have been asked for already, but not on this machine if the block has just moved.
+  void prefetch_next_batches(const bw::Block& block) const {
+    const bw::Decomposition& present = block.decomposition();
+    for (std::int64_t ahead = 1; ahead <= layout_.batches_ahead; ++ahead) {
+      const std::int64_t batch = block.iteration() + ahead;
+      const std::int64_t window = present.window() + batch / layout_.batches;
+      if (window >= present.window_count()) return;
+      prefetch(
+          layout_.batch_of(present.in_window(window).bounds(block.id()), batch % layout_.batches));
     }
   }
 
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
     job_.read([this](Tile& tile, const bw::Block& block) {
-      prefetch_next_batch(block);
+      prefetch_next_batches(block);
       tile.boundary_cells = read_boundary_cells(source_, batch_of(block), block, ghost_links_);
     });
     const auto send = [](Tile& tile, bw::Outbox<Patches>& outbox) {
@@ -126,7 +129,7 @@ class Plan {
 
   void find_candidates_in_stages() {
     job_.read([this](Tile& tile, const bw::Block& block) {
-      prefetch_next_batch(block);
+      prefetch_next_batches(block);
       tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
     });
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {

@@ -37,11 +37,11 @@ std::int64_t ChunkPart::span_bytes() const {
   return bytes;
 }
 
-Piece ChunkPart::piece(std::shared_ptr<const std::byte> decoded) const {
-  const std::byte* first = decoded.get() + offset;
+Piece ChunkPart::piece(std::shared_ptr<const std::byte> cells) const {
+  const std::byte* first = cells.get();
   return {box, first, strides, &chunk.array->encoding(),
           std::make_shared<std::pair<Chunk, std::shared_ptr<const std::byte>>>(chunk,
-                                                                               std::move(decoded))};
+                                                                               std::move(cells))};
 }
 
 void VariableLayout::check_contains(const Box& box) const {

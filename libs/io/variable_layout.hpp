@@ -27,8 +27,8 @@ struct ChunkPart {
 
   std::int64_t span_bytes() const;  // from its first cell to the end of its last
 
-  // `decoded` points to the decoded chunk, and keeps it alive.
-  Piece piece(std::shared_ptr<const std::byte> decoded) const;
+  // `cells` points to its first cell, and keeps them all alive.
+  Piece piece(std::shared_ptr<const std::byte> cells) const;
 };
 
 // What a Variable is: a map from its cells to those of stored arrays.

@@ -106,7 +106,7 @@ def test_a_cache_that_is_too_small_only_costs_time(jobs, chunks, megabytes, how,
     file = write(jobs, chunks, shape=(4, 4, 200, 400))
     outcome = start(jobs, file, "1,1,3,4", how, layout, "--read-cache", megabytes).outcome()
     assert outcome["sum"] == file.weighted.sum()
-    assert outcome["input"]["chunks_inflated"] > file.chunks
+    assert outcome["input"]["chunks_inflated"] > file.chunks or outcome["input"]["bytes_spilled"] > 0
 
 
 @pytest.mark.parametrize("layout", ["--processes 4", "--machines 3 --processes 2"])
@@ -144,6 +144,20 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     job = jobs.start("census", path, options, "--machines 3 --processes 2 --failure-timeout 60 -o", catalog)
     assert job.outcome()["input"]["chunks_inflated"] == 2 * count_chunks(shape, chunks)
     assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
+
+
+@pytest.mark.parametrize("layout", ["--processes 4", "--machines 2 --processes 2"])
+def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(jobs, layout):
+    shape, chunks = (24, 2, 160, 256), (12, 1, 40, 64)
+    path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
+    options = "--blocks 24,1,2,2 --window 2"
+    expected = census(jobs, path, options, name="expected.csv", layout="--processes 1")
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", path, options, layout, "--read-cache 2 --failure-timeout 60 -o", catalog)
+    counts = job.outcome()["input"]
+    assert catalog.read_bytes() == expected.read_bytes()
+    assert counts["bytes_spilled"] > 0
+    assert counts["chunks_inflated"] <= 2 * count_chunks(shape, chunks) + counts["fetches_abandoned"]
 
 
 class CompressedCensus(Census):

@@ -184,4 +184,4 @@ def test_the_census_of_a_file_stays_within_the_least_that_it_asks_for(jobs, chun
     job = jobs.start(*census, f"--memory {needed}M")
     peak = Footprint(job.process).peak_mb()
     assert job.outcome()["eddies"] > 0 and peak <= int(needed)
-    assert ("reads its chunks about" in job.stderr) == (chunks is not None and chunks[0] > 1)
+    assert ("keeps inflated chunks on the local disk" in job.stderr) == (chunks is not None and chunks[0] > 1)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <netcdf.h>
+#include <unistd.h>
 
 #include <blockwork/io/dataset.hpp>
 #include <filesystem>
@@ -22,6 +23,7 @@ constexpr std::int64_t chunk_bytes = 20 * columns * sizeof(int);
 // A machine with one worker, which runs no callback and keeps what it is asked to send.
 struct LoneWorker final : detail::WorkerContext {
   std::span<std::byte> shared_memory() const override { return {}; }
+  detail::SpillSpace spill_space() const override { return disk; }
   int workers() const override { return 1; }
   int spare_cores() const override { return 1; }
   std::optional<BlockId> running_block() const override { return std::nullopt; }
@@ -40,6 +42,7 @@ struct LoneWorker final : detail::WorkerContext {
   Duration failure_timeout() const override { return 1s; }
 
   Decomposition blocks{{.blocks = 1}};
+  detail::SpillSpace disk;
   std::vector<Bytes> answers;
 };
 
@@ -74,15 +77,33 @@ class ChunkReaderTest : public testing::Test {
     return {memory.get(), bytes};
   }
 
+  std::int64_t chunks_inflated() const {
+    return detail::input_counters().chunks_inflated - inflated_before;
+  }
+
+  // Returns how many of its pieces begin with the right cell.
+  static int read(ChunkReader& reader, const Variable& u, const Box& box,
+                  ChunkReader::Afterwards afterwards) {
+    int right = 0;
+    reader.for_each_piece(u.layout(), box, afterwards, [&](std::size_t, const Piece& piece) {
+      right += *reinterpret_cast<const int*>(piece.first) == index_of(piece.box.lower, u.shape());
+    });
+    return right;
+  }
+
   const std::string path =
       testing::TempDir() + "chunk_reader_" + std::to_string(std::random_device()()) + ".nc";
   std::unique_ptr<std::byte, decltype(&std::free)> memory{nullptr, std::free};
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> disk{std::tmpfile(), std::fclose};
   LoneWorker worker;
+  std::int64_t inflated_before = detail::input_counters().chunks_inflated;
 };
 
 TEST_F(ChunkReaderTest, ReadersThatShareMemoryGetTheRightCellsUnderAnyBudget) {
   const Variable u = open({path}, "u");
-  for (const std::int64_t budget_chunks : {0, 1, 3, 100}) {
+  for (const auto& [budget_chunks, disk_chunks] :
+       {std::pair(0, 0), {1, 0}, {3, 0}, {100, 0}, {1, 100}, {3, 4}, {5, 100}}) {
+    worker.disk = {fileno(disk.get()), disk_chunks * SpilledChunks::room_for(chunk_bytes)};
     const Buffer shared = zeros(budget_chunks * chunk_bytes);
     const auto read_at_random = [&](unsigned seed) {
       ChunkReader reader(shared, &worker);
@@ -122,6 +143,30 @@ TEST_F(ChunkReaderTest, GoingThroughAVariableTouchesOnlyWhatOneChunkNeeds) {
   EXPECT_LT(reader.cache().extent_bytes(), 2U * chunk_bytes);
 }
 
+TEST_F(ChunkReaderTest, ReadingAheadGoesOnWhenRoomIsMade) {
+  const Variable u = open({path}, "u");
+  ChunkReader reader(zeros(6 * chunk_bytes), &worker);
+  reader.prefetch(u.layout(), u.box());
+  for (const ChunkPart& part : u.layout().chunks_in(u.box())) {
+    while (reader.cache().state(part.chunk) != ChunkCache::State::ready) std::this_thread::yield();
+    EXPECT_EQ(read(reader, u, part.box, ChunkReader::Afterwards::release), 1);
+  }
+  EXPECT_EQ(chunks_inflated(), 2 * levels);
+}
+
+TEST_F(ChunkReaderTest, WantedChunksGoToTheDiskAndAreInflatedAgainOnlyIfItFails) {
+  const Variable u = open({path}, "u");
+  worker.disk = {fileno(disk.get()), 1 << 20};
+  ChunkReader reader(zeros(2 * chunk_bytes + 128), &worker);
+  for (int pass = 0; pass < 3; ++pass) {
+    EXPECT_EQ(read(reader, u, u.box(), ChunkReader::Afterwards::keep), 2 * levels);
+  }
+  EXPECT_EQ(chunks_inflated(), 2 * levels);
+  ASSERT_EQ(ftruncate(fileno(disk.get()), 0), 0);
+  EXPECT_EQ(read(reader, u, u.box(), ChunkReader::Afterwards::keep), 2 * levels);
+  EXPECT_GT(chunks_inflated(), 2 * levels);
+}
+
 TEST_F(ChunkReaderTest, ThoseWhoWaitedForAChunkGetItsErrorAndLaterCallersTryAgain) {
   const auto chunk_of = [](const Variable& u) { return u.layout().chunks_in(u.box())[3].chunk; };
   const Chunk sound = chunk_of(open({path}, "u"));
@@ -129,10 +174,10 @@ TEST_F(ChunkReaderTest, ThoseWhoWaitedForAChunkGetItsErrorAndLaterCallersTryAgai
   std::filesystem::copy_file(path, copy);
   std::fstream(copy).seekp(sound.array->locate(sound.index).offset) << "damage";
   const Chunk chunk = chunk_of(open({copy}, "u"));
-  ChunkCache cache(zeros(10 * chunk_bytes), ChunkReader::find_offered);
+  ChunkCache cache(zeros(10 * chunk_bytes), {}, ChunkReader::find_offered);
   const auto error_since = [&](std::uint64_t version) -> std::string {
     try {
-      cache.try_get(chunk, version);
+      cache.try_get(chunk, {}, version);
     } catch (const BadInput& error) {
       return error.what();
     }

@@ -52,9 +52,10 @@ TEST(BufferArena, BuffersNeverOverlapAndGapsJoinUpAgain) {
 class ChunkTableTest : public testing::Test {
  protected:
   // Returns whether there was room.
-  bool load(std::int64_t chunk, Priority priority = Priority::now, std::int64_t last_window = 0) {
+  bool load(std::int64_t chunk, Priority priority = Priority::at_any_cost,
+            std::int64_t last_window = 0) {
     ChunkTable::Entry& loaded = entry(chunk);
-    table.want(loaded, last_window);
+    table.want(loaded, {last_window, last_window});
     table.set_state(loaded, State::decoding);
     loaded.cells = table.allocate(unit, priority);
     table.set_state(loaded, loaded.cells.empty() ? State::absent : State::ready);
@@ -65,7 +66,7 @@ class ChunkTableTest : public testing::Test {
 
   Memory index{ChunkTable::index_bytes};
   Memory buffers{8 * unit};
-  ChunkTable table{index.all, buffers.all};
+  ChunkTable table{index.all, buffers.all, /*disk_bytes=*/3 * SpilledChunks::room_for(unit)};
 };
 
 TEST_F(ChunkTableTest, AFinishedChunkGivesWayBeforeANewPageIsTouched) {
@@ -99,7 +100,7 @@ TEST_F(ChunkTableTest, AWrongGuessAtTheDemandIsMadeOnlyOnce) {
 TEST_F(ChunkTableTest, AtTheBudgetTheLeastRecentlyUsedGoesUnlessItIsPinned) {
   for (int chunk = 0; chunk < 8; ++chunk) load(chunk);
   table.pin(entry(0));
-  table.want(entry(1), 0);
+  table.want(entry(1), {0, 0});
   EXPECT_TRUE(load(8));
   EXPECT_TRUE(has(0) && has(1) && !has(2));
   for (const int chunk : {1, 3, 4, 5, 6, 7, 8}) table.pin(entry(chunk));

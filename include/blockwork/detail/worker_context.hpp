@@ -22,12 +22,19 @@ struct InputCounters {
   Counter bytes_mapped;  // seen in the system's page cache, and not read
   Counter chunks_inflated;
   Counter bytes_inflated;
+  Counter bytes_spilled;      // inflated, and kept on the local disk for want of memory
   Counter bytes_fetched;      // of cells that another machine had inflated
   Counter fetches_abandoned;  // whose chunks were then read on the machine that asked
 };
 
 // Those of this process. The workers that one launcher starts share theirs.
 InputCounters& input_counters();
+
+// An unnamed file on the local disk, which all workers of a machine have open.
+struct SpillSpace {
+  int descriptor = -1;
+  std::uint64_t max_bytes = 0;  // 0 if there is no such file
+};
 
 // A worker of another machine.
 struct Peer {
@@ -36,7 +43,7 @@ struct Peer {
   friend auto operator<=>(const Peer&, const Peer&) = default;
 };
 
-// Threads other than the worker's own may call only the first five of these, and can_poll().
+// Threads other than the worker's own may call only the first six of these, and can_poll().
 class WorkerContext {
  public:
   using Duration = std::chrono::nanoseconds;
@@ -45,13 +52,14 @@ class WorkerContext {
   static WorkerContext* current();
 
   // Beyond the budget that the job gives to input, for keeping track of it.
-  static constexpr std::size_t index_bytes = 65 << 20;
+  static constexpr std::size_t index_bytes = 97 << 20;
 
   // Starts as zeros, on a huge page, and lies at the same address in all workers of this machine.
   // They live and die together, and their successors get new memory, so a lock in it is never left
   // held. Its pages cost nothing until they are touched. Empty if the system has refused to map it.
   virtual std::span<std::byte> shared_memory() const = 0;
-  virtual int workers() const = 0;  // on this machine
+  virtual SpillSpace spill_space() const = 0;  // which starts empty along with that memory
+  virtual int workers() const = 0;             // on this machine
   // Each worker's share of the host's cores that no worker occupies.
   virtual int spare_cores() const = 0;
 

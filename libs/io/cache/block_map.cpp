@@ -67,6 +67,12 @@ std::optional<Box> BlockMap::bounds_meeting(BlockId block, const Box& box) const
   return std::nullopt;
 }
 
+std::int64_t BlockMap::first_window(const Box& box) const {
+  Box corner = box;
+  for (int axis = 0; axis < box.lower.size(); ++axis) corner.upper[axis] = box.lower[axis] + 1;
+  return last_window(corner);
+}
+
 std::int64_t BlockMap::last_window(const Box& box) const {
   Coords last = box.upper;
   for (int axis = 0; axis < last.size(); ++axis) {

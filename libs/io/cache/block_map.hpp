@@ -28,6 +28,7 @@ class BlockMap {
 
   // The bounds of that block, in the first window in which they meet the box.
   std::optional<Box> bounds_meeting(BlockId block, const Box& box) const;
+  std::int64_t first_window(const Box& box) const;
   std::int64_t last_window(const Box& box) const;
 
   // Widens the margin to take in this box of a block. Returns whether that changed it.

@@ -34,24 +34,24 @@ bool is_read_directly(const Chunk& chunk) {
          (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
 }
 
-Cells load_privately(const Chunk& chunk) {
+Cells load_privately(const Chunk& chunk, ByteRange range) {
   const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
   chunk.load({bytes->data(), bytes->size()});
-  return {bytes, bytes->data()};
+  return {bytes, bytes->data() + range.offset};
 }
 
 }  // namespace
 
 struct ChunkCache::Shared {
   // The first process to come makes it. The memory's first word says how far that has got.
-  static Shared& in(Buffer memory) {
+  static Shared& in(Buffer memory, std::size_t disk_bytes) {
     enum Stage : int { zeros, being_made, made };
     constexpr std::size_t offset = 64;
     static_assert(offset + sizeof(Shared) <= overhead_bytes - ChunkTable::index_bytes);
     const std::atomic_ref stage(*reinterpret_cast<int*>(memory.data()));
     if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
       const Buffer index = memory.first(overhead_bytes).last(ChunkTable::index_bytes);
-      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes)}};
+      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
       stage = made;
     }
     while (stage != made) std::this_thread::yield();
@@ -80,8 +80,9 @@ struct ChunkCache::Read {
   }
 };
 
-ChunkCache::ChunkCache(Buffer memory, FindArray find_array)
-    : shared_(Shared::in(memory)),
+ChunkCache::ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray find_array)
+    : shared_(Shared::in(memory, spill_space.max_bytes)),
+      spilled_(spill_space.descriptor),
       find_array_(find_array),
       huge_pages_(memory, overhead_bytes + small_page_bytes) {}
 
@@ -99,11 +100,11 @@ std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
   return entry == nullptr ? std::chrono::nanoseconds() : entry->cost;
 }
 
-ChunkCache::State ChunkCache::want(const Chunk& chunk, std::int64_t last_window, bool queue) {
+ChunkCache::State ChunkCache::want(const Chunk& chunk, WindowRange windows, bool queue) {
   const Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry == nullptr) return State::absent;
-  shared_.table.want(*entry, last_window);
+  shared_.table.want(*entry, windows);
   if (queue && (entry->state() == State::absent || entry->state() == State::deferred)) {
     shared_.table.set_state(*entry, State::queued);
   }
@@ -121,50 +122,61 @@ void ChunkCache::reach_window(std::uint32_t epoch, std::int64_t window) {
   shared_.table.reach_window(getpid(), epoch, window);
 }
 
-Cells ChunkCache::try_get(const Chunk& chunk, std::uint64_t known_version) {
+Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t known_version) {
   Lock lock(shared_.mutex);
   if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {
     const State state = entry->state();
-    if (state == State::ready) return pin(*entry);
+    if (state == State::ready || state == State::spilled) return take(lock, *entry, range);
     if (state == State::queued || state == State::reading || state == State::decoding) return {};
     if (state == State::failed && entry->failed_at > known_version) {
       const std::string text(reinterpret_cast<char*>(entry->stored.data()), entry->stored.size());
       if (entry->is_bad_input) throw BadInput(text);
       throw std::runtime_error(text);
     }
-    if (Cells cells = fill(lock, *entry, chunk)) return cells;
-    settle(*entry, State::absent);
+    if (fill(lock, *entry, chunk)) return take(lock, *entry, range);
+    shared_.table.set_state(*entry, state == State::deferred ? state : State::absent);
+    if (is_room_coming(chunk.decoded_bytes())) return {};
   }
   lock.unlock();
-  return load_privately(chunk);
+  return load_privately(chunk, range);
 }
 
-Cells ChunkCache::try_decode(const Chunk& chunk) {
+Cells ChunkCache::try_decode(const Chunk& chunk, ByteRange range) {
   Lock lock(shared_.mutex);
   Entry* entry = shared_.table.find(key_of(chunk));
-  if (entry != nullptr && entry->state() == State::ready) return pin(*entry);
-  if (entry == nullptr || entry->state() != State::stored) return nullptr;
-  return fill(lock, *entry, chunk);
+  if (entry == nullptr) return nullptr;
+  if (entry->state() == State::stored) fill(lock, *entry, chunk);
+  const bool is_decoded = entry->state() == State::ready || entry->state() == State::spilled;
+  return is_decoded ? take(lock, *entry, range) : nullptr;
 }
 
 bool ChunkCache::decode_next() noexcept {
   Chunk chunk;
-  Cells cells;  // unpinning it takes the lock
   Lock lock(shared_.mutex);
-  Entry* next = nullptr;
-  for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
-    // An array that a callback has opened may be unknown to the other workers.
-    chunk = {find_array_(entry->key().array), entry->key().index};
-    if (!chunk.array) continue;
-    next = entry;
-    break;
-  }
+  Entry* next = next_stored(chunk);
   if (next == nullptr) return false;
   try {
-    cells = fill(lock, *next, chunk);
+    fill(lock, *next, chunk);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): whoever views it will throw
   }
   return true;
+}
+
+// Null if this process can decode none, since a callback of another has opened their arrays.
+ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk) const {
+  for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
+    chunk = {find_array_(entry->key().array), entry->key().index};
+    if (chunk.array) return entry;
+  }
+  return nullptr;
+}
+
+// Chunks that are on their way can be spilled once they are decoded. Waiting for that costs less
+// than evicting them, or than decoding a chunk that nobody else will see.
+bool ChunkCache::is_room_coming(std::size_t bytes) const {
+  Chunk chunk;
+  return shared_.table.can_spill() && bytes <= budget_bytes() &&
+         (shared_.table.has_busy_buffers() || next_stored(chunk) != nullptr);
 }
 
 std::uint64_t ChunkCache::arrivals() const { return shared_.arrivals.count(); }
@@ -178,13 +190,15 @@ void ChunkCache::wake_decoders() {
   shared_.arrivals.announce(EventCount::all);
 }
 
-// Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns null,
-// with the claim and the lock still held. A stored chunk has its room already.
-Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
+// Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns false,
+// with the claim and the lock still held. Those who saw the claim have been woken. A stored chunk
+// has its room already.
+bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
-  if (!is_stored) entry.cells = shared_.table.allocate(chunk.decoded_bytes(), Priority::now);
-  if (entry.cells.empty()) return nullptr;
+  if (!is_stored) entry.cells = allocate(lock, chunk.decoded_bytes(), Priority::now);
+  if (entry.cells.empty()) return false;
+  entry.is_compressed = chunk.array->is_compressed();
   lock.unlock();
   const Clock::time_point start = Clock::now();
   huge_pages_.prepare(entry.cells, shared_.trims);
@@ -198,16 +212,61 @@ Cells ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   lock.lock();
   entry.cost = Clock::now() - (is_stored ? start - entry.cost : start);
   settle(entry, State::ready);
-  return pin(entry);
+  return true;
 }
 
-Cells ChunkCache::pin(Entry& entry) {
+// For a claimed chunk. It lets go of the lock while it spills others.
+Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
+  ChunkTable& table = shared_.table;
+  if (bytes > table.max_bytes(priority)) return {};
+  while (true) {
+    if (const Buffer buffer = table.allocate(bytes, priority); !buffer.empty()) return buffer;
+    Entry* victim = table.begin_spill(priority);
+    if (victim == nullptr) break;
+    lock.unlock();
+    const bool is_written = spilled_.write(victim->place_on_disk(), victim->cells);
+    if (is_written) detail::input_counters().bytes_spilled += std::ssize(victim->cells);
+    lock.lock();
+    table.end_spill(*victim, is_written);
+    shared_.changes.announce(EventCount::all);
+  }
+  if (priority == Priority::ahead || is_room_coming(bytes)) return {};
+  return table.allocate(bytes, Priority::at_any_cost);
+}
+
+// Of a chunk that is ready or spilled. It may let go of the lock. A small part of a chunk
+// that will have to make room is copied, since a pin would hold all of it in memory.
+Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
+  if (entry.state() == State::spilled) return read_spilled(lock, entry, range);
+  const Buffer cells = entry.cells.subspan(range.offset, range.bytes);
+  const bool should_copy =
+      shared_.table.may_be_spilled_soon(entry) && cells.size() < entry.cells.size() / 2;
   shared_.table.pin(entry);
-  return {entry.cells.data(), [this, &entry](const std::byte*) {
-            if (is_abandoned_) return;
-            const Lock lock(shared_.mutex);
-            shared_.table.unpin(entry);
-          }};
+  lock.unlock();
+  Cells pinned(cells.data(), [this, &entry](const std::byte*) {
+    if (is_abandoned_) return;
+    const Lock again(shared_.mutex);
+    shared_.table.unpin(entry);
+  });
+  if (!should_copy) return pinned;
+  const auto copy = std::make_shared<Bytes>(cells.size());
+  std::ranges::copy(cells, copy->data());
+  return {copy, copy->data()};
+}
+
+// Null if the disk has failed. The chunk is then absent once nobody else is reading it.
+Cells ChunkCache::read_spilled(Lock& lock, Entry& entry, ByteRange range) {
+  const auto bytes = std::make_shared<Bytes>(range.bytes);
+  shared_.table.pin(entry);
+  lock.unlock();
+  const bool is_intact =
+      spilled_.read(entry.place_on_disk(), range.offset, {bytes->data(), bytes->size()});
+  lock.lock();
+  if (!is_intact) shared_.table.lose_spilled(entry);
+  shared_.table.unpin(entry);
+  if (is_intact) return {bytes, bytes->data()};
+  shared_.changes.announce(EventCount::all);
+  return nullptr;
 }
 
 // Gives up a claim. Needs the lock.
@@ -227,7 +286,8 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
     is_bad_input = dynamic_cast<const BadInput*>(&thrown) != nullptr;
   }
   const Lock lock(shared_.mutex);
-  const Buffer copy = text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::now);
+  const Buffer copy =
+      text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::at_any_cost);
   settle(entry, copy.empty() ? State::absent : State::failed);
   std::ranges::copy(std::as_bytes(std::span(text)).first(copy.size()), copy.begin());
   entry.stored = copy;
@@ -291,11 +351,12 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 // which to decode them. If there is no room, the chunk is deferred.
 bool ChunkCache::allocate_for(Read& read) {
   Entry& entry = *read.entry;
-  const Lock lock(shared_.mutex);
+  Lock lock(shared_.mutex);
+  entry.is_compressed = read.chunk->array->is_compressed();
   entry.skipped_codecs = read.location.skipped_codecs;
-  entry.cells = shared_.table.allocate(read.chunk->decoded_bytes(), Priority::ahead);
+  entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
   if (!entry.cells.empty() && !read.is_direct()) {
-    entry.stored = shared_.table.allocate(read.location.bytes, Priority::ahead);
+    entry.stored = allocate(lock, read.location.bytes, Priority::ahead);
   }
   const bool has_room = read.is_direct() ? !entry.cells.empty() : !entry.stored.empty();
   if (!has_room) settle(entry, State::deferred);

@@ -10,8 +10,13 @@
 
 namespace bw::io {
 
-// A decoded chunk, which is not evicted while any copy of this exists.
+// Bytes of a decoded chunk, which is not evicted while any copy of this exists.
 using Cells = std::shared_ptr<const std::byte>;
+
+struct ByteRange {
+  std::int64_t offset = 0;
+  std::int64_t bytes = 0;
+};
 
 inline ChunkKey key_of(const Chunk& chunk) {
   return {chunk.array->id(), chunk.index, chunk.range_offset, chunk.range_bytes};
@@ -28,8 +33,9 @@ class ChunkCache {
   // Of the memory, this much more than the budget goes to the table. Little of it is touched.
   static constexpr std::size_t overhead_bytes = detail::WorkerContext::index_bytes;
 
-  // `memory` starts as zeros, and is shared with any other processes that use it in this way.
-  ChunkCache(Buffer memory, FindArray find_array);
+  // `memory` starts as zeros, and is shared with any other processes that use it in this way. So
+  // is the file for spilling, if there is one.
+  ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray find_array);
 
   std::size_t budget_bytes() const;
   std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
@@ -37,17 +43,17 @@ class ChunkCache {
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
-  State want(const Chunk& chunk, std::int64_t last_window, bool queue);
+  State want(const Chunk& chunk, WindowRange windows, bool queue);
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
   void reach_window(std::uint32_t epoch, std::int64_t window);
 
-  // Reads and decodes the chunk as far as need be, unless that is queued or another thread is at
-  // it: then it returns null. Cells that the budget has no room for are private to the caller. An
-  // error that another thread has met since `known_version` is thrown here too; after an older one
-  // the chunk is read again.
-  Cells try_get(const Chunk& chunk, std::uint64_t known_version);
-  // The same without any reading: null unless the chunk is stored or ready.
-  Cells try_decode(const Chunk& chunk);
+  // Returns that range of the chunk's bytes, and reads and decodes it as far as need be. It returns
+  // null if the caller has to wait: the chunk is queued, another thread is at it, or room is being
+  // made. Cells that the budget has no room for are private to the caller. An error that another
+  // thread has met since `known_version` is thrown here too; after an older one it reads again.
+  Cells try_get(const Chunk& chunk, ByteRange range, std::uint64_t known_version);
+  // The same without any reading: null unless the chunk is stored, ready or spilled.
+  Cells try_decode(const Chunk& chunk, ByteRange range);
 
   // For reading ahead. A claim on a chunk that is queued or deferred must be followed by
   // read_claimed(), which joins neighbors in a file into one read. Its errors go to those who wait
@@ -82,8 +88,12 @@ class ChunkCache {
   struct Shared;
   struct Read;
 
-  Cells pin(Entry& entry);
-  Cells fill(Lock& lock, Entry& entry, const Chunk& chunk);
+  Cells take(Lock& lock, Entry& entry, ByteRange range);
+  Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
+  Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
+  bool fill(Lock& lock, Entry& entry, const Chunk& chunk);
+  Entry* next_stored(Chunk& chunk) const;
+  bool is_room_coming(std::size_t bytes) const;
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
@@ -92,6 +102,7 @@ class ChunkCache {
   void finish_reads(std::span<const Read> reads);
 
   Shared& shared_;
+  SpilledChunks spilled_;
   FindArray find_array_;
   HugePageMapper huge_pages_;
   bool is_abandoned_ = false;

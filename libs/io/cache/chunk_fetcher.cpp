@@ -31,7 +31,7 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
     part.offset += (box.lower[axis] - all.lower[axis]) * stride;
     stride *= std::exchange(part.strides[axis], std::int64_t{stride});
   }
-  return part.piece({std::make_shared<const Bytes>(cells), cells.data()});
+  return part.piece({std::make_shared<const Bytes>(cells), cells.data() + part.offset});
 }
 
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
@@ -82,7 +82,7 @@ void ChunkFetcher::release(BlockId block, const ChunkPart& part) {
 }
 
 void ChunkFetcher::forget_windows_before(std::int64_t window) {
-  while (!kept_.empty() && kept_.begin()->second->order.wanted.last_window < window) {
+  while (!kept_.empty() && kept_.begin()->second->order.wanted.windows.last < window) {
     forget(kept_.begin());
   }
 }

@@ -37,8 +37,10 @@ std::int64_t ChunkPlanner::window() const {
   return bounds_ ? known_->map.last_window(*bounds_) : 0;
 }
 
-std::int64_t ChunkPlanner::last_window(const ChunkPart& part) const {
-  return known_ ? known_->map.last_window(whole_chunk(part)) : INT64_MAX;
+WindowRange ChunkPlanner::windows(const ChunkPart& part) const {
+  if (!known_) return {};
+  const Box chunk = whole_chunk(part);
+  return {known_->map.first_window(chunk), known_->map.last_window(chunk)};
 }
 
 std::vector<ChunkPart> ChunkPlanner::parts_in(const Box& box) {
@@ -72,7 +74,7 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   const Box chunk = whole_chunk(part);
   ChunkFetcher::Order order{.machine = *planned.reader, .block = *block_, .part = part};
   order.wanted.demand_cells = planned.cells_at_reader;
-  order.wanted.last_window = known_->map.last_window(chunk);
+  order.wanted.windows = windows(part);
   const Box all = bounds_ ? known_->map.widened(*bounds_).intersect(chunk) : part.box;
   if (bounds_ && all.intersect(part.box) == part.box) {
     order.part = variable_.chunks_in(all).front();

@@ -32,7 +32,7 @@ class ChunkPlanner {
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
   std::int64_t window() const;  // of the box
-  std::int64_t last_window(const ChunkPart& part) const;
+  WindowRange windows(const ChunkPart& part) const;
 
   // As VariableLayout::chunks_in, but of an uncompressed chunk a machine takes only what it needs.
   std::vector<ChunkPart> parts_in(const Box& box);

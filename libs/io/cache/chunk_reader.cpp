@@ -60,7 +60,8 @@ struct ChunkReader::Pending {
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
     : worker_(worker),
-      cache_(memory, find_offered),
+      cache_(memory, worker != nullptr ? worker->spill_space() : detail::SpillSpace(),
+             find_offered),
       read_ahead_(cache_, worker != nullptr ? read_threads : 0, max_reading_bytes(worker)),
       decoders_(cache_, decoder_threads(worker)) {
   if (worker == nullptr) return;
@@ -144,7 +145,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     if (pending.mapped || leave_to_peer(planner, pending, need)) continue;
 
     const bool is_queued = queue && !is_at_hand && read_ahead_.is_available();
-    const State state = cache_.want(part.chunk, planner.last_window(part), is_queued);
+    const State state = cache_.want(part.chunk, planner.windows(part), is_queued);
     if (state == State::queued) coming.push_back(part.chunk);
     if (part.chunk.array->is_compressed()) decoders_.start();
   }
@@ -176,11 +177,11 @@ std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pendin
   }
   if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
   if (std::exchange(pending.fetch, nullptr)) {
-    cache_.want(part.chunk, planner.last_window(part), /*queue=*/false);
+    cache_.want(part.chunk, planner.windows(part), /*queue=*/false);
   }
 
   const std::uint64_t version = cache_.version();
-  Cells cells = cache_.try_get(part.chunk, began_at);
+  Cells cells = cache_.try_get(part.chunk, {part.offset, part.span_bytes()}, began_at);
   if (!cells) return std::nullopt;
   if (cache_.version() != version) serve();  // that may have taken a while
   return part.piece(std::move(cells));

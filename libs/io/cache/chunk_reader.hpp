@@ -13,6 +13,7 @@ namespace bw::io {
 // its cells to the blocks that need them. See journal/chunk-cache.md.
 //
 //   ChunkCache, ChunkTable    the chunks of one machine, in memory that its workers share
+//   SpilledChunks             those of them that have gone to its disk
 //   ReadAhead                 the threads that read stored bytes
 //   Decoders                  the threads that decode them, if there are cores to spare
 //   MappedChunks              uncompressed chunks that the system has in memory, and need no copy

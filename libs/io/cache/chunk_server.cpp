@@ -25,6 +25,14 @@ bool lies_in_a_chunk(const CellsWanted& wanted, const StoredArray& array) {
   return end <= size && wanted.chunk.index < array.chunk_counts().product();
 }
 
+ByteRange range_of(const CellsWanted& wanted, const StoredArray& array) {
+  ByteRange range{wanted.offset, array.encoding().cell_bytes()};
+  for (int axis = 0; axis < wanted.shape.size(); ++axis) {
+    range.bytes += (wanted.shape[axis] - 1) * wanted.strides[axis];
+  }
+  return range;
+}
+
 std::byte* gather(const CellsWanted& wanted, int axis, std::int64_t cell_bytes,
                   const std::byte* from, std::byte* to) {
   if (axis == wanted.shape.size()) return std::copy_n(from, cell_bytes, to);
@@ -45,7 +53,7 @@ void ChunkServer::on_request(detail::Peer from, const CellsWanted& wanted) {
   if (!chunk.array || !lies_in_a_chunk(wanted, *chunk.array) || !read_ahead_.is_available()) {
     return answer(request, nullptr);
   }
-  if (cache_.want(chunk, wanted.last_window, /*queue=*/true) == State::queued) {
+  if (cache_.want(chunk, wanted.windows, /*queue=*/true) == State::queued) {
     read_ahead_.add({chunk}, ReadAhead::Need::later);
   }
   requests_.push_back(request);
@@ -72,7 +80,7 @@ bool ChunkServer::step() {
     }
     Cells cells;
     try {
-      cells = cache_.try_decode(request->chunk);
+      cells = cache_.try_decode(request->chunk, range_of(request->wanted, *request->chunk.array));
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
     }
     if (!cells && cache_.state(request->chunk) != state) {  // another worker came between
@@ -94,7 +102,7 @@ void ChunkServer::answer(const Request& request, const Cells& decoded) {
   if (decoded) {
     const std::int64_t cell_bytes = request.chunk.array->encoding().cell_bytes();
     cells = Bytes(wanted.shape.product() * cell_bytes);
-    gather(wanted, 0, cell_bytes, decoded.get() + wanted.offset, cells.data());
+    gather(wanted, 0, cell_bytes, decoded.get(), cells.data());
     given.cost_ns = cache_.cost_of(request.chunk).count();
     given.held_ns =
         std::chrono::nanoseconds(std::chrono::steady_clock::now() - request.arrived_at).count();

@@ -1,17 +1,22 @@
 #include "io/cache/chunk_table.hpp"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 
 namespace bw::io {
 
-ChunkTable::ChunkTable(Buffer index, Buffer buffers)
+ChunkTable::ChunkTable(Buffer index, Buffer buffers, std::size_t disk_bytes)
     : pool_(index),
       arena_(buffers, pool_),
+      disk_(disk_bytes, pool_),
       entries_(&pool_),
       empty_(&pool_),
       finished_(&pool_),
       wanted_(&pool_),
+      claimed_(&pool_),
       stored_(&pool_),
+      spilled_(&pool_),
       windows_(&pool_) {}
 
 ChunkTable::Entry* ChunkTable::find(ChunkKey key) {
@@ -22,9 +27,11 @@ ChunkTable::Entry* ChunkTable::find(ChunkKey key) {
 ChunkTable::Entry* ChunkTable::find_or_add(ChunkKey key) {
   if (Entry* entry = find(key)) return entry;
   if (entries_.size() == max_entries) {
-    const Entry::Queue& queue = !empty_.empty() ? empty_ : !finished_.empty() ? finished_ : wanted_;
-    if (queue.empty()) return nullptr;
-    Entry& victim = *queue.front();
+    const std::array queues{&empty_, &finished_, &spilled_, &wanted_};
+    const auto* const queue =
+        std::ranges::find_if(queues, [](const auto* one) { return !one->empty(); });
+    if (queue == queues.end()) return nullptr;
+    Entry& victim = *(*queue)->front();
     set_state(victim, State::absent);
     empty_.erase(victim.place_);
     entries_.erase(ChunkKey(victim.key_));
@@ -41,16 +48,20 @@ void ChunkTable::set_state(Entry& entry, State state) {
   if (is_empty || state == State::ready || entry.state_ == State::failed) {
     arena_.free(std::exchange(entry.stored, {}));
   }
-  if (is_empty) arena_.free(std::exchange(entry.cells, {}));
+  if (is_empty || state == State::spilled) arena_.free(std::exchange(entry.cells, {}));
+  if (is_empty) free_place_on_disk(entry);
   if (entry.state_ == State::stored) stored_.erase(entry.place_among_stored_);
   if (state == State::stored) entry.place_among_stored_ = stored_.insert(stored_.end(), &entry);
   entry.state_ = state;
   requeue(entry);
 }
 
+std::size_t ChunkTable::max_bytes(Priority priority) const {
+  return arena_.capacity() - (priority == Priority::ahead ? arena_.capacity() / 8 : 0);
+}
+
 Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
-  const std::size_t limit =
-      arena_.capacity() - (priority == Priority::now ? 0 : arena_.capacity() / 8);
+  const std::size_t limit = max_bytes(priority);
   if (bytes > limit) return {};
   while (true) {
     const bool is_within_limit = arena_.allocated_bytes() + bytes <= limit;
@@ -62,11 +73,64 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
       if (const Buffer buffer = arena_.grow(bytes); !buffer.empty()) return buffer;
     }
     if (victim == nullptr) {
-      if (priority != Priority::now || wanted_.empty()) return {};
+      if (priority != Priority::at_any_cost || wanted_.empty()) return {};
       victim = wanted_.front();
     }
     set_state(*victim, State::absent);
   }
+}
+
+ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
+  constexpr std::size_t max_searched_chunks = 256;
+  if (!can_spill()) return nullptr;
+  for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
+    if (entry->state_ != State::ready || !entry->is_compressed) continue;
+    if (priority == Priority::ahead && !entry->spans_windows_) continue;
+    if (!find_place_on_disk(*entry)) return nullptr;
+    pin(*entry);
+    ++unfinished_spills_;
+    return entry;
+  }
+  return nullptr;
+}
+
+void ChunkTable::end_spill(Entry& entry, bool is_written) {
+  --unfinished_spills_;
+  has_disk_failed_ = has_disk_failed_ || !is_written;
+  if (!is_written) free_place_on_disk(entry);
+  unpin(entry);
+}
+
+bool ChunkTable::has_busy_buffers() const {
+  return unfinished_spills_ > 0 ||
+         std::ranges::any_of(claimed_, [](const Entry* entry) { return !entry->cells.empty(); });
+}
+
+bool ChunkTable::may_be_spilled_soon(const Entry& entry) const {
+  return entry.spans_windows_ && entry.is_compressed &&
+         arena_.allocated_bytes() > arena_.capacity() / 2;
+}
+
+void ChunkTable::lose_spilled(Entry& entry) {
+  has_disk_failed_ = true;
+  entry.is_lost_ = true;
+}
+
+bool ChunkTable::find_place_on_disk(Entry& entry) {
+  const std::size_t bytes = SpilledChunks::room_for(entry.cells.size());
+  std::optional<std::size_t> offset = disk_.reuse(bytes);
+  while (!offset && !spilled_.empty() && is_finished(*spilled_.front())) {
+    set_state(*spilled_.front(), State::absent);
+    offset = disk_.reuse(bytes);
+  }
+  if (!offset) offset = disk_.grow(bytes);
+  if (offset) entry.place_on_disk_ = {*offset, entry.cells.size(), ++spills_};
+  return offset.has_value();
+}
+
+void ChunkTable::free_place_on_disk(Entry& entry) {
+  const SpilledChunks::Place place = std::exchange(entry.place_on_disk_, {});
+  if (place.chunk_bytes > 0) disk_.free(place.offset, SpilledChunks::room_for(place.chunk_bytes));
 }
 
 void ChunkTable::pin(Entry& entry) {
@@ -75,15 +139,16 @@ void ChunkTable::pin(Entry& entry) {
 }
 
 void ChunkTable::unpin(Entry& entry) {
-  --entry.pins_;
-  requeue(entry);
+  if (--entry.pins_ > 0 || entry.place_on_disk_.chunk_bytes == 0) return requeue(entry);
+  set_state(entry, std::exchange(entry.is_lost_, false) ? State::absent : State::spilled);
 }
 
-void ChunkTable::want(Entry& entry, std::int64_t last_window) {
+void ChunkTable::want(Entry& entry, WindowRange windows) {
   entry.is_reused_ = entry.is_reused_ || entry.is_finished_;
   entry.is_finished_ = false;
   // A block that is being replayed wants chunks of a window that the others have left.
-  entry.last_window_ = std::max(last_window, window_);
+  entry.last_window_ = std::max(windows.last, window_);
+  entry.spans_windows_ = windows.first < windows.last;
   requeue(entry);
 }
 
@@ -107,23 +172,38 @@ void ChunkTable::trim() {
   arena_.trim();
 }
 
+// Blocks run without a barrier, so those of other machines may still be a window behind.
+bool ChunkTable::is_finished(const Entry& entry) const {
+  return entry.is_finished_ || entry.last_window_ < window_ - 1;
+}
+
 ChunkTable::Entry* ChunkTable::oldest_finished() const {
   if (!finished_.empty()) return finished_.front();
-  if (wanted_.empty()) return nullptr;
-  // Blocks run without a barrier, so those of other machines may still be a window behind.
-  Entry* oldest = wanted_.front();
-  return oldest->last_window_ < window_ - 1 ? oldest : nullptr;
+  return !wanted_.empty() && is_finished(*wanted_.front()) ? wanted_.front() : nullptr;
+}
+
+ChunkTable::Entry::Queue& ChunkTable::queue_for(const Entry& entry) {
+  switch (entry.state_) {
+    case State::absent:
+    case State::deferred:
+    case State::queued:
+      return empty_;
+    case State::reading:
+    case State::decoding:
+      return claimed_;
+    case State::spilled:
+      return spilled_;
+    default:
+      return entry.is_finished_ ? finished_ : wanted_;
+  }
 }
 
 void ChunkTable::requeue(Entry& entry) {
   if (entry.queue_ != nullptr) entry.queue_->erase(entry.place_);
-  entry.queue_ = nullptr;
-  const State state = entry.state_;
-  if (entry.pins_ > 0 || state == State::reading || state == State::decoding) return;
-  const bool is_empty =
-      state == State::absent || state == State::deferred || state == State::queued;
-  entry.queue_ = is_empty ? &empty_ : entry.is_finished_ ? &finished_ : &wanted_;
-  entry.place_ = entry.queue_->insert(entry.queue_->end(), &entry);
+  entry.queue_ = entry.pins_ > 0 ? nullptr : &queue_for(entry);
+  if (entry.queue_ == nullptr) return;
+  const bool goes_first = entry.queue_ == &spilled_ && entry.is_finished_;
+  entry.place_ = entry.queue_->insert(goes_first ? spilled_.begin() : entry.queue_->end(), &entry);
 }
 
 }  // namespace bw::io

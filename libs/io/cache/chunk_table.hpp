@@ -6,6 +6,7 @@
 #include <list>
 
 #include "io/cache/buffer_arena.hpp"
+#include "io/cache/spilled_chunks.hpp"
 
 namespace bw::io {
 
@@ -24,6 +25,12 @@ struct Demand {
   bool is_guess = true;    // so a chunk that is wanted again afterwards is kept for good
 };
 
+// The windows that have cells of a chunk.
+struct WindowRange {
+  std::int64_t first = INT64_MAX;  // these are for a chunk of which nothing is known
+  std::int64_t last = INT64_MAX;
+};
+
 // Which chunks a machine has, and which of them give way to new ones. It lies in memory that the
 // machine's workers share, does no I/O, and leaves the locking to its caller.
 class ChunkTable {
@@ -31,7 +38,7 @@ class ChunkTable {
   // absent -> queued -> reading -> stored -> decoding -> ready, though steps may be skipped. One
   // thread has claimed a chunk that is being read or decoded, and the others wait for it. They also
   // wait for one that is queued, but not for one that is deferred: that is read ahead only if room
-  // is found for it.
+  // is found for it. A chunk that is ready may be spilled to the disk.
   enum class State : std::uint8_t {
     absent,
     deferred,
@@ -40,19 +47,22 @@ class ChunkTable {
     stored,
     decoding,
     ready,
+    spilled,
     failed
   };
 
   // What a new buffer may cost.
   enum class Priority : std::uint8_t {
-    ahead,  // no chunk that is still wanted, and an eighth of the memory stays free
-    now,    // any chunk that is not pinned
+    ahead,        // no chunk that is still wanted, and an eighth of the memory stays free
+    now,          // no chunk that is still wanted
+    at_any_cost,  // any chunk that is not pinned
   };
 
   class Entry {
    public:
     const ChunkKey& key() const { return key_; }
     State state() const { return state_; }
+    const SpilledChunks::Place& place_on_disk() const { return place_on_disk_; }
 
     Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
     Buffer cells;   // from `reading` or `decoding` on
@@ -60,6 +70,7 @@ class ChunkTable {
     std::uint32_t skipped_codecs = 0;
     std::uint64_t failed_at = 0;  // the cache's version then
     bool is_bad_input = false;
+    bool is_compressed = false;  // otherwise it is not worth spilling
 
    private:
     friend class ChunkTable;
@@ -70,18 +81,23 @@ class ChunkTable {
     std::uint32_t pins_ = 0;
     std::int64_t released_cells_ = 0;
     std::int64_t last_window_ = INT64_MAX;
+    bool is_lost_ = false;
+    bool spans_windows_ = false;
+    SpilledChunks::Place place_on_disk_;  // of no bytes if it has none
     bool is_finished_ = false;
     bool is_reused_ = false;
-    Queue* queue_ = nullptr;  // null while it may not be evicted
+    Queue* queue_ = nullptr;  // null while it is pinned
     Queue::iterator place_;
     Queue::iterator place_among_stored_;
   };
 
   static constexpr std::size_t max_entries = 1 << 17;
-  static constexpr std::size_t index_bytes = max_entries * 512;  // each may leave two gaps as well
+  static constexpr std::size_t index_bytes =
+      max_entries * 768;  // each may leave three gaps as well
 
-  // Keeps its containers in `index`, which has index_bytes, and the chunks in `buffers`.
-  ChunkTable(Buffer index, Buffer buffers);
+  // Keeps its containers in `index`, which has index_bytes, and the chunks in `buffers` or in a
+  // file of up to `disk_bytes`.
+  ChunkTable(Buffer index, Buffer buffers, std::size_t disk_bytes);
   ChunkTable(const ChunkTable&) = delete;
 
   // An entry stays valid while the lock is held, or while it is pinned or claimed.
@@ -92,14 +108,27 @@ class ChunkTable {
   void set_state(Entry& entry, State state);
   // Empty if there is no room. May evict any chunk that is neither pinned nor claimed.
   Buffer allocate(std::size_t bytes, Priority priority);
+  std::size_t max_bytes(Priority priority) const;  // of all buffers together
+
+  // A wanted chunk that had better be spilled, to make room, than be decoded again; or null. It is
+  // pinned and has a place on the disk, and the caller must write it there and then end_spill().
+  // For reading ahead, only a chunk that later windows need too is spilled.
+  Entry* begin_spill(Priority priority);
+  void end_spill(Entry& entry, bool is_written);
+  bool can_spill() const { return disk_.capacity() > 0 && !has_disk_failed_; }
+  // Whether any chunk's memory is being read into, decoded into or spilled.
+  bool has_busy_buffers() const;
+  bool may_be_spilled_soon(const Entry& entry) const;
+  // The pinned chunk's copy on the disk is damaged. After any failure, nothing more is spilled.
+  void lose_spilled(Entry& entry);
 
   // The chunks that wait to be decoded, in the order in which they were read.
   const auto& stored() const { return stored_; }
 
   void pin(Entry& entry);
   void unpin(Entry& entry);
-  // A block is about to read the chunk, which holds no cell of a window after `last_window`.
-  void want(Entry& entry, std::int64_t last_window);
+  // A block is about to read the chunk.
+  void want(Entry& entry, WindowRange windows);
   // Once the released cells meet the demand the chunk is finished, and the first to be evicted.
   void release(Entry& entry, std::int64_t cells, Demand demand);
   // Chunks of windows that every worker has long left count as finished, since after a recovery
@@ -111,16 +140,26 @@ class ChunkTable {
   const BufferArena& arena() const { return arena_; }
 
  private:
+  Entry::Queue& queue_for(const Entry& entry);
   void requeue(Entry& entry);
+  bool is_finished(const Entry& entry) const;
   Entry* oldest_finished() const;
+  bool find_place_on_disk(Entry& entry);
+  void free_place_on_disk(Entry& entry);
 
   NodePool pool_;
   BufferArena arena_;
+  RangeAllocator disk_;
+  bool has_disk_failed_ = false;
+  std::uint32_t spills_ = 0;
+  std::uint32_t unfinished_spills_ = 0;
   PoolMap<ChunkKey, Entry> entries_;
   Entry::Queue empty_;  // these only remember how many cells have been released
   Entry::Queue finished_;
   Entry::Queue wanted_;
-  Entry::Queue stored_;  // each is also in one of the two above
+  Entry::Queue claimed_;
+  Entry::Queue stored_;   // each is also among the finished or the wanted
+  Entry::Queue spilled_;  // the finished ones first
   std::uint32_t epoch_ = 0;
   PoolMap<int, std::int64_t> windows_;  // by worker
   std::int64_t window_ = 0;             // the earliest of those

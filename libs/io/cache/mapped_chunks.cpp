@@ -29,7 +29,7 @@ Cells MappedChunks::find(const ChunkPart& part) {
   const std::shared_ptr<FileMapping> mapping = found->second->mapping;
   if (!mapping->prepare(part.offset, part.span_bytes())) return nullptr;
   move_to_back(found->second, /*is_released=*/false);
-  return {mapping, mapping->data()};
+  return {mapping, mapping->data() + part.offset};
 }
 
 Cells MappedChunks::add(const ChunkPart& part) {

@@ -1,7 +1,9 @@
 #include "runtime/machine/input_host.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 
 namespace bw {
 namespace {
@@ -26,6 +28,7 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
                                       {"bytes_mapped", &Counters::bytes_mapped},
                                       {"chunks_inflated", &Counters::chunks_inflated},
                                       {"bytes_inflated", &Counters::bytes_inflated},
+                                      {"bytes_spilled", &Counters::bytes_spilled},
                                       {"bytes_fetched", &Counters::bytes_fetched},
                                       {"fetches_abandoned", &Counters::fetches_abandoned}}) {
     totals[name] = own_counters.*counter + of_workers.*counter;
@@ -33,7 +36,7 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
   return totals;
 }
 
-InputMemory InputMemory::map(std::uint64_t budget_bytes) {
+InputMemory InputMemory::make(std::uint64_t budget_bytes, const fs::path& store) {
   const std::size_t bytes = budget_bytes + detail::WorkerContext::index_bytes;
   constexpr std::size_t huge_page_bytes = 2 << 20;
   const std::size_t reserved_bytes = bytes + huge_page_bytes;
@@ -46,7 +49,13 @@ InputMemory InputMemory::map(std::uint64_t budget_bytes) {
            MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
   if (memory == MAP_FAILED) return {};
   madvise(memory, bytes, MADV_DONTDUMP);  // a core dump would touch every page
-  return {{owner, memory}, bytes};
+  InputMemory made{{owner, memory}, bytes};
+  made.spill_file = std::make_shared<Fd>(open(store.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  struct statvfs disk {};
+  // The rest of the disk is left to checkpoints, which cannot be made again.
+  if (fstatvfs(made.spill_file->get(), &disk) == 0)
+    made.max_spilled_bytes = disk.f_bavail * disk.f_frsize / 2;
+  return made;
 }
 
 InputHost::InputHost(HandleEvents handle_events, const JobSetup& job, const MachineSetup& machine,

@@ -18,13 +18,15 @@ struct InputMessage {
   Bytes payload;
 };
 
-// The memory for WorkerContext::shared_memory(), which a node maps before it forks a set of
-// workers.
+// What is behind WorkerContext::shared_memory() and spill_space(). A node makes it before it forks
+// a set of workers. Either part is empty if the system refuses.
 struct InputMemory {
-  static InputMemory map(std::uint64_t budget_bytes);  // empty if the system refuses
+  static InputMemory make(std::uint64_t budget_bytes, const fs::path& store);
 
   std::shared_ptr<void> mapping;
   std::size_t bytes = 0;
+  std::shared_ptr<const Fd> spill_file = std::make_shared<Fd>();
+  std::uint64_t max_spilled_bytes = 0;
 };
 
 // Implements blockwork/detail/worker_context.hpp for a worker process. It is the process's current
@@ -65,6 +67,9 @@ class InputHost final : public detail::WorkerContext {
   std::optional<Duration> step(bool is_idle);  // as InputService::step
 
   std::span<std::byte> shared_memory() const override;
+  detail::SpillSpace spill_space() const override {
+    return {memory_.spill_file->get(), memory_.max_spilled_bytes};
+  }
   int workers() const override { return job_.workers; }
   int spare_cores() const override { return job_.cores_per_worker() - 1; }
   std::optional<BlockId> running_block() const override;

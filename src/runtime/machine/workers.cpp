@@ -46,7 +46,7 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
   machine_.memory->forget_workers();
   liveness_ = SharedArray<WorkerLiveness>(job_.workers);
   // The node lets go of these on return, so their pages are freed when these workers die.
-  const InputMemory memory = InputMemory::map(job_.read_cache_bytes);
+  const InputMemory memory = InputMemory::make(job_.read_cache_bytes, machine_.store);
   const RingMesh mesh(job_.workers, job_.memory_bytes / memory_per_ring_budget);
   WorkerGroup worker_group{incarnation};
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
@@ -67,7 +67,8 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
                         listen_on(network.listen, {network.first_port, network.last_port}), mesh,
                         StagingArea(staging_bytes(job_))};
   std::vector<int> descriptors = mesh.descriptors();
-  descriptors.insert(descriptors.end(), {sockets.node.get(), sockets.remote.get()});
+  descriptors.insert(descriptors.end(),
+                     {sockets.node.get(), sockets.remote.get(), memory.spill_file->get()});
   const pid_t pid = spawn(descriptors, [&] {
     run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
                memory);
