@@ -26,6 +26,7 @@ constexpr std::int64_t min_block_cells = 1 << 17;
 // They need several blocks each to even out their loads. And one block collects each snapshot, so a
 // window with few snapshots would end with most workers waiting.
 constexpr std::int64_t blocks_per_worker = 4;
+constexpr std::int64_t min_blocks_per_worker = 2;  // where memory allows only a short window
 constexpr std::int64_t stripes_per_worker = 8;
 constexpr std::int64_t workers_per_snapshot = 4;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
@@ -140,13 +141,13 @@ std::string memory_option_for(double bytes) {
 class Chooser {
  public:
   Chooser(const Source& source, const Criteria& criteria, const LayoutRequest& request,
-          const bw::Resources& resources)
+          const bw::Resources& resources, std::optional<std::int64_t> short_window = {})
       : source_(source), request_(request), resources_(resources) {
     grid_.boundaries.resize(bw::max_axes);
     if (request.blocks) {
       grid_.blocks = *request.blocks;
     } else {
-      choose_blocks();
+      choose_blocks(short_window);
     }
     check_blocks(cells_, grid_.blocks);
     stages_ = Stages::choose(cells_, grid_.blocks, criteria.smooth);
@@ -186,7 +187,7 @@ class Chooser {
  private:
   // The workers of a machine share chunks at no cost, so a large chunk is divided along y and x,
   // and along time too if each machine can still have whole ones.
-  void choose_blocks() {
+  void choose_blocks(std::optional<std::int64_t> short_window) {
     bw::Coords shape = cells_;
     const auto limit = [&](Axis axis, std::int64_t most) {
       const std::int64_t even = divide_up(cells_[axis], divide_up(cells_[axis], most));
@@ -211,6 +212,14 @@ class Chooser {
     halve_while_few(y_axis, usual_block_rows / 4, blocks_per_worker * workers_);
     halve_while_few(depth_axis, 1, blocks_per_worker * workers_);
     halve_while_few(y_axis, min_block_rows, blocks_per_worker * workers_);
+    while (short_window && shape[y_axis] * shape[x_axis] >= min_block_cells / 2 &&
+           *short_window * per_snapshot(cells_) / shape.product() <
+               min_blocks_per_worker * workers_) {
+      const Axis axis = shape[x_axis] > 2 * shape[y_axis] ? x_axis : y_axis;
+      const std::int64_t before = shape[axis];
+      limit(axis, divide_up(before, 2));
+      if (shape[axis] >= before || shape[y_axis] < 2 * min_block_rows) break;
+    }
 
     for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
       std::vector<std::int64_t>& boundaries = grid_.boundaries[axis];
@@ -280,14 +289,16 @@ class Chooser {
 
   // A chunk that several windows or batches share may have to go through the disk.
   void split_chunks_to_fit(Portion& portion) const {
-    const auto must_shorten = [&] {
-      if (splits_chunks(portion)) return gains_by_shrinking(portion);
+    const auto must_split = [&] {
       const MemoryNeeds needs = needs_of(portion);
-      return chunk_[time_axis] > 1 && needs.within(needs.batch_input) > usable_bytes_;
+      return splits_chunks(portion) ? gains_by_shrinking(portion)
+                                    : needs.within(needs.batch_input) > usable_bytes_;
     };
+    const auto must_shorten = [&] { return chunk_[time_axis] > 1 && must_split(); };
+    const auto must_thin = [&] { return is_compressed() ? must_split() : is_too_large(portion); };
+    while (!request_.batch_levels && must_thin() && halve(portion.levels, 1)) continue;
     while (must_shorten() && halve(portion.rows, 1)) continue;
     while (must_shorten() && halve(portion.row_snapshots, 1)) continue;
-    while (!request_.batch_levels && is_too_large(portion) && halve(portion.levels, 1)) continue;
     while (is_too_large(portion) && halve(portion.rows, 1)) continue;
     while (is_too_large(portion) && halve(portion.row_snapshots, 1)) continue;
   }
@@ -296,7 +307,9 @@ class Chooser {
     return needs.within(needs.min_cache) > usable_bytes_;
   }
   bool splits_chunks(const Portion& portion) const {
-    return portion.snapshots() < std::min(chunk_[time_axis], cells_[time_axis]);
+    return portion.snapshots() < std::min(chunk_[time_axis], cells_[time_axis]) ||
+           portion.levels * grid_.blocks[depth_axis] <
+               std::min(chunk_[depth_axis], cells_[depth_axis]);
   }
 
   // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
@@ -410,7 +423,7 @@ class Chooser {
     needs.decoding = workers * chunk_bytes / 2 * decoding_overhead;
     needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
     const double in_hand = workers * static_cast<double>(chunks_under_block_) * chunk_bytes;
-    if (splits_chunks(portion)) {  // the cache only decodes, and workers copy their snapshots
+    if (splits_chunks(portion)) {  // the cache only decodes, and workers copy their cells
       const double block_cells =
           columns / static_cast<double>(grid_.blocks[y_axis] * grid_.blocks[x_axis]);
       needs.fixed += std::min(in_hand / static_cast<double>(chunk_[time_axis] * chunk_[depth_axis]),
@@ -527,7 +540,18 @@ bw::Box Layout::batch_of(const bw::Box& bounds, std::int64_t batch) const {
 
 Layout choose_layout(const Source& source, const Criteria& criteria, const LayoutRequest& request,
                      const bw::Resources& resources) {
-  return Chooser(source, criteria, request, resources).choose();
+  Layout layout = Chooser(source, criteria, request, resources).choose();
+  const bw::Decomposition window(layout.grid);
+  const bool idles_workers =
+      window.window_count() > 1 &&
+      window.block_count() < min_blocks_per_worker * resources.machines * resources.workers;
+  if (request.blocks || request.window_snapshots || !idles_workers) return layout;
+  try {
+    return Chooser(source, criteria, request, resources, window.window_bounds().shape()[time_axis])
+        .choose();
+  } catch (const bw::BadInput&) {  // smaller blocks have more ghosts
+    return layout;
+  }
 }
 
 }  // namespace census

@@ -50,7 +50,8 @@ class OverwrittenBuffer {
       std::memcpy(out.data(), address_of(page.place) + offset % page_bytes, count);
       offset += count;
       out = out.subspan(count);
-      if ((page.bytes_left -= count) > 0) continue;
+      page.bytes_left -= count;
+      if (page.bytes_left > 0) continue;
       occupants_[page.place] = nobody;
       free_places_.push(page.place);
     }

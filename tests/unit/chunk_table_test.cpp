@@ -55,7 +55,7 @@ class ChunkTableTest : public testing::Test {
   bool load(std::int64_t chunk, Priority priority = Priority::at_any_cost,
             std::int64_t last_window = 0) {
     ChunkTable::Entry& loaded = entry(chunk);
-    table.want(loaded, {last_window, last_window});
+    table.want(loaded, {last_window});
     table.set_state(loaded, State::decoding);
     loaded.cells = table.allocate(unit, priority);
     table.set_state(loaded, loaded.cells.empty() ? State::absent : State::ready);
@@ -100,7 +100,7 @@ TEST_F(ChunkTableTest, AWrongGuessAtTheDemandIsMadeOnlyOnce) {
 TEST_F(ChunkTableTest, AtTheBudgetTheLeastRecentlyUsedGoesUnlessItIsPinned) {
   for (int chunk = 0; chunk < 8; ++chunk) load(chunk);
   table.pin(entry(0));
-  table.want(entry(1), {0, 0});
+  table.want(entry(1), {0});
   EXPECT_TRUE(load(8));
   EXPECT_TRUE(has(0) && has(1) && !has(2));
   for (const int chunk : {1, 3, 4, 5, 6, 7, 8}) table.pin(entry(chunk));

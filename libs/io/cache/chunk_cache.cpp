@@ -34,6 +34,11 @@ bool is_read_directly(const Chunk& chunk) {
          (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
 }
 
+EventCount::Topics topic_of(const ChunkKey& key) {
+  constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
+  return 1U << ((key.array + key.index) * golden_ratio >> 59);
+}
+
 Cells load_privately(const Chunk& chunk, ByteRange range) {
   const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
   chunk.load({bytes->data(), bytes->size()});
@@ -58,9 +63,7 @@ struct ChunkCache::Shared {
     return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
   }
 
-  SharedMutex mutex{};
-  EventCount changes{};
-  EventCount arrivals{};
+  SharedMonitor monitor{};
   ChunkTable table;
   std::atomic<std::uint32_t> trims = 0;
 };
@@ -89,41 +92,49 @@ ChunkCache::ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray 
 std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
 
 ChunkCache::State ChunkCache::state(const Chunk& chunk) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry == nullptr ? State::absent : entry->state();
 }
 
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry == nullptr ? std::chrono::nanoseconds() : entry->cost;
 }
 
-ChunkCache::State ChunkCache::want(const Chunk& chunk, WindowRange windows, bool queue) {
-  const Lock lock(shared_.mutex);
+ChunkCache::State ChunkCache::want(const Chunk& chunk, Lifetime lifetime, bool queue) {
+  const Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry == nullptr) return State::absent;
-  shared_.table.want(*entry, windows);
+  shared_.table.want(*entry, lifetime);
   if (queue && (entry->state() == State::absent || entry->state() == State::deferred)) {
     shared_.table.set_state(*entry, State::queued);
   }
   return entry->state();
 }
 
+Cells ChunkCache::want_if_ready(const Chunk& chunk, ByteRange range, Lifetime lifetime) {
+  Lock lock(shared_.monitor);
+  Entry* entry = shared_.table.find(key_of(chunk));
+  if (entry == nullptr || entry->state() != State::ready) return nullptr;
+  shared_.table.want(*entry, lifetime);
+  return take(lock, *entry, range);
+}
+
 void ChunkCache::release(const Chunk& chunk, std::int64_t cells, Demand demand) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry != nullptr) shared_.table.release(*entry, cells, demand);
 }
 
 void ChunkCache::reach_window(std::uint32_t epoch, std::int64_t window) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   shared_.table.reach_window(getpid(), epoch, window);
 }
 
 Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t known_version) {
-  Lock lock(shared_.mutex);
+  Lock lock(shared_.monitor);
   if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {
     const State state = entry->state();
     if (state == State::ready || state == State::spilled) return take(lock, *entry, range);
@@ -135,14 +146,17 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
     }
     if (fill(lock, *entry, chunk)) return take(lock, *entry, range);
     shared_.table.set_state(*entry, state == State::deferred ? state : State::absent);
-    if (is_room_coming(chunk.decoded_bytes())) return {};
+    if (is_room_coming(chunk.decoded_bytes())) {
+      shared_.monitor.await_any_change(topic_of(key_of(chunk)));
+      return {};
+    }
   }
   lock.unlock();
   return load_privately(chunk, range);
 }
 
 Cells ChunkCache::try_decode(const Chunk& chunk, ByteRange range) {
-  Lock lock(shared_.mutex);
+  Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find(key_of(chunk));
   if (entry == nullptr) return nullptr;
   if (entry->state() == State::stored) fill(lock, *entry, chunk);
@@ -152,7 +166,7 @@ Cells ChunkCache::try_decode(const Chunk& chunk, ByteRange range) {
 
 bool ChunkCache::decode_next() noexcept {
   Chunk chunk;
-  Lock lock(shared_.mutex);
+  Lock lock(shared_.monitor);
   Entry* next = next_stored(chunk);
   if (next == nullptr) return false;
   try {
@@ -179,15 +193,15 @@ bool ChunkCache::is_room_coming(std::size_t bytes) const {
          (shared_.table.has_busy_buffers() || next_stored(chunk) != nullptr);
 }
 
-std::uint64_t ChunkCache::arrivals() const { return shared_.arrivals.count(); }
+std::uint64_t ChunkCache::arrivals() const { return shared_.monitor.arrivals().count(); }
 
 void ChunkCache::wait_for_arrival(std::uint64_t known_arrivals) {
-  shared_.arrivals.wait(known_arrivals, std::chrono::hours(1));
+  shared_.monitor.arrivals().wait(known_arrivals, EventCount::all_topics, std::chrono::hours(1));
 }
 
 void ChunkCache::wake_decoders() {
-  const Lock lock(shared_.mutex);
-  shared_.arrivals.announce(EventCount::all);
+  const Lock lock(shared_.monitor);
+  shared_.monitor.announce_arrivals(INT_MAX);
 }
 
 // Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns false,
@@ -228,7 +242,7 @@ Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
     if (is_written) detail::input_counters().bytes_spilled += std::ssize(victim->cells);
     lock.lock();
     table.end_spill(*victim, is_written);
-    shared_.changes.announce(EventCount::all);
+    shared_.monitor.announce_change(EventCount::all_topics);
   }
   if (priority == Priority::ahead || is_room_coming(bytes)) return {};
   return table.allocate(bytes, Priority::at_any_cost);
@@ -245,7 +259,7 @@ Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
   lock.unlock();
   Cells pinned(cells.data(), [this, &entry](const std::byte*) {
     if (is_abandoned_) return;
-    const Lock again(shared_.mutex);
+    const Lock again(shared_.monitor);
     shared_.table.unpin(entry);
   });
   if (!should_copy) return pinned;
@@ -265,14 +279,14 @@ Cells ChunkCache::read_spilled(Lock& lock, Entry& entry, ByteRange range) {
   if (!is_intact) shared_.table.lose_spilled(entry);
   shared_.table.unpin(entry);
   if (is_intact) return {bytes, bytes->data()};
-  shared_.changes.announce(EventCount::all);
+  shared_.monitor.announce_change(EventCount::all_topics);
   return nullptr;
 }
 
 // Gives up a claim. Needs the lock.
 void ChunkCache::settle(Entry& entry, State state) {
   shared_.table.set_state(entry, state);
-  shared_.changes.announce(EventCount::all);
+  shared_.monitor.announce_change(topic_of(entry.key()));
 }
 
 // Gives up a claim. If the error cannot be passed on, each waiter meets it by itself.
@@ -285,7 +299,7 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
     text = thrown.what();
     is_bad_input = dynamic_cast<const BadInput*>(&thrown) != nullptr;
   }
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   const Buffer copy =
       text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::at_any_cost);
   settle(entry, copy.empty() ? State::absent : State::failed);
@@ -296,7 +310,7 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
 }
 
 bool ChunkCache::claim_for_reading(const Chunk& chunk) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find(key_of(chunk));
   if (entry == nullptr) return false;
   if (entry->state() != State::queued && entry->state() != State::deferred) return false;
@@ -305,7 +319,7 @@ bool ChunkCache::claim_for_reading(const Chunk& chunk) {
 }
 
 void ChunkCache::defer(std::span<const Chunk> chunks) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   for (const Chunk& chunk : chunks) {
     Entry* entry = shared_.table.find(key_of(chunk));
     if (entry != nullptr && entry->state() == State::queued) settle(*entry, State::deferred);
@@ -313,7 +327,7 @@ void ChunkCache::defer(std::span<const Chunk> chunks) {
 }
 
 ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   return *shared_.table.find(key_of(chunk));
 }
 
@@ -351,7 +365,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 // which to decode them. If there is no room, the chunk is deferred.
 bool ChunkCache::allocate_for(Read& read) {
   Entry& entry = *read.entry;
-  Lock lock(shared_.mutex);
+  Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
   entry.skipped_codecs = read.location.skipped_codecs;
   entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
@@ -366,7 +380,7 @@ bool ChunkCache::allocate_for(Read& read) {
 void ChunkCache::load_directly(const Read& read) {
   huge_pages_.prepare(read.entry->cells, shared_.trims);
   read.chunk->load(read.entry->cells);
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   settle(*read.entry, State::ready);
 }
 
@@ -389,30 +403,32 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
     for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
     return;
   }
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   const Clock::duration cost = (Clock::now() - start) / reads.size();
   for (const Read& read : reads) {
     read.entry->cost = cost;
-    shared_.table.set_state(*read.entry, State::stored);
+    settle(*read.entry, State::stored);
   }
-  shared_.changes.announce(EventCount::all);
-  shared_.arrivals.announce(static_cast<int>(reads.size()));
+  shared_.monitor.announce_arrivals(static_cast<int>(reads.size()));
 }
 
-std::uint64_t ChunkCache::version() const { return shared_.changes.count(); }
+std::uint64_t ChunkCache::version() const { return shared_.monitor.changes().count(); }
 
-void ChunkCache::wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout) {
-  shared_.changes.wait(known_version, timeout);
+void ChunkCache::wait_for_change(std::uint64_t known_version, std::span<const ChunkKey> chunks,
+                                 std::chrono::nanoseconds timeout) {
+  EventCount::Topics topics = 0;
+  for (const ChunkKey& key : chunks) topics |= topic_of(key);
+  shared_.monitor.changes().wait(known_version, topics, timeout);
 }
 
 void ChunkCache::trim() {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   shared_.table.trim();
   ++shared_.trims;
 }
 
 std::size_t ChunkCache::extent_bytes() {
-  const Lock lock(shared_.mutex);
+  const Lock lock(shared_.monitor);
   return shared_.table.arena().extent();
 }
 

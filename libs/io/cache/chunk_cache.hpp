@@ -4,7 +4,7 @@
 #include <exception>
 
 #include "io/cache/chunk_table.hpp"
-#include "io/cache/shared_sync.hpp"
+#include "io/cache/shared_monitor.hpp"
 #include "io/huge_pages.hpp"
 #include "io/stored_array.hpp"
 
@@ -43,7 +43,9 @@ class ChunkCache {
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
-  State want(const Chunk& chunk, WindowRange windows, bool queue);
+  State want(const Chunk& chunk, Lifetime lifetime, bool queue);
+  // The same for a chunk that is ready, and then returns that range of it; or else null.
+  Cells want_if_ready(const Chunk& chunk, ByteRange range, Lifetime lifetime);
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
   void reach_window(std::uint32_t epoch, std::int64_t window);
 
@@ -73,7 +75,9 @@ class ChunkCache {
 
   // The version rises whenever a chunk that was claimed is given up.
   std::uint64_t version() const;
-  void wait_for_change(std::uint64_t known_version, std::chrono::nanoseconds timeout);
+  // Sleeps through most changes to chunks other than these.
+  void wait_for_change(std::uint64_t known_version, std::span<const ChunkKey> chunks,
+                       std::chrono::nanoseconds timeout);
 
   void trim();
   std::size_t extent_bytes();  // no more than this of the budget is in use
@@ -84,7 +88,7 @@ class ChunkCache {
  private:
   using Entry = ChunkTable::Entry;
   using Priority = ChunkTable::Priority;
-  using Lock = std::unique_lock<SharedMutex>;
+  using Lock = std::unique_lock<SharedMonitor>;
   struct Shared;
   struct Read;
 

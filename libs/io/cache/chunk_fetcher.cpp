@@ -82,7 +82,7 @@ void ChunkFetcher::release(BlockId block, const ChunkPart& part) {
 }
 
 void ChunkFetcher::forget_windows_before(std::int64_t window) {
-  while (!kept_.empty() && kept_.begin()->second->order.wanted.windows.last < window) {
+  while (!kept_.empty() && kept_.begin()->second->order.wanted.lifetime.last_window < window) {
     forget(kept_.begin());
   }
 }

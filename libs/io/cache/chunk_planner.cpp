@@ -37,10 +37,13 @@ std::int64_t ChunkPlanner::window() const {
   return bounds_ ? known_->map.last_window(*bounds_) : 0;
 }
 
-WindowRange ChunkPlanner::windows(const ChunkPart& part) const {
+Lifetime ChunkPlanner::lifetime(const ChunkPart& part, bool is_whole_step) const {
   if (!known_) return {};
   const Box chunk = whole_chunk(part);
-  return {known_->map.first_window(chunk), known_->map.last_window(chunk)};
+  const std::int64_t last_window = known_->map.last_window(chunk);
+  const bool comes_back =
+      is_whole_step && bounds_ && part.box.cells() < bounds_->intersect(chunk).cells();
+  return {last_window, comes_back || known_->map.first_window(chunk) < last_window};
 }
 
 std::vector<ChunkPart> ChunkPlanner::parts_in(const Box& box) {
@@ -74,7 +77,7 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   const Box chunk = whole_chunk(part);
   ChunkFetcher::Order order{.machine = *planned.reader, .block = *block_, .part = part};
   order.wanted.demand_cells = planned.cells_at_reader;
-  order.wanted.windows = windows(part);
+  order.wanted.lifetime = lifetime(part);
   const Box all = bounds_ ? known_->map.widened(*bounds_).intersect(chunk) : part.box;
   if (bounds_ && all.intersect(part.box) == part.box) {
     order.part = variable_.chunks_in(all).front();

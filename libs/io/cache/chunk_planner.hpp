@@ -32,7 +32,8 @@ class ChunkPlanner {
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
   std::int64_t window() const;  // of the box
-  WindowRange windows(const ChunkPart& part) const;
+  // `is_whole_step` says that the box is all that the block will read of the variable in one step.
+  Lifetime lifetime(const ChunkPart& part, bool is_whole_step = false) const;
 
   // As VariableLayout::chunks_in, but of an uncompressed chunk a machine takes only what it needs.
   std::vector<ChunkPart> parts_in(const Box& box);

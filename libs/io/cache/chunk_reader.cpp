@@ -35,12 +35,13 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
-// Inflating costs about twice what a light analysis does, so more would mostly be idle.
+// One more than the worker has cores would be too many, and inflating costs about twice what a
+// light analysis does, so more than three would mostly be idle.
 int decoder_threads(const detail::WorkerContext* worker) {
   constexpr int max_threads = 3;
   if (const char* trial = std::getenv("BLOCKWORK_TRIAL_DECODERS"))
     return worker ? std::atoi(trial) : 0;
-  return worker != nullptr ? std::min(worker->spare_cores(), max_threads) : 0;
+  return worker != nullptr ? std::clamp(worker->spare_cores(), 1, max_threads) : 0;
 }
 
 std::size_t lookahead(const ChunkPart& part) {
@@ -54,8 +55,8 @@ std::size_t lookahead(const ChunkPart& part) {
 struct ChunkReader::Pending {
   std::size_t position = 0;
   const ChunkPart* part = nullptr;
-  Fetch fetch{};  // null if it is read on this machine
-  Cells mapped{};
+  Fetch fetch{};    // null if it is read on this machine
+  Cells at_hand{};  // mapped, or in the cache already
 };
 
 ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
@@ -68,7 +69,8 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
   Scratch::keep_at_most(cache_.budget_bytes() / 4 / worker->workers());
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
-  network_.emplace(Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_}});
+  network_.emplace(
+      Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_, decoders_}});
 }
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
@@ -100,7 +102,7 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
       }
       return true;
     });
-    if (!serve() && done == 0 && !cache_.decode_next()) wait(pending, version);
+    if (!serve() && done == 0 && !decoders_.stand_in()) wait(pending, version);
   }
   for (const auto& [key, part] : to_release) release(planner, part);
 }
@@ -135,17 +137,22 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   std::vector<Chunk> coming;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
-    if (may_map) pending.mapped = mapped_.find(part);
-    // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
-    const bool is_at_hand =
-        !pending.mapped && MappedChunks::is_wide_enough(part) && read_ahead_.is_at_hand(part.chunk);
-    if (may_map && is_at_hand && worker_->checks_file(part.chunk.array->file().path)) {
-      pending.mapped = mapped_.add(part);
+    if (may_map) pending.at_hand = mapped_.find(part);
+    if (need == Need::now && !pending.at_hand && parts.size() <= min_lookahead_chunks) {
+      pending.at_hand = cache_.want_if_ready(part.chunk, {part.offset, part.span_bytes()},
+                                             planner.lifetime(part));
     }
-    if (pending.mapped || leave_to_peer(planner, pending, need)) continue;
+    // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
+    const bool is_cached = !pending.at_hand && MappedChunks::is_wide_enough(part) &&
+                           read_ahead_.is_at_hand(part.chunk);
+    if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
+      pending.at_hand = mapped_.add(part);
+    }
+    if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
 
-    const bool is_queued = queue && !is_at_hand && read_ahead_.is_available();
-    const State state = cache_.want(part.chunk, planner.windows(part), is_queued);
+    const bool is_queued = queue && !is_cached && read_ahead_.is_available();
+    const State state =
+        cache_.want(part.chunk, planner.lifetime(part, need == Need::later), is_queued);
     if (state == State::queued) coming.push_back(part.chunk);
     if (part.chunk.array->is_compressed()) decoders_.start();
   }
@@ -171,13 +178,13 @@ bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need ne
 std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
                                           std::uint64_t began_at) {
   const ChunkPart& part = *pending.part;
-  if (pending.mapped) return part.piece(pending.mapped);
+  if (pending.at_hand) return part.piece(pending.at_hand);
   if (pending.fetch && pending.fetch->state == FetchState::arrived) {
     return pending.fetch->piece(part.box);
   }
   if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
   if (std::exchange(pending.fetch, nullptr)) {
-    cache_.want(part.chunk, planner.windows(part), /*queue=*/false);
+    cache_.want(part.chunk, planner.lifetime(part), /*queue=*/false);
   }
 
   const std::uint64_t version = cache_.version();
@@ -198,12 +205,14 @@ bool ChunkReader::serve() {
 
 void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_version) {
   bool awaits_peer = false;
+  std::vector<ChunkKey> chunks;
   for (const Pending& pending : parts) {
     if (pending.fetch && pending.fetch->state != FetchState::asked) return;
     awaits_peer = awaits_peer || pending.fetch;
+    chunks.push_back(key_of(pending.part->chunk));
   }
   if (!awaits_peer) {
-    return cache_.wait_for_change(known_version, may_use_network() ? poll_interval : 1s);
+    return cache_.wait_for_change(known_version, chunks, may_use_network() ? poll_interval : 1s);
   }
   const Clock::time_point start = Clock::now();
   worker_->poll(poll_interval);
@@ -228,8 +237,9 @@ void ChunkReader::on_lost(std::uint16_t machine) {
 }
 
 std::optional<Duration> ChunkReader::step(bool is_idle) {
-  if (network_->server.step() || (is_idle && cache_.decode_next())) return Duration();
-  if (network_->server.has_pending() || read_ahead_.is_busy()) return poll_interval;
+  if (network_->server.step() || (is_idle && decoders_.stand_in())) return Duration();
+  if (network_->server.has_pending() || (!decoders_.are_running() && read_ahead_.is_busy()))
+    return poll_interval;
   return trim_if_unused();
 }
 

@@ -53,9 +53,10 @@ void ChunkServer::on_request(detail::Peer from, const CellsWanted& wanted) {
   if (!chunk.array || !lies_in_a_chunk(wanted, *chunk.array) || !read_ahead_.is_available()) {
     return answer(request, nullptr);
   }
-  if (cache_.want(chunk, wanted.windows, /*queue=*/true) == State::queued) {
+  if (cache_.want(chunk, wanted.lifetime, /*queue=*/true) == State::queued) {
     read_ahead_.add({chunk}, ReadAhead::Need::later);
   }
+  decoders_.start();
   requests_.push_back(request);
   searched_version_.reset();
 }
@@ -74,7 +75,7 @@ bool ChunkServer::step() {
   for (auto request = requests_.begin(); request != requests_.end();) {
     const State state = cache_.state(request->chunk);
     if (state == State::queued || state == State::reading || state == State::decoding ||
-        (state == State::stored && std::exchange(has_decoded, true))) {
+        (state == State::stored && (decoders_.are_running() || std::exchange(has_decoded, true)))) {
       ++request;
       continue;
     }

@@ -3,6 +3,7 @@
 #include <blockwork/detail/worker_context.hpp>
 #include <list>
 
+#include "io/cache/decoders.hpp"
 #include "io/cache/messages.hpp"
 #include "io/cache/read_ahead.hpp"
 
@@ -12,8 +13,9 @@ namespace bw::io {
 // goes wrong, it refuses, and they read the chunk themselves. For the worker's own thread.
 class ChunkServer {
  public:
-  ChunkServer(detail::WorkerContext& worker, ChunkCache& cache, ReadAhead& read_ahead)
-      : worker_(worker), cache_(cache), read_ahead_(read_ahead) {}
+  ChunkServer(detail::WorkerContext& worker, ChunkCache& cache, ReadAhead& read_ahead,
+              Decoders& decoders)
+      : worker_(worker), cache_(cache), read_ahead_(read_ahead), decoders_(decoders) {}
 
   void on_request(detail::Peer from, const CellsWanted& wanted);
   void on_lost(std::uint16_t machine);
@@ -36,6 +38,7 @@ class ChunkServer {
   detail::WorkerContext& worker_;
   ChunkCache& cache_;
   ReadAhead& read_ahead_;
+  Decoders& decoders_;
   std::list<Request> requests_;                    // as many as the askers have memory for
   std::optional<std::uint64_t> searched_version_;  // of the cache, when none could be answered
   std::uint64_t reassured_version_ = 0;

@@ -85,7 +85,7 @@ ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
   if (!can_spill()) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
-    if (priority == Priority::ahead && !entry->spans_windows_) continue;
+    if (priority == Priority::ahead && !entry->is_long_lived_) continue;
     if (!find_place_on_disk(*entry)) return nullptr;
     pin(*entry);
     ++unfinished_spills_;
@@ -107,7 +107,7 @@ bool ChunkTable::has_busy_buffers() const {
 }
 
 bool ChunkTable::may_be_spilled_soon(const Entry& entry) const {
-  return entry.spans_windows_ && entry.is_compressed &&
+  return entry.is_long_lived_ && entry.is_compressed &&
          arena_.allocated_bytes() > arena_.capacity() / 2;
 }
 
@@ -143,12 +143,12 @@ void ChunkTable::unpin(Entry& entry) {
   set_state(entry, std::exchange(entry.is_lost_, false) ? State::absent : State::spilled);
 }
 
-void ChunkTable::want(Entry& entry, WindowRange windows) {
+void ChunkTable::want(Entry& entry, Lifetime lifetime) {
   entry.is_reused_ = entry.is_reused_ || entry.is_finished_;
   entry.is_finished_ = false;
   // A block that is being replayed wants chunks of a window that the others have left.
-  entry.last_window_ = std::max(windows.last, window_);
-  entry.spans_windows_ = windows.first < windows.last;
+  entry.last_window_ = std::max(lifetime.last_window, window_);
+  entry.is_long_lived_ = entry.is_long_lived_ || lifetime.is_long;
   requeue(entry);
 }
 

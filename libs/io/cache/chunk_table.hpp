@@ -25,10 +25,10 @@ struct Demand {
   bool is_guess = true;    // so a chunk that is wanted again afterwards is kept for good
 };
 
-// The windows that have cells of a chunk.
-struct WindowRange {
-  std::int64_t first = INT64_MAX;  // these are for a chunk of which nothing is known
-  std::int64_t last = INT64_MAX;
+// How long a chunk will be needed.
+struct Lifetime {
+  std::int64_t last_window = INT64_MAX;  // that has cells of it
+  bool is_long = false;  // blocks will come back to it in later steps, for other cells
 };
 
 // Which chunks a machine has, and which of them give way to new ones. It lies in memory that the
@@ -82,7 +82,7 @@ class ChunkTable {
     std::int64_t released_cells_ = 0;
     std::int64_t last_window_ = INT64_MAX;
     bool is_lost_ = false;
-    bool spans_windows_ = false;
+    bool is_long_lived_ = false;
     SpilledChunks::Place place_on_disk_;  // of no bytes if it has none
     bool is_finished_ = false;
     bool is_reused_ = false;
@@ -112,7 +112,7 @@ class ChunkTable {
 
   // A wanted chunk that had better be spilled, to make room, than be decoded again; or null. It is
   // pinned and has a place on the disk, and the caller must write it there and then end_spill().
-  // For reading ahead, only a chunk that later windows need too is spilled.
+  // For reading ahead, only a chunk with a long lifetime is spilled.
   Entry* begin_spill(Priority priority);
   void end_spill(Entry& entry, bool is_written);
   bool can_spill() const { return disk_.capacity() > 0 && !has_disk_failed_; }
@@ -128,7 +128,7 @@ class ChunkTable {
   void pin(Entry& entry);
   void unpin(Entry& entry);
   // A block is about to read the chunk.
-  void want(Entry& entry, WindowRange windows);
+  void want(Entry& entry, Lifetime lifetime);
   // Once the released cells meet the demand the chunk is finished, and the first to be evicted.
   void release(Entry& entry, std::int64_t cells, Demand demand);
   // Chunks of windows that every worker has long left count as finished, since after a recovery

@@ -17,6 +17,9 @@ class Decoders {
 
   // Starts the threads, unless that has been done. Any thread may call it.
   void start();
+  bool are_running() const { return are_running_; }
+  // If there are no threads, decodes one chunk in their place. Returns whether it did.
+  bool stand_in() { return !are_running_ && cache_.decode_next(); }
 
  private:
   void run_thread();
@@ -24,6 +27,7 @@ class Decoders {
   ChunkCache& cache_;
   int wanted_threads_;
   std::once_flag started_;
+  std::atomic<bool> are_running_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::thread> threads_;
 };

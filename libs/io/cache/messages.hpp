@@ -20,7 +20,7 @@ struct CellsWanted {
   // For the reader's ChunkTable, since only the asker knows how its variable lies on the grid.
   std::int64_t released_cells = 0;
   std::int64_t demand_cells = 0;
-  WindowRange windows;
+  Lifetime lifetime;
 };
 
 // Its payload has them in C order, or is empty if the asker had better read the chunk itself.
