@@ -127,7 +127,7 @@ TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
     SCOPED_TRACE(trial);
     const int passes = random() % 12;
     const int columns = trial % 5 == 0 ? 1026 + random() % 100 : 34 + 8 * (random() % 20);
-    LineBuffer lines(passes, columns);
+    LineBuffer lines(passes, columns, 1 + trial % 20);
     for (const Land land : {Land::not_finite, Land::also_zero, Land::marked}) {
       check_sweep(lines, random_ocean(random, 16 * step_rows, columns), passes, land);
     }

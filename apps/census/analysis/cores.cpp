@@ -7,14 +7,14 @@ namespace census {
 
 namespace {
 
-// Each of these two is given the cells of a run in turn, and then adds their sums to `cores`.
+// Each of these two is given the cells of a run in turn, and then stores their sums.
 struct RectilinearSums {
   const double* widths;
   double vorticity = 0;
 
   void add(std::uint32_t column, float value) { vorticity += widths[column] * value; }
-  void finish(Cores& cores, std::uint32_t /*column*/) const {
-    cores.vorticity.push_back(vorticity);
+  void store(Cores& cores, std::size_t run, std::uint32_t /*column*/) const {
+    cores.vorticity[run] = vorticity;
   }
 };
 
@@ -28,31 +28,49 @@ struct CurvilinearSums {
     vorticity += static_cast<double>(cells[column][0]) * value;
     for (int k = 0; k < 4; ++k) moments[k] += cells[column][k];
   }
-  void finish(Cores& cores, std::uint32_t column) const {
+  void store(Cores& cores, std::size_t run, std::uint32_t column) const {
     // The eddy goes on in the next rows, which lie too far away for the processor to foresee.
     prefetch(reinterpret_cast<const std::byte*>(later_row + column), 192);
-    cores.vorticity.push_back(vorticity);
-    std::ranges::transform(moments, cores.moments.emplace_back().begin(),
-                           [](double sum) { return static_cast<float>(sum); });
+    cores.vorticity[run] = vorticity;
+    for (int k = 0; k < 4; ++k) cores.moments[run][k] = static_cast<float>(moments[k]);
   }
 };
 
-void add_runs(RowCores& row, std::uint32_t row_begin, const auto& zero, Cores& cores) {
+template <class Sums>
+void add_runs(RowCores& row, std::uint32_t row_begin, const Sums& zero, Cores& cores) {
   const std::size_t count = row.next_row();
+  const std::size_t before = cores.runs.size();
+  cores.runs.resize(before + count);
+  cores.min_w.resize(before + count);
+  cores.vorticity.resize(before + count);
+  if (std::is_same_v<Sums, CurvilinearSums>) cores.moments.resize(before + count);
   for (std::size_t index = 0; index < count; ++index) {
     const RowCores::Run run = row.run(index);
     float min_w = 0;
-    auto sums = zero;
+    Sums sums = zero;
     for (std::size_t i = 0; i < run.w.size(); ++i) {
       min_w = std::min(min_w, run.w[i]);
       sums.add(run.first_column + i, run.vorticity[i]);
     }
     const std::uint32_t begin = row_begin + run.first_column;
-    cores.runs.push_back(
-        {begin, begin + static_cast<std::uint32_t>(run.w.size()), run.is_positive});
-    cores.min_w.push_back(min_w);
-    sums.finish(cores, run.first_column);
+    cores.runs[before + index] = {begin, begin + static_cast<std::uint32_t>(run.w.size()),
+                                  run.is_positive};
+    cores.min_w[before + index] = min_w;
+    sums.store(cores, before + index, run.first_column);
   }
+}
+
+// Growing by doubling would copy the runs several times, and leave a third of the memory unused.
+// Levels are much alike, so the first tell how much room the rest need.
+void reserve_for(std::int64_t levels, Cores& cores) {
+  const std::size_t each = cores.runs.size() / cores.levels;
+  if (cores.levels == levels || cores.runs.size() + each <= cores.runs.capacity()) return;
+  const std::size_t expected = cores.runs.size() + each * (levels - cores.levels);
+  const std::size_t count = std::min(expected + expected / 16, 32 * cores.runs.size());
+  cores.runs.reserve(count);
+  cores.min_w.reserve(count);
+  cores.vorticity.reserve(count);
+  if (!cores.moments.empty()) cores.moments.reserve(count);
 }
 
 }  // namespace
@@ -77,6 +95,7 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
     }
   }
   ++cores.levels;
+  reserve_for(shape[depth_axis], cores);
 }
 
 }  // namespace census

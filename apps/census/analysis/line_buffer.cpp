@@ -8,9 +8,11 @@
 
 namespace census {
 
-LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns)
+LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column)
     : passes_(passes),
-      groups_(divide_up(columns - 2, lanes)),
+      columns_(columns),
+      first_column_(round_up(aligned_column - 1, lanes) - aligned_column),
+      groups_(divide_up(first_column_ + columns - 1, lanes)),
       words_(divide_up(groups_, 64)),
       v_offset_((groups_ + 2) * lanes),
       slots_(2 * passes + 2 + step_rows),
@@ -33,19 +35,18 @@ void LineBuffer::advance() {
 }
 
 Components<float*> LineBuffer::newest(int row) const {
-  float* u = slots_.end()[row - step_rows] - 1;
+  float* u = slots_.end()[row - step_rows] + first_column_;
   return {u, u + v_offset_};
 }
 
 void LineBuffer::mask_land(Land land) {
-  may_overflow_ |=
-      census::mask_land({&slots_.end()[-step_rows], v_offset_, groups_}, land, masks_.data());
+  may_overflow_ |= census::mask_land(lines_from(step_rows), land, masks_.data());
 }
 
 void LineBuffer::smooth(std::int64_t pass, RowsAhead ahead) {
   const std::pair masks(mask_of(step_rows - 1 - pass), mask_of(-2 - pass));
   if (std::exchange(stretches_of_, masks) != masks) find_stretches(masks.first, masks.second);
-  smooth_lines({&slots_.end()[-step_rows - 2 - 2 * pass], v_offset_, groups_}, stretches_, ahead);
+  smooth_lines(lines_from(step_rows + 2 + 2 * pass), stretches_, ahead);
 }
 
 void LineBuffer::find_stretches(const LandMask* latest, const LandMask* oldest) {
@@ -74,8 +75,13 @@ bool LineBuffer::has_sea(std::int64_t row) const {
 
 Rows LineBuffer::smoothed(int row, int component, std::int64_t column) const {
   const auto south = slots_.end() + (row - step_rows - 2 - 2 * passes_);
-  const std::int64_t offset = component * v_offset_ + column - 1;
+  const std::int64_t offset = component * v_offset_ + first_column_ + column;
   return {south[0] + offset, south[1] + offset, south[2] + offset};
+}
+
+Lines LineBuffer::lines_from(std::int64_t slot_from_end) const {
+  return {&slots_.end()[-slot_from_end], v_offset_, groups_, first_column_,
+          first_column_ + columns_};
 }
 
 const LandMask* LineBuffer::mask_of(std::int64_t row) const {

@@ -14,8 +14,9 @@ namespace census {
 
 class LineBuffer {
  public:
-  // The outermost of the `columns` are read, but not smoothed.
-  LineBuffer(std::int64_t passes, std::int64_t columns);
+  // Each pass leaves one more of the `columns` at either end without meaning. The cell in
+  // `aligned_column`, which is 1 or more, is aligned to the widest vector.
+  LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column = 1);
 
   void restart() { may_overflow_ = false; }
 
@@ -34,15 +35,18 @@ class LineBuffer {
   Rows smoothed(int row, int component, std::int64_t column) const;
 
  private:
+  Lines lines_from(std::int64_t slot_from_end) const;
   const LandMask* mask_of(std::int64_t row) const;
   void find_stretches(const LandMask* latest, const LandMask* oldest);
 
   std::int64_t passes_;
+  std::int64_t columns_;
+  std::int64_t first_column_;  // its place in a slot, from -1 up
   std::int64_t groups_;
   std::int64_t words_;
   std::int64_t v_offset_;  // from a cell of u to the same cell of v
   std::vector<float> storage_;
-  std::vector<float*> slots_;    // Each points at its second column, which is aligned.
+  std::vector<float*> slots_;    // They are aligned.
   std::vector<LandMask> masks_;  // of the last few steps, the latest first
   // Several passes in a row read the rows of the same steps, and so share these.
   std::vector<Stretch> stretches_;

@@ -41,7 +41,7 @@ class Feed {
   }
 
   // `out` starts at the westmost ghost. What lies outside the grid is left as it is.
-  void unpack(std::int64_t row, const Components<float*>& out) {
+  void unpack(std::int64_t row, Components<float*> out) {
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Rect& rect = field_.ghosts[i].rect;
       if (!rect.has_row(row)) continue;
@@ -54,7 +54,7 @@ class Feed {
     if (!own_.has_row(row)) return;
     if (!rows_in_hand_.has_row(row)) {
       const std::int64_t margin = own_.first_column - west_;
-      if (field_.own.make_row(level_, row, {out[0] + margin, out[1] + margin})) return;
+      if (field_.own.make_row(level_, row, out[0] + margin, out[1] + margin)) return;
       read_bands(row);
     }
     for (const auto& [rect, planes] : bands_) {
@@ -188,7 +188,7 @@ class Smoother {
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   Feed feed_{field_};
   Rect own_ = Rect::of(field_.bounds);
-  LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width};
+  LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};
 };
 
 class Sweep {
@@ -208,7 +208,7 @@ class Sweep {
     Slice slice{.mask = std::vector<std::uint16_t>(rows_ * groups_)};
     std::int64_t count = 0;
     float limit = ceiling(slice.moments);
-    smoother_.sweep(level, 1, [&](std::int64_t row, Rows u, Rows v) {
+    smoother_.sweep(level, 1, [&](std::int64_t row, const Rows& u, const Rows& v) {
       const RowOutput out{w_.data(), limit, &slice.mask[row * groups_], &kept_w_[count],
                           &kept_vorticity_[count]};
       count += metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, out)
@@ -266,10 +266,11 @@ void smooth_only(const Field& field, const Geometry& geometry, const Components<
   Smoother smoother(field, geometry, field.ghost_width, false);
   const Rect own = Rect::of(field.bounds);
   for (std::int64_t k = 0; k < field.bounds.shape()[depth_axis]; ++k) {
-    smoother.sweep(field.bounds.lower[depth_axis] + k, 0, [&](std::int64_t row, Rows u, Rows v) {
-      std::copy_n(u.north, own.columns, out[0] + (k * own.rows + row) * own.columns);
-      std::copy_n(v.north, own.columns, out[1] + (k * own.rows + row) * own.columns);
-    });
+    smoother.sweep(field.bounds.lower[depth_axis] + k, 0,
+                   [&](std::int64_t row, const Rows& u, const Rows& v) {
+                     std::copy_n(u.north, own.columns, out[0] + (k * own.rows + row) * own.columns);
+                     std::copy_n(v.north, own.columns, out[1] + (k * own.rows + row) * own.columns);
+                   });
   }
 }
 

@@ -1,5 +1,6 @@
 #include "census/analysis/smoothing.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <optional>
@@ -53,8 +54,7 @@ HWY_INLINE std::optional<Group> plain_group(const Lines& lines, std::int64_t fir
   return is_all_undefined ? std::optional(Group{.land = (1 << lanes) - 1}) : std::nullopt;
 }
 
-HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
-  if (const std::optional<Group> plain = plain_group(lines, first, land)) return *plain;
+HWY_INLINE Group mixed_group(const Lines& lines, std::int64_t first, Land land) {
   const Floats infinity = hn::Set(floats, INFINITY);
   const Floats limit = hn::Set(floats, safe_from_overflow);
   const Floats land_speed = hn::Set(floats, land == Land::also_zero ? 0 : undefined);
@@ -87,7 +87,22 @@ HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
   return group;
 }
 
-bool mask_land(Lines lines, Land land, LandMask* mask) {
+HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
+  const std::int64_t begin = std::max<std::int64_t>(lines.first_column - first, 0);
+  const std::int64_t end = std::min(lines.end_column - first, lanes);
+  if (begin >= end) return {};
+  const std::optional<Group> plain = plain_group(lines, first, land);
+  Group group = plain ? *plain : mixed_group(lines, first, land);
+  group.land &= (1U << end) - (1U << begin);
+  return group;
+}
+
+bool mask_land(const Lines& given, Land land, LandMask* mask) {
+  // Stores might change what is given, for all that the compiler knows, but not these copies.
+  std::array<float*, step_rows> rows{};
+  std::copy_n(given.u, step_rows, rows.begin());
+  const Lines lines{rows.data(), given.v_offset, given.groups, given.first_column,
+                    given.end_column};
   const auto mark = [mask](std::uint64_t LandMask::*what, std::int64_t group, bool is_so) {
     mask[group / 64].*what |= static_cast<std::uint64_t>(is_so) << group % 64;
   };
@@ -171,7 +186,7 @@ HWY_NOINLINE void smooth_component(float* const* rows, std::int64_t offset,
   pass.finish();
 }
 
-void smooth_lines(Lines lines, std::span<const Stretch> stretches, RowsAhead ahead) {
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead) {
   smooth_component(lines.u, 0, stretches, ahead);
   if (ahead.first != nullptr) ahead.first += step_rows / 2 * ahead.stride;
   smooth_component(lines.u, lines.v_offset, stretches, ahead);
@@ -184,11 +199,11 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-bool mask_land(Lines lines, Land land, LandMask* mask) {
+bool mask_land(const Lines& lines, Land land, LandMask* mask) {
   return CENSUS_DISPATCH(mask_land)(lines, land, mask);
 }
 
-void smooth_lines(Lines lines, std::span<const Stretch> stretches, RowsAhead ahead) {
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead) {
   CENSUS_DISPATCH(smooth_lines)(lines, stretches, ahead);
 }
 

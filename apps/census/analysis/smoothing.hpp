@@ -42,15 +42,18 @@ struct Lines {
   float* const* u;
   std::int64_t v_offset;  // from a cell of u to the same cell of v
   std::int64_t groups;
+  // The cells before and after these are padding, which is undefined but does not count as land.
+  std::int64_t first_column;
+  std::int64_t end_column;
 };
 
 // Makes land undefined in `step_rows` rows, and adds them to `mask`. Returns whether any value is
 // so large that smoothing may overflow.
-bool mask_land(Lines lines, Land land, LandMask* mask);
+bool mask_land(const Lines& lines, Land land, LandMask* mask);
 
 // One pass of step 1 of census.md over `step_rows` + 2 rows. It writes each of the inner rows over
 // the row to its south. The stretches go from west to east, and those that are not near land must
 // hold no huge value.
-void smooth_lines(Lines lines, std::span<const Stretch> stretches, RowsAhead ahead);
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead);
 
 }  // namespace census

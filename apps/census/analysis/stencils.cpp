@@ -92,13 +92,14 @@ HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, 
   return kept;
 }
 
-std::int64_t rectilinear_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
-                             const RowOutput& out) {
+std::int64_t rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric,
+                             std::int64_t count, const RowOutput& out) {
   return scan_row(u, v, Rectilinear{metric}, count, out);
 }
 
-std::int64_t curvilinear_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
-                             std::int64_t count, const RowOutput& out) {
+std::int64_t curvilinear_row(const Rows& u, const Rows& v,
+                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
+                             const RowOutput& out) {
   return scan_row(u, v, Curvilinear{metrics.gradient, count}, count, out);
 }
 
@@ -153,13 +154,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-std::int64_t okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
-                             const RowOutput& out) {
+std::int64_t okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric,
+                             std::int64_t count, const RowOutput& out) {
   return CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, out);
 }
 
-std::int64_t okubo_weiss_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
-                             std::int64_t count, const RowOutput& out) {
+std::int64_t okubo_weiss_row(const Rows& u, const Rows& v,
+                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
+                             const RowOutput& out) {
   return CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, out);
 }
 

@@ -33,10 +33,11 @@ struct RowOutput {
 };
 
 // Computes W in a row of `count` cells, and returns the number of its candidates.
-std::int64_t okubo_weiss_row(Rows u, Rows v, RowMetric metric, std::int64_t count,
-                             const RowOutput& out);
-std::int64_t okubo_weiss_row(Rows u, Rows v, const bw::CurvilinearGrid::Metrics& metrics,
+std::int64_t okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric,
                              std::int64_t count, const RowOutput& out);
+std::int64_t okubo_weiss_row(const Rows& u, const Rows& v,
+                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
+                             const RowOutput& out);
 
 // Adds the defined values of a row. `count` is a multiple of `lanes`.
 void add_moments(const float* w, std::int64_t count, Moments& moments);

@@ -134,10 +134,10 @@ class VelocityReader : public Reader {
     }
   }
 
-  bool make_row(std::int64_t level, std::int64_t row, const Components<float*>& out) override {
+  bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) override {
     const Rect own = Rect::of(box_);
     if (own.columns < lanes) return false;
-    make(level, {row, own.first_column, 1, own.columns}, out);
+    make(level, {row, own.first_column, 1, own.columns}, {u, v});
     return true;
   }
 

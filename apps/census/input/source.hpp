@@ -72,8 +72,7 @@ class Reader {
   // A reader that makes plain floats may put a whole row of its box straight where it is wanted.
   // A vector's worth of cells past its end may be read and written back. If it returns false, use
   // the two calls above.
-  virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/,
-                        const Components<float*>& /*out*/) {
+  virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
     return false;
   }
 };

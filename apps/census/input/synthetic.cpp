@@ -316,13 +316,18 @@ class Painter : public Reader {
     return {plane(planes_[0]), plane(planes_[1])};
   }
 
-  bool make_row(std::int64_t level, std::int64_t row, const Components<float*>& out) override {
+  bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) override {
     const Rect& own = scene_->bounds;
-    if (level != level_ || canvas_.rect().columns != own.columns || !canvas_.rect().has_row(row)) {
+    if (level != level_ || canvas_.rect().columns != own.columns || canvas_.rect().rows == 0 ||
+        canvas_.rect().first_row != row) {
       const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
       paint(level, rest.first_rows(std::max<std::int64_t>(band_cells / own.columns, 16)));
     }
-    finish(row, out);
+    if (row + 4 < own.first_row + own.rows) {
+      prefetch(reinterpret_cast<const std::byte*>(scene_->ground_at(row + 4, own.first_column)),
+               own.columns);
+    }
+    finish(row, {u, v});
     return true;
   }
 
@@ -344,14 +349,13 @@ class Painter : public Reader {
     strength_ = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
   }
 
-  void finish(std::int64_t row, const Components<float*>& out) const {
+  void finish(std::int64_t row, const Components<float*>& out) {
     const std::int64_t j = row - scene_->bounds.first_row;
-    canvas_.finish(row,
-                   {.flow = scene_->flow[j],
-                    .scales = {strength_ * scene_->narrowing[j], strength_},
-                    .ground = scene_->ground_at(row, canvas_.rect().first_column),
-                    .sea_level = sea_level_},
-                   out);
+    canvas_.finish_row({.flow = scene_->flow[j],
+                        .scales = {strength_ * scene_->narrowing[j], strength_},
+                        .ground = scene_->ground_at(row, canvas_.rect().first_column),
+                        .sea_level = sea_level_},
+                       out);
   }
 
   const Ocean& ocean_;

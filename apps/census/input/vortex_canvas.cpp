@@ -72,17 +72,21 @@ void paint_vortices(std::span<const Vortex> vortices, float depth_share, const R
   }
 }
 
-void finish_row(const float* painted_u, const float* painted_v, std::int64_t count, RowFinish how,
+void finish_row(float* painted_u, float* painted_v, std::int64_t count, const RowFinish& how,
                 float* out_u, float* out_v) {
   constexpr hn::Rebind<std::uint8_t, decltype(ints)> bytes;
+  const Floats flow = hn::Set(floats, how.flow);
+  const Floats u_scale = hn::Set(floats, how.scales[0]);
+  const Floats v_scale = hn::Set(floats, how.scales[1]);
+  const auto lowest_land = hn::Set(ints, how.sea_level + 1);
+  const std::uint8_t* const ranks = how.ground;
   for (std::int64_t i = 0; i < count; i += vector_lanes) {
-    const auto ground = hn::PromoteTo(ints, hn::LoadU(bytes, how.ground + i));
-    const Mask is_sea = hn::RebindMask(floats, hn::Lt(ground, hn::Set(ints, how.sea_level + 1)));
-    const Floats u =
-        undefined_unless(is_sea, (hn::Load(floats, painted_u + i) + hn::Set(floats, how.flow)) *
-                                     hn::Set(floats, how.scales[0]));
-    const Floats v =
-        undefined_unless(is_sea, hn::Load(floats, painted_v + i) * hn::Set(floats, how.scales[1]));
+    const auto ground = hn::PromoteTo(ints, hn::LoadU(bytes, ranks + i));
+    const Mask is_sea = hn::RebindMask(floats, hn::Lt(ground, lowest_land));
+    const Floats u = undefined_unless(is_sea, (hn::Load(floats, painted_u + i) + flow) * u_scale);
+    const Floats v = undefined_unless(is_sea, hn::Load(floats, painted_v + i) * v_scale);
+    hn::Store(hn::Zero(floats), floats, painted_u + i);
+    hn::Store(hn::Zero(floats), floats, painted_v + i);
     if (i + vector_lanes <= count) {
       hn::StoreU(u, floats, out_u + i);
       hn::StoreU(v, floats, out_v + i);
@@ -101,17 +105,19 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void VortexCanvas::paint(const Rect& rect, std::span<const Vortex> vortices, float depth_share) {
+  if (rect_.rows > 0) storage_.clear();
   rect_ = rect;
   stride_ = 2 * round_up(rect.columns, lanes);
-  storage_.assign(rect.rows * stride_ + lanes, 0);
+  storage_.resize(std::max<std::size_t>(storage_.size(), rect.rows * stride_ + lanes));
   cells_ = aligned(storage_.data());
   CENSUS_DISPATCH(paint_vortices)(vortices, depth_share, rect, cells_, stride_);
 }
 
-void VortexCanvas::finish(std::int64_t row, const RowFinish& how,
-                          const Components<float*>& out) const {
-  const float* u = cells_ + (row - rect_.first_row) * stride_;
-  CENSUS_DISPATCH(finish_row)(u, u + stride_ / 2, rect_.columns, how, out[0], out[1]);
+void VortexCanvas::finish_row(const RowFinish& how, const Components<float*>& out) {
+  CENSUS_DISPATCH(finish_row)(cells_, cells_ + stride_ / 2, rect_.columns, how, out[0], out[1]);
+  cells_ += stride_;
+  ++rect_.first_row;
+  --rect_.rows;
 }
 
 }  // namespace census

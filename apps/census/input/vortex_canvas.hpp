@@ -42,16 +42,18 @@ class VortexCanvas {
   // layer to 1 at its bottom.
   void paint(const Rect& rect, std::span<const Vortex> vortices, float depth_share);
 
+  // The rows that have been painted, but not finished.
   const Rect& rect() const { return rect_; }
 
-  // Writes the velocities of a row of the rectangle, with land undefined.
-  void finish(std::int64_t row, const RowFinish& how, const Components<float*>& out) const;
+  // Writes the velocities of the first of those rows, with land undefined, and wipes the row.
+  void finish_row(const RowFinish& how, const Components<float*>& out);
 
  private:
   Rect rect_;
   std::int64_t stride_ = 0;
   std::vector<float> storage_;
-  float* cells_ = nullptr;  // aligned; each row has u and then v, both padded to whole vectors
+  // Each row has u and then v, both aligned and padded to whole vectors. All else is zero.
+  float* cells_ = nullptr;
 };
 
 }  // namespace census
