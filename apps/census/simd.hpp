@@ -6,6 +6,7 @@
 // We use Highway's headers alone and choose the version ourselves, because loading its shared
 // library takes 7 ms in every process.
 
+#include <array>
 #include <cstdint>
 
 #define HWY_IS_DEBUG_BUILD 0  // Its assertions need the library.
@@ -35,6 +36,18 @@ inline InstructionSet best_instruction_set() {
 
 // The one in use. Only tests change it, and only to a lower one.
 inline InstructionSet instruction_set = best_instruction_set();
+
+// For each set of lanes in a vector, a list of them that is as long as the vector.
+template <int Lanes>
+constexpr std::array<std::int32_t, Lanes << Lanes> lane_orders() {
+  std::array<std::int32_t, Lanes << Lanes> orders{};
+  for (int bits = 0; bits < 1 << Lanes; ++bits) {
+    for (int lane = 0, count = 0; lane < Lanes; ++lane) {
+      if ((bits >> lane & 1) != 0) orders[bits * Lanes + count++] = lane;
+    }
+  }
+  return orders;
+}
 
 }  // namespace census
 

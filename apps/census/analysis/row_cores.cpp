@@ -22,6 +22,11 @@ namespace {
 
 constexpr hn::CappedTag<std::uint32_t, lanes> words;
 
+HWY_INLINE void store_compressed(hn::Vec<decltype(words)> values, const Compressor& compress,
+                                 std::uint32_t* out) {
+  hn::StoreU(hn::BitCast(words, compress(hn::BitCast(floats, values))), words, out);
+}
+
 // Lists the columns whose bits are set, and returns how many there are.
 std::int64_t list_columns(std::span<const std::uint16_t> mask, std::uint32_t* out) {
   std::int64_t count = 0;
@@ -29,9 +34,7 @@ std::int64_t list_columns(std::span<const std::uint16_t> mask, std::uint32_t* ou
   for (const std::uint16_t bits : mask) {
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::uint32_t own = bits >> lane & ((1U << vector_lanes) - 1);
-      const std::array<std::uint8_t, 8> bytes{static_cast<std::uint8_t>(own),
-                                              static_cast<std::uint8_t>(own >> 8)};
-      hn::StoreU(hn::Compress(columns, hn::LoadMaskBits(words, bytes.data())), words, out + count);
+      store_compressed(columns, Compressor(own), out + count);
       count += std::popcount(own);
       columns += hn::Set(words, vector_lanes);
     }
@@ -53,10 +56,11 @@ std::int64_t keep_cores(const float* candidate_w, const float* candidate_vortici
     const auto is_positive = hn::RebindMask(words, hn::Gt(their_vorticity, hn::Zero(floats)));
     const auto columns = hn::LoadU(words, keys + i);
     const auto their_keys = columns + columns + hn::IfThenElseZero(is_positive, hn::Set(words, 1));
-    hn::StoreU(hn::Compress(their_keys, hn::RebindMask(words, is_core)), words, keys + count);
-    hn::StoreU(hn::Compress(their_w, is_core), floats, w + count);
-    hn::StoreU(hn::Compress(their_vorticity, is_core), floats, vorticity + count);
-    count += hn::CountTrue(floats, is_core);
+    const Compressor compress(bits_of(is_core));
+    store_compressed(their_keys, compress, keys + count);
+    hn::StoreU(compress(their_w), floats, w + count);
+    hn::StoreU(compress(their_vorticity), floats, vorticity + count);
+    count += std::popcount(bits_of(is_core));
   }
   return count;
 }
@@ -69,7 +73,8 @@ std::int64_t find_starts(const std::uint32_t* keys, std::int64_t cores, std::uin
         hn::Eq(hn::LoadU(words, keys + i), hn::LoadU(words, keys + i - 1) + hn::Set(words, 2));
     const auto is_start = hn::AndNot(follows, hn::FirstN(words, std::min(cores - i, lanes)));
     const auto indices = hn::Iota(words, 0) + hn::Set(words, i);
-    hn::StoreU(hn::Compress(indices, is_start), words, starts + count);
+    store_compressed(indices, Compressor(bits_of(hn::RebindMask(floats, is_start))),
+                     starts + count);
     count += hn::CountTrue(words, is_start);
   }
   return count;

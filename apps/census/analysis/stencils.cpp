@@ -81,11 +81,12 @@ HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, 
           (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
       w = undefined_unless(grid.allows(w, i, is_sea), w);
       hn::StoreU(w, floats, out.w + i);
-      const Mask is_candidate = hn::Lt(w, hn::Set(floats, out.ceiling));
-      hn::StoreU(hn::Compress(w, is_candidate), floats, out.candidate_w + kept);
-      hn::StoreU(hn::Compress(vorticity, is_candidate), floats, out.candidate_vorticity + kept);
-      kept += hn::CountTrue(floats, is_candidate);
-      bits |= bits_of(is_candidate) << lane;
+      const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, out.ceiling)));
+      const Compressor compress(candidates);
+      hn::StoreU(compress(w), floats, out.candidate_w + kept);
+      hn::StoreU(compress(vorticity), floats, out.candidate_vorticity + kept);
+      kept += std::popcount(candidates);
+      bits |= candidates << lane;
     }
     *out.mask++ = bits;
   }
