@@ -34,14 +34,6 @@ inline float* aligned(float* values) {
   return values + -(reinterpret_cast<std::uintptr_t>(values) / sizeof(float)) % lanes;
 }
 
-// Whether any of a vector's worth of values is defined.
-[[gnu::always_inline]] inline bool any_defined(const float* values) {
-  int found = 0;
-#pragma GCC unroll 1
-  for (int lane = 0; lane < lanes; ++lane) found |= std::isnan(values[lane]) ? 0 : 1;
-  return found != 0;
-}
-
 // Asks for memory that will be wanted soon. Always inlined, as GCC drops calls that have no effect.
 [[gnu::always_inline]] inline void prefetch(const std::byte* from, std::int64_t bytes) {
   constexpr std::int64_t line_bytes = 64;

@@ -94,7 +94,8 @@ void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes,
       for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], lines.newest(row)[c]);
     }
     lines.mask_land(land);
-    for (int pass = 0; pass < passes; ++pass) lines.smooth(pass);
+    PrefetchQueue::Cursor nothing;
+    for (int pass = 0; pass < passes; ++pass) lines.smooth(pass, nothing);
     for (int row = std::max(2 * passes - first, 0); row < step_rows; ++row) {
       for (int cell = 0; cell < 2 * (columns - 2 * passes); ++cell) {
         const int i = passes + cell / 2;

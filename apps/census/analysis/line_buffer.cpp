@@ -11,7 +11,8 @@ namespace census {
 LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column)
     : passes_(passes),
       columns_(columns),
-      first_column_(round_up(aligned_column - 1, lanes) - aligned_column),
+      aligned_at_(round_up(aligned_column - 1, lanes)),
+      first_column_(aligned_at_ - aligned_column),
       groups_(divide_up(first_column_ + columns - 1, lanes)),
       words_(divide_up(groups_, 64)),
       v_offset_((groups_ + 2) * lanes),
@@ -43,7 +44,7 @@ void LineBuffer::mask_land(Land land) {
   may_overflow_ |= census::mask_land(lines_from(step_rows), land, masks_.data());
 }
 
-void LineBuffer::smooth(std::int64_t pass, RowsAhead ahead) {
+void LineBuffer::smooth(std::int64_t pass, PrefetchQueue::Cursor& ahead) {
   const std::pair masks(mask_of(step_rows - 1 - pass), mask_of(-2 - pass));
   if (std::exchange(stretches_of_, masks) != masks) find_stretches(masks.first, masks.second);
   smooth_lines(lines_from(step_rows + 2 + 2 * pass), stretches_, ahead);

@@ -25,7 +25,13 @@ class LineBuffer {
   void advance();
   Components<float*> newest(int row) const;
   void mask_land(Land land);
-  void smooth(std::int64_t pass, RowsAhead ahead = {});
+  void smooth(std::int64_t pass, PrefetchQueue::Cursor& ahead);
+
+  // Where the latest pass found sea, in columns from the aligned one.
+  void for_each_stretch(const auto& visit) const {
+    for (const Stretch& stretch : stretches_)
+      visit(stretch.first - aligned_at_, stretch.end - aligned_at_);
+  }
 
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;
@@ -41,7 +47,8 @@ class LineBuffer {
 
   std::int64_t passes_;
   std::int64_t columns_;
-  std::int64_t first_column_;  // its place in a slot, from -1 up
+  std::int64_t aligned_at_;    // the place of the aligned column in a slot
+  std::int64_t first_column_;  // the place of column 0, from -1 up
   std::int64_t groups_;
   std::int64_t words_;
   std::int64_t v_offset_;  // from a cell of u to the same cell of v

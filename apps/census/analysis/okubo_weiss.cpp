@@ -65,18 +65,11 @@ class Feed {
     }
   }
 
-  // Asks for one of `parts` parts of a row. In a file, a block's rows lie too far apart for the
-  // processor to foresee, and asking for a whole one at once would stall it.
-  [[gnu::always_inline]] void expect(std::int64_t row, std::int64_t part,
-                                     std::int64_t parts) const {
-    if (!rows_in_hand_.has_row(row)) return;
+  void expect(std::int64_t row, PrefetchQueue& queue) const {
+    if (!rows_in_hand_.has_row(row)) return field_.own.expect_row(row, queue);
     for (const auto& [rect, planes] : bands_) {
-      const std::int64_t part_cells =
-          static_cast<std::uint32_t>(rect.columns) / static_cast<std::uint32_t>(parts);
-      for (const int c : {0, 1}) {
-        const std::int64_t bytes = part_cells * cell_bytes_[c];
-        prefetch(planes[c].row(row - rect.first_row) + part * bytes, bytes);
-      }
+      for (const int c : {0, 1})
+        queue.add(planes[c].row(row - rect.first_row), rect.columns * cell_bytes_[c]);
     }
   }
 
@@ -136,11 +129,9 @@ class Smoother {
       unpack(own_.first_row + first, end);
       // A pass starts once the passes before it have left it three rows.
       const std::int64_t passes = std::min(passes_, (first + reach + step_rows - 1) / 2);
-      for (std::int64_t pass = 0; pass < passes; ++pass) {
-        for (int i = step_rows; i < 2 * step_rows; ++i)
-          feed_.expect(own_.first_row + first + i, pass, passes);
-        lines_.smooth(pass, geometry_ahead(pass, first, reach));
-      }
+      PrefetchQueue::Cursor ahead = expect_step(first + step_rows, reach);
+      for (std::int64_t pass = 0; pass < passes; ++pass) lines_.smooth(pass, ahead);
+      ahead.take_all();
       for (int i = 0; i < step_rows; ++i) {
         const std::int64_t row = first + i - reach;
         if (row < 0 || row >= own_.rows || !lines_.has_sea(i - reach)) continue;
@@ -151,17 +142,27 @@ class Smoother {
   }
 
  private:
-  // A curvilinear grid has eight planes of numbers, too many for the processor's cache to keep from
-  // one level to the next. Each pass fetches the rows of one, for turning or for W in the next
-  // step.
-  RowsAhead geometry_ahead(std::int64_t pass, std::int64_t first, std::int64_t reach) const {
-    if (!metrics_ || pass >= 8) return {};
-    const bool turns = pass % 2 == 0;
-    const std::int64_t row = turns ? first + 3 * step_rows : first + step_rows - reach;
-    if (row < 0 || row >= own_.rows) return {};
-    const auto cells = metrics_->at(row, 0);
-    return {(turns ? cells.turn : cells.gradient)[pass / 2],
-            cells.row_bytes / std::int64_t{sizeof(float)}};
+  // A curvilinear grid has eight planes of numbers, which are too many for the processor's cache to
+  // keep from one level to the next. They are wanted only at sea, which is much where it was.
+  PrefetchQueue::Cursor expect_step(std::int64_t first, std::int64_t reach) {
+    queue_.clear();
+    for (std::int64_t row = first; row < first + step_rows; ++row) {
+      feed_.expect(own_.first_row + row, queue_);
+      if (!metrics_) continue;
+      expect_planes(metrics_->turn, row);
+      expect_planes(metrics_->gradient, row - reach);
+    }
+    return queue_.begin();
+  }
+
+  void expect_planes(const std::array<const float*, 4>& planes, std::int64_t row) {
+    if (row < 0 || row >= own_.rows) return;
+    const std::int64_t before = row * metrics_->row_bytes / std::int64_t{sizeof(float)};
+    lines_.for_each_stretch([&](std::int64_t first, std::int64_t end) {
+      first = std::max<std::int64_t>(first, 0);
+      for (const float* plane : planes)
+        queue_.add(plane + before + first, (end - first) * std::int64_t{sizeof(float)});
+    });
   }
 
   void unpack(std::int64_t first, std::int64_t end) {
@@ -187,6 +188,7 @@ class Smoother {
   bool zero_is_land_;
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   Feed feed_{field_};
+  PrefetchQueue queue_;
   Rect own_ = Rect::of(field_.bounds);
   LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};
 };

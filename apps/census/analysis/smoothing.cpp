@@ -131,8 +131,9 @@ class Pass {
   }
 
   template <bool NearLand>
-  HWY_INLINE void smooth(std::int64_t first, std::int64_t end) {
+  HWY_INLINE void smooth(std::int64_t first, std::int64_t end, PrefetchQueue::Cursor& ahead) {
     for (std::int64_t i = first; i < end; i += vector_lanes) {
+      if (vector_lanes == lanes || i % lanes == 0) ahead.take();
       Floats south = hn::Load(floats, rows_[0] + i);
       Floats center = hn::Load(floats, rows_[1] + i);
 #pragma GCC unroll step_rows
@@ -174,21 +175,20 @@ class Pass {
 };
 
 HWY_NOINLINE void smooth_component(float* const* rows, std::int64_t offset,
-                                   std::span<const Stretch> stretches, RowsAhead ahead) {
+                                   std::span<const Stretch> stretches,
+                                   PrefetchQueue::Cursor& queue) {
   Pass pass(rows, offset);
+  PrefetchQueue::Cursor ahead{queue.next, queue.end};
   for (const auto [first, end, is_near_land] : stretches) {
-    for (int row = 0; ahead.first != nullptr && row < step_rows / 2; ++row) {
-      prefetch(reinterpret_cast<const std::byte*>(ahead.first + row * ahead.stride + first),
-               (end - first) * std::int64_t{sizeof(float)});
-    }
-    is_near_land ? pass.smooth<true>(first, end) : pass.smooth<false>(first, end);
+    is_near_land ? pass.smooth<true>(first, end, ahead) : pass.smooth<false>(first, end, ahead);
   }
   pass.finish();
+  queue.next = ahead.next;
 }
 
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead) {
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+                  PrefetchQueue::Cursor& ahead) {
   smooth_component(lines.u, 0, stretches, ahead);
-  if (ahead.first != nullptr) ahead.first += step_rows / 2 * ahead.stride;
   smooth_component(lines.u, lines.v_offset, stretches, ahead);
 }
 
@@ -203,7 +203,8 @@ bool mask_land(const Lines& lines, Land land, LandMask* mask) {
   return CENSUS_DISPATCH(mask_land)(lines, land, mask);
 }
 
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead) {
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+                  PrefetchQueue::Cursor& ahead) {
   CENSUS_DISPATCH(smooth_lines)(lines, stretches, ahead);
 }
 

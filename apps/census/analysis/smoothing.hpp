@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <span>
 
+#include "census/prefetch_queue.hpp"
+
 namespace census {
 
 // Each smoothing pass advances by this many rows at a time, which it keeps in registers.
@@ -30,13 +32,6 @@ struct Stretch {
   bool is_near_land;
 };
 
-// Rows that a pass asks the processor to fetch as it goes, a cache line for each group and row.
-// Smoothing needs no memory beyond the nearest cache, so it hides the wait for these.
-struct RowsAhead {
-  const float* first = nullptr;  // at the buffer's first column; null for none
-  std::int64_t stride = 0;
-};
-
 // Rows of a line buffer. Each is aligned, and has a group of padding at both ends.
 struct Lines {
   float* const* u;
@@ -54,6 +49,7 @@ bool mask_land(const Lines& lines, Land land, LandMask* mask);
 // One pass of step 1 of census.md over `step_rows` + 2 rows. It writes each of the inner rows over
 // the row to its south. The stretches go from west to east, and those that are not near land must
 // hold no huge value.
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches, RowsAhead ahead);
+void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+                  PrefetchQueue::Cursor& ahead);
 
 }  // namespace census

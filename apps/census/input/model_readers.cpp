@@ -2,6 +2,7 @@
 
 #include <blockwork/grids/seam.hpp>
 
+#include "census/input/cell_velocities.hpp"
 #include "census/input/model_rows.hpp"
 #include "census/kernel.hpp"
 
@@ -66,59 +67,6 @@ class Mask {
   std::vector<double> values_;
 };
 
-// What one row of cells is made from. Without a stagger, `u` and `north` are the cells' own.
-struct StoredRow {
-  const float* u;
-  const float* south;
-  const float* north;
-  Components<float> scales;
-  Components<float> signs;  // -1 for a component along a 1-D axis that falls
-  bool zero_is_land;
-  Components<const std::byte*> later;  // rows to prefetch
-};
-
-template <bool Staggered, bool Turned>
-[[gnu::always_inline]] inline void velocity_group(const StoredRow& in,
-                                                  const std::array<const float*, 4>& t,
-                                                  std::int64_t first, float* east, float* north) {
-  const float land_speed = in.zero_is_land ? 0 : undefined;  // no speed equals `undefined`
-#pragma GCC ivdep
-#pragma GCC unroll 1
-  for (int lane = 0; lane < lanes; ++lane) {
-    const std::int64_t i = first + lane;
-    float u = in.u[i] * in.scales[0];
-    float v = in.north[i] * in.scales[1];
-    if constexpr (Staggered) {
-      const std::array<float, 2> cell =
-          bw::cell_velocity(u, in.u[i + 1] * in.scales[0], in.south[i] * in.scales[1], v);
-      u = cell[0];
-      v = cell[1];
-    }
-    u = std::abs(u) + std::abs(v) == land_speed ? undefined : u;
-    east[i] = Turned ? t[0][i] * u + t[1][i] * v : u * in.signs[0];
-    north[i] = Turned ? t[2][i] * u + t[3][i] * v : v * in.signs[1];
-  }
-}
-
-// `count` is at least `lanes`. The last group overlaps the one before it.
-template <bool Staggered, bool Turned>
-CENSUS_KERNEL void velocity_row(const StoredRow& stored, const Metrics& metrics, std::int64_t count,
-                                float* east, float* north) {
-  const StoredRow in = stored;
-  const std::array<const float*, 4> turn = metrics.turn;
-  for (std::int64_t next = 0; next < count; next += lanes) {
-    const std::int64_t first = std::min(next, count - lanes);
-    for (const std::byte* later : in.later) prefetch(later + first * sizeof(float), 1);
-    if (!any_defined(in.u + first) && !any_defined(in.north + first) &&
-        (!Staggered || (std::isnan(in.u[first + lanes]) && !any_defined(in.south + first)))) {
-      std::fill_n(east + first, lanes, undefined);  // land's geometry need not come from memory
-      std::fill_n(north + first, lanes, undefined);
-      continue;
-    }
-    velocity_group<Staggered, Turned>(in, turn, first, east, north);
-  }
-}
-
 CENSUS_KERNEL void mark_unusable(const std::uint8_t* usable, std::int64_t count,
                                  float* __restrict cells) {
   for (std::int64_t i = 0; i < count; ++i) cells[i] = usable[i] != 0 ? cells[i] : undefined;
@@ -129,73 +77,82 @@ class VelocityReader : public Reader {
   VelocityReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot)
       : model_(model), box_(box), snapshot_(snapshot) {
     if (model.axes.curvilinear) metrics_ = model.axes.curvilinear->metrics(box);
-    for (std::vector<float>* row : {&u_, &south_, &north_}) {
-      row->resize(round_up(box.shape()[x_axis], lanes) + 1);
-    }
   }
 
   bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) override {
     const Rect own = Rect::of(box_);
-    if (own.columns < lanes) return false;
-    make(level, {row, own.first_column, 1, own.columns}, {u, v});
+    if (level != level_ || !unpacked_.has_row(row) || unpacked_.columns != own.columns) {
+      const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
+      unpack(level, rest.first_rows(rows_at_once));
+    }
+    convert(row, u, v);
     return true;
+  }
+
+  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
+    u_rows_.expect(row + rows_at_once, queue);
+    v_rows_.expect(row + rows_at_once + 1, queue);
   }
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
     canvas_.resize(rect);
+    const std::int64_t band_rows =
+        std::max<std::int64_t>(cells_at_once / rect.columns, rows_at_once);
     for (std::int64_t j = 0; j < rect.rows; ++j) {
-      make(level, {rect.first_row + j, rect.first_column, 1, rect.columns},
-           {canvas_.row(0, j), canvas_.row(1, j)});
+      const Rect rest{rect.first_row + j, rect.first_column, rect.rows - j, rect.columns};
+      if (j % band_rows == 0) unpack(level, rest.first_rows(band_rows));
+      if (turned_ && rect.columns <= 2 * lanes) prefetch_turn(j % band_rows + 2 * rows_at_once);
+      convert(rest.first_row, canvas_.row(0, j), canvas_.row(1, j));
     }
     return canvas_.planes();
   }
 
  private:
-  // Of one row. `out` has room for a whole vector.
-  void make(std::int64_t level, const Rect& rect, const Components<float*>& out) {
+  // Faces are unpacked in bands that stay in the nearest cache.
+  static constexpr std::int64_t rows_at_once = 4;
+  static constexpr std::int64_t cells_at_once = 2048;
+
+  void unpack(std::int64_t level, const Rect& rect) {
     if (std::exchange(level_, level) != level) {
       const bw::Box slice = slice_of(box_, snapshot_, level);
       u_rows_.select(model_.cells_read(0, slice));
       v_rows_.select(model_.cells_read(1, slice));
       mask_.select(slice);
-      latest_ = {};
     }
-    unpack(rect);
-    const Metrics metrics = metrics_ ? metrics_->at(rect.first_row - box_.lower[y_axis],
-                                                    rect.first_column - box_.lower[x_axis])
-                                     : Metrics{};
-    if (turned_ && rect.columns <= lanes) {  // the side of a block, which no smoothing prefetches
-      for (const float* plane : metrics.at(8, 0).turn) {
-        __builtin_prefetch(plane);
-        __builtin_prefetch(plane + lanes - 1);
-      }
-      for (const std::byte* later : stored_.later)
-        __builtin_prefetch(later + rect.columns * sizeof(float));
-    }
-    kernel_(stored_, metrics, std::max(rect.columns, lanes), out[0], out[1]);
-    mask_.apply(rect.first_row, rect, out[0]);
-    if (metrics_ && !turned_) mark_unusable(metrics.usable, rect.columns, out[0]);
-    if (staggered_) mark_cells_that_lack_a_face(rect, out[0]);
-  }
-
-  // The southern faces are mostly the northern ones of the row before.
-  void unpack(const Rect& rect) {
+    unpacked_ = rect;
     const auto [row, west, rows, columns] = rect;
     const std::int64_t extra = staggered_ ? 1 : 0;
-    south_.swap(north_);
-    if (staggered_ && (latest_.first_row + 1 != row || latest_.first_column != west ||
-                       latest_.columns != columns)) {
-      v_rows_.unpack(row + shift_, west, columns, south_.data());
+    for (std::vector<float>* faces : {&u_, &v_}) {
+      faces->resize(std::max<std::size_t>(faces->size(), (rows + 1) * (columns + 1) + lanes));
     }
-    latest_ = rect;
-    stored_.later = {u_rows_.unpack(row, west + shift_, columns + extra, u_.data()),
-                     v_rows_.unpack(row + shift_ + extra, west, columns, north_.data())};
-    for (const std::byte*& later : stored_.later) {
-      if (later == nullptr) later = reinterpret_cast<const std::byte*>(u_.data());
-    }
+    u_rows_.unpack({row, west + shift_, rows, columns + extra}, u_.data());
+    v_rows_.unpack({row + shift_, west, rows + extra, columns}, v_.data());
     stored_.u = u_.data();
-    stored_.south = south_.data();
-    stored_.north = north_.data();
+    stored_.v = v_.data();
+    if (!turned_) return;
+    stored_.turn = metrics_at(row, west).turn;
+    stored_.turn_stride = metrics_->row_bytes / std::int64_t{sizeof(float)};
+  }
+
+  void convert(std::int64_t row, float* u, float* v) {
+    const Rect rect{row, unpacked_.first_column, 1, unpacked_.columns};
+    cell_velocities(stored_, row - unpacked_.first_row, rect.columns, u, v);
+    mask_.apply(row, rect, u);
+    if (metrics_ && !turned_)
+      mark_unusable(metrics_at(row, rect.first_column).usable, rect.columns, u);
+    if (staggered_) mark_cells_that_lack_a_face(rect, u);
+  }
+
+  // For the side of a block, where no smoothing does it.
+  [[gnu::always_inline]] void prefetch_turn(std::int64_t row) const {
+    for (const float* plane : stored_.turn) {
+      __builtin_prefetch(plane + row * stored_.turn_stride);
+      __builtin_prefetch(plane + row * stored_.turn_stride + lanes - 1);
+    }
+  }
+
+  Metrics metrics_at(std::int64_t row, std::int64_t column) const {
+    return metrics_->at(row - box_.lower[y_axis], column - box_.lower[x_axis]);
   }
 
   float sign_along(const Coordinate& axis) const {
@@ -228,20 +185,17 @@ class VelocityReader : public Reader {
   std::int64_t period_ = model_.axes.periodic() ? std::ssize(model_.axes.x.values) : 0;
   std::int64_t u_faces_ = model_.fields[0].values.shape()[x_axis];
   std::int64_t v_faces_ = model_.fields[1].values.shape()[y_axis];
-  decltype(&velocity_row<true, true>) kernel_ =
-      staggered_ ? (turned_ ? velocity_row<true, true> : velocity_row<true, false>)
-                 : (turned_ ? velocity_row<false, true> : velocity_row<false, false>);
-  StoredRow stored_{
+  StoredVelocities stored_{
+      .is_staggered = staggered_,
       .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
       .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
       .zero_is_land = model_.zero_is_land};
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
   Mask mask_{model_};
-  Rect latest_;  // the row that was unpacked last
+  Rect unpacked_;  // the cells whose faces are in these two
   std::vector<float> u_;
-  std::vector<float> south_;
-  std::vector<float> north_;
+  std::vector<float> v_;
   Canvas canvas_;
 };
 

@@ -46,30 +46,54 @@ void ModelRows::select(const bw::Box& cells) {
 }
 
 template <class T>
-const std::byte* ModelRows::unpack(std::int64_t row, std::int64_t first_column,
-                                   std::int64_t columns, T* out) const {
-  const std::int64_t rows_ahead = columns <= 2 * lanes ? 12 : 3;
-  const std::byte* later = nullptr;
+void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
+                       T* out) const {
   std::int64_t done = 0;
-  for (const auto& [piece, rect] : parts_) {
-    const std::int64_t west = std::max(first_column, rect.first_column);
+  for (const Part& part : parts_) {
+    const std::int64_t west = std::max(first_column, part.rect.first_column);
     const std::int64_t count =
-        std::min(first_column + columns, rect.first_column + rect.columns) - west;
-    if (count <= 0 || !rect.has_row(row)) continue;
-    const std::byte* cells = piece.first + (row - rect.first_row) * piece.strides[y_axis] +
-                             (west - rect.first_column) * piece.strides[x_axis];
-    if (2 * count >= columns) later = cells + rows_ahead * piece.strides[y_axis];
+        std::min(first_column + columns, part.rect.first_column + part.rect.columns) - west;
+    if (count <= 0 || !part.rect.has_row(row)) continue;
     // The pieces of a row come from west to east.
     std::fill(out + done, out + (west - first_column), undefined);
-    piece.encoding->unpack(cells, count, out + (west - first_column));
+    part.piece.encoding->unpack(part.at(row, west), count, out + (west - first_column));
     done = west - first_column + count;
   }
   std::fill(out + done, out + columns, undefined);
-  return later;
 }
 
-template const std::byte* ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
-template const std::byte* ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t,
-                                            double*) const;
+template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
+template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, double*) const;
+
+void ModelRows::unpack(const Rect& rect, float* out) {
+  std::int64_t covered = 0;
+  for (const Part& part : parts_) covered += rect.intersect(part.rect).cells();
+  if (covered < rect.cells() || rect.columns > 2 * lanes) {
+    for (std::int64_t j = 0; j < rect.rows; ++j) {
+      unpack(rect.first_row + j, rect.first_column, rect.columns, out + j * rect.columns);
+    }
+    return;
+  }
+  const Encoding& encoding = *parts_.at(0).piece.encoding;  // One level lies in one file.
+  const std::int64_t cell_bytes = encoding.cell_bytes();
+  gathered_.resize(rect.cells() * cell_bytes);
+  for (const Part& part : parts_) {
+    const Rect common = rect.intersect(part.rect);
+    if (common.cells() == 0) continue;
+    const std::int64_t before = (common.first_row - rect.first_row) * rect.columns +
+                                common.first_column - rect.first_column;
+    copy_rows({part.at(common.first_row, common.first_column), part.piece.strides[y_axis]},
+              common.rows, common.columns * cell_bytes, &gathered_[before * cell_bytes],
+              rect.columns * cell_bytes);
+  }
+  encoding.unpack(gathered_.data(), rect.cells(), out);
+}
+
+void ModelRows::expect(std::int64_t row, PrefetchQueue& queue) const {
+  for (const Part& part : parts_) {
+    if (!part.rect.has_row(row)) continue;
+    queue.add(part.at(row, part.rect.first_column), part.rect.columns * part.piece.strides[x_axis]);
+  }
+}
 
 }  // namespace census

@@ -14,11 +14,15 @@ class ModelRows {
   // Holds the chunks of a box of one level, until another box is selected.
   void select(const bw::Box& cells);
 
-  // Some columns of a row of that box. Returns where most of a later row is stored, or null. Rows
-  // lie too far apart for the processor to foresee, so the caller does well to prefetch that.
+  // Some columns of a row of that box.
   template <class T>
-  const std::byte* unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
-                          T* out) const;
+  void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) const;
+
+  // A rectangle of it, in C order. This is quicker than a row at a time if the rows are short.
+  void unpack(const Rect& rect, float* out);
+
+  // Adds the stored cells of one of its rows.
+  void expect(std::int64_t row, PrefetchQueue& queue) const;
 
   // The boxes of the variable that hold a box of cells.
   std::vector<bw::Box> stored_boxes(const bw::Box& cells) const;
@@ -27,6 +31,11 @@ class ModelRows {
   struct Part {
     bw::Piece piece;
     Rect rect;  // across the seam, its columns lie outside the grid
+
+    const std::byte* at(std::int64_t row, std::int64_t column) const {
+      return piece.first + (row - rect.first_row) * piece.strides[y_axis] +
+             (column - rect.first_column) * piece.strides[x_axis];
+    }
   };
 
   void for_each_stored_box(const bw::Box& cells, const auto& visit) const;
@@ -35,6 +44,7 @@ class ModelRows {
   std::int64_t period_;  // 0 unless the grid is periodic
   bw::Box selected_;
   std::vector<Part> parts_;
+  std::vector<std::byte> gathered_;
 };
 
 }  // namespace census

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "census/geometry.hpp"
+#include "census/prefetch_queue.hpp"
 
 namespace census {
 
@@ -75,6 +76,8 @@ class Reader {
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
     return false;
   }
+  // Adds the memory that make_row() will soon read for this row of the same level, if it has any.
+  virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
 };
 
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.

@@ -323,12 +323,13 @@ class Painter : public Reader {
       const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
       paint(level, rest.first_rows(std::max<std::int64_t>(band_cells / own.columns, 16)));
     }
-    if (row + 4 < own.first_row + own.rows) {
-      prefetch(reinterpret_cast<const std::byte*>(scene_->ground_at(row + 4, own.first_column)),
-               own.columns);
-    }
     finish(row, {u, v});
     return true;
+  }
+
+  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
+    const Rect& own = scene_->bounds;
+    if (own.has_row(row)) queue.add(scene_->ground_at(row, own.first_column), own.columns);
   }
 
  private:

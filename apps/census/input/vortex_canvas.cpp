@@ -87,13 +87,8 @@ void finish_row(float* painted_u, float* painted_v, std::int64_t count, const Ro
     const Floats v = undefined_unless(is_sea, hn::Load(floats, painted_v + i) * v_scale);
     hn::Store(hn::Zero(floats), floats, painted_u + i);
     hn::Store(hn::Zero(floats), floats, painted_v + i);
-    if (i + vector_lanes <= count) {
-      hn::StoreU(u, floats, out_u + i);
-      hn::StoreU(v, floats, out_v + i);
-    } else {
-      hn::BlendedStore(u, hn::FirstN(floats, count - i), floats, out_u + i);
-      hn::BlendedStore(v, hn::FirstN(floats, count - i), floats, out_v + i);
-    }
+    store_up_to(count - i, u, out_u + i);
+    store_up_to(count - i, v, out_v + i);
   }
 }
 
