@@ -33,3 +33,6 @@ endif()
 add_executable(dataset_job dataset_job.cpp)
 target_include_directories(dataset_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(dataset_job PRIVATE blockwork_io_shared)
+
+add_executable(label_job label_job.cpp)
+target_link_libraries(label_job PRIVATE Blockwork::algorithms)

@@ -1,0 +1,203 @@
+// A table of Statistics is an array of doubles. Each row has the first and the last position along
+// each axis, and then the sum, the minimum and the maximum of each field.
+
+#include <blockwork/algorithms/label.hpp>
+#include <cmath>
+
+#include "algorithms/components/strides.hpp"
+
+namespace bw {
+namespace {
+
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+struct RowFormat {
+  int axes;
+  std::size_t fields;
+
+  std::size_t field(std::size_t index) const { return 2 * axes + 3 * index; }
+  std::size_t width() const { return field(fields); }
+
+  static double* rows_of(const Bytes& table) { return reinterpret_cast<double*>(table.data()); }
+
+  // Of regions that have no cells yet.
+  Bytes new_table(std::size_t rows) const {
+    std::vector<double> empty;
+    for (int axis = 0; axis < axes; ++axis) empty.insert(empty.end(), {infinity, -infinity});
+    for (std::size_t i = 0; i < fields; ++i) empty.insert(empty.end(), {0, infinity, -infinity});
+    Bytes table(rows * width() * sizeof(double));
+    for (std::size_t row = 0; row < rows; ++row) {
+      std::ranges::copy(empty, rows_of(table) + row * width());
+    }
+    return table;
+  }
+
+  void add(double* total, const double* row) const {
+    for (int axis = 0; axis < axes; ++axis, total += 2, row += 2) widen(total, row[0], row[1]);
+    for (std::size_t i = 0; i < fields; ++i, total += 3, row += 3) {
+      total[0] += row[0];
+      widen(total + 1, row[1], row[2]);
+    }
+  }
+
+  static void widen(double* range, double least, double greatest) {
+    range[0] = std::min(range[0], least);
+    range[1] = std::max(range[1], greatest);
+  }
+
+  Summary<double> summary(const double* row, std::size_t index) const {
+    const double* values = row + field(index);
+    if (values[1] > values[2]) return {values[0], NAN, NAN};
+    return {values[0], values[1], values[2]};
+  }
+};
+
+// Adds the cells of a run to a sum, a minimum and a maximum. No comparison with NaN holds, so the
+// last two leave it out by themselves.
+template <class T>
+void add_cells(const T* cells, std::int64_t stride, std::uint32_t count, double* totals) {
+  double sum = 0;
+  double least = totals[1];
+  double greatest = totals[2];
+  for (std::uint32_t i = 0; i < count; ++i) {
+    const auto value = static_cast<double>(cells[i * stride]);
+    sum += std::isnan(value) ? 0 : value;
+    least = value < least ? value : least;
+    greatest = value > greatest ? value : greatest;
+  }
+  totals[0] += sum;
+  totals[1] = least;
+  totals[2] = greatest;
+}
+
+struct RowPlace {
+  std::int64_t id;
+  std::uint32_t table;
+  std::uint32_t row;
+};
+
+// Each table is sorted, so merging them is quicker than sorting, and takes next to no time where
+// they already follow each other.
+std::vector<RowPlace> sorted_by_id(std::span<const RegionTable> tables) {
+  std::vector<std::size_t> starts{0};
+  for (const RegionTable& table : tables) starts.push_back(starts.back() + table.regions.size());
+  std::vector<RowPlace> places;
+  places.reserve(starts.back());
+  for (std::uint32_t table = 0; table < tables.size(); ++table) {
+    for (std::uint32_t row = 0; const Component& region : tables[table].regions) {
+      places.push_back({region.id, table, row++});
+    }
+  }
+  const auto at = [&](std::size_t table) {
+    return places.begin() + static_cast<std::ptrdiff_t>(starts[std::min(table, tables.size())]);
+  };
+  for (std::size_t width = 1; width < tables.size(); width *= 2) {
+    for (std::size_t first = 0; first + width < tables.size(); first += 2 * width) {
+      const auto middle = at(first + width);
+      const auto end = at(first + 2 * width);
+      if (middle == at(first) || middle == end || middle[-1].id < middle->id) continue;
+      std::ranges::inplace_merge(at(first), middle, end, {}, &RowPlace::id);
+    }
+  }
+  return places;
+}
+
+}  // namespace
+
+Bytes RegionStatistics::measure(const RunLayout& layout, std::span<const LabelRun> runs,
+                                std::uint32_t components, std::span<const Values> fields) const {
+  const RowFormat format{axes_, fields_};
+  Bytes table = format.new_table(components);
+  double* const rows = RowFormat::rows_of(table);
+  for (std::size_t field = 0; field < fields_; ++field) {
+    const Box& box = fields[field].box();
+    const std::int64_t stride = components::row_stride(fields[field], layout);
+    fields[field].visit([&](auto cells) {
+      layout.for_each_run(runs, [&](std::size_t index, const Coords& first) {
+        const LabelRun& run = runs[index];
+        if (run.component == LabelRun::no_component) return;
+        double* row = rows + run.component * format.width();
+        add_cells(&cells[Values::offset_in(box, first)], stride, run.cells(),
+                  row + format.field(field));
+        for (int axis = 0; field == 0 && axis < axes_; ++axis) {
+          const std::int64_t last = first[axis] + (axis == layout.row_axis() ? run.cells() - 1 : 0);
+          RowFormat::widen(row + 2 * axis, static_cast<double>(first[axis]),
+                           static_cast<double>(last));
+        }
+      });
+    });
+  }
+  return table;
+}
+
+Regroup RegionStatistics::regroup() const {
+  return [format = RowFormat{axes_, fields_}](std::span<const Bytes> tables,
+                                              std::span<const std::uint32_t> group_of,
+                                              std::uint32_t groups) {
+    const std::size_t width = format.width();
+    Bytes totals = format.new_table(groups);
+    auto next = group_of.begin();
+    for (const Bytes& table : tables) {
+      for (std::size_t at = 0; at < table.size() / sizeof(double); at += width) {
+        const std::uint32_t group = *next++;
+        if (group == LabelRun::no_component) continue;
+        format.add(RowFormat::rows_of(totals) + group * width, RowFormat::rows_of(table) + at);
+      }
+    }
+    return totals;
+  };
+}
+
+std::vector<Region<Statistics>> RegionStatistics::take(Labelling& labelling) const {
+  const RegionColumns all = columns(labelling.take_regions());
+  const Coords origin{std::vector<std::int64_t>(axes_)};
+  std::vector<Region<Statistics>> regions;
+  regions.reserve(all.id.size());
+  for (std::size_t i = 0; i < all.id.size(); ++i) {
+    Statistics statistics{origin, origin};
+    for (int axis = 0; axis < axes_; ++axis) {
+      statistics.first[axis] = all.first[axis][i];
+      statistics.last[axis] = all.last[axis][i];
+    }
+    for (const auto& [sum, min, max] : all.fields) {
+      statistics.fields.push_back({sum[i], min[i], max[i]});
+    }
+    const std::int64_t track = all.track.empty() ? no_label : all.track[i];
+    regions.push_back({all.id[i], all.cells[i], track, std::move(statistics)});
+  }
+  return regions;
+}
+
+RegionColumns RegionStatistics::columns(std::span<const RegionTable> tables) const {
+  const RowFormat format{axes_, fields_};
+  const std::vector<RowPlace> places = sorted_by_id(tables);
+  RegionColumns all;
+  const auto reserve = [&](auto&... columns) { (columns.reserve(places.size()), ...); };
+  reserve(all.id, all.cells, all.track);
+  for (int axis = 0; axis < axes_; ++axis) {
+    reserve(all.first.emplace_back(), all.last.emplace_back());
+  }
+  all.fields.resize(fields_);
+  for (auto& [sum, min, max] : all.fields) reserve(sum, min, max);
+
+  for (const RowPlace& place : places) {
+    const RegionTable& table = tables[place.table];
+    const double* row = RowFormat::rows_of(table.measures) + place.row * format.width();
+    all.id.push_back(place.id);
+    all.cells.push_back(table.regions[place.row].cells);
+    if (!table.tracks.empty()) all.track.push_back(table.tracks[place.row]);
+    for (int axis = 0; axis < axes_; ++axis) {
+      all.first[axis].push_back(static_cast<std::int64_t>(row[2 * axis]));
+      all.last[axis].push_back(static_cast<std::int64_t>(row[2 * axis + 1]));
+    }
+    for (std::size_t field = 0; field < fields_; ++field) {
+      const Summary<double> summary = format.summary(row, field);
+      all.fields[field].sum.push_back(summary.sum);
+      all.fields[field].min.push_back(summary.min);
+      all.fields[field].max.push_back(summary.max);
+    }
+  }
+  return all;
+}
+
+}  // namespace bw
