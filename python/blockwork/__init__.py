@@ -7,6 +7,7 @@ from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Windows
 from ._job import Job, Result
+from ._label import label
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
 from ._outputs import Table
@@ -16,4 +17,5 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
+    "label",
 ]

@@ -34,6 +34,11 @@ class Dimensions:
         self.axis_of: dict[Hashable, int] = {name: axis for axis, name in enumerate(names)}
         self._labels: dict[Hashable, Any] = {}  # the first coordinate that was seen with each name
 
+    def names(self) -> list[Hashable]:
+        """For each axis, the first name that is known for it, or one that is made up."""
+        known = {axis: name for name, axis in reversed(self.axis_of.items())}
+        return [known.get(axis, f"axis_{axis}") for axis in range(len(self._cells))]
+
     def declare(self, source: Any) -> None:
         """Learns from an input of the job, if it is a variable that spans the grid.
 

@@ -12,6 +12,7 @@ from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
+from ._label_step import LabelStep, checked_measure
 from ._random import Generators
 from ._variables import Variables
 
@@ -314,6 +315,53 @@ class Job:
         index = self._plan.gather(lambda state, lent: _merging.checked_list(call(lent, state)))
         return Answer(self.grid, lambda result: _merging.joined_lists(result.gathered(index)))
 
+    def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
+              connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,
+              track: int | Hashable | None = None, output: str | os.PathLike | None = None,
+              receive_labels: Callable[..., Any] | None = None,
+              receive_regions: Callable[..., Any] | None = None) -> Answer | None:
+        """The steps of `bw.label`, which describes the other arguments, on this job's grid and seams.
+
+        With windows, they stand inside `each_window`, and `track` is the windows' dimension.
+
+        Args:
+            cells: a variable on the grid; or an array of the state, with or without ghosts, as
+                `swap_ghosts` names one; or None if the state is the array. So is each of `measure`.
+            receive_labels: `receive_labels(state, labels)` is given the id of the region of each of the
+                block's cells, or -1. It may return a new state, as in `each`.
+            receive_regions: `receive_regions(state, regions)` is given some rows of the DataFrame, and
+                may return a new state. Each region goes to one block, which need not be near it.
+
+        Returns:
+            What `Result.get` takes to give the whole DataFrame; in a loop, that of the last iteration.
+            None with `receive_regions`, since the rows are then not kept.
+
+        Example:
+            >>> regions = job.label("speed", above=0.5, min_cells=10)  # doctest: +SKIP
+            >>> job.run().get(regions)  # doctest: +SKIP
+        """
+        if self.grid.windows and self._open_scopes == 0:
+            raise BadInput("the grid has windows: declare label inside `with job.each_window():`")
+        file = None
+        if output is not None:
+            self._check_may_write_field(output)
+            file = _outputs.new_field(self.grid, output, self.grid._dimensions.names(),
+                                      getattr(cells, "coords", {}), "label", {})
+        keep_labels = output is not None or receive_labels is not None
+        step = LabelStep(self, cells, self._source(cells),
+                         {name: self._source(field) for name, field in checked_measure(measure).items()},
+                         above=above, below=below, connectivity=connectivity, min_cells=min_cells,
+                         track_axis=None if track is None else self.grid.axis_numbers([track])[0],
+                         keep_labels=keep_labels)
+        if keep_labels:
+            step.use_labels(file, receive_labels)
+        if output is not None:
+            self._field_paths.add(_outputs.absolute(output))
+        if receive_regions is None:
+            return step.gather_regions()
+        step.receive_regions(receive_regions)
+        return None
+
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
         count = operator.index(count)
@@ -385,12 +433,7 @@ class Job:
             self._variables.check(field)
             return finder_of(field, self.grid)
 
-        if self.grid.windows and self._open_scopes == 0:
-            raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
-        if self._open_scopes > (1 if self.grid.windows else 0):
-            raise BadInput("write_field writes each cell once: declare it outside loops and conditions")
-        if _outputs.absolute(path) in self._field_paths:
-            raise BadInput(f"{path} is written twice: give all of its fields in one call")
+        self._check_may_write_field(path)
         self._plan.write_field(*_outputs.declare_field(self.grid, path, like, attrs, fields, finder))
         self._field_paths.add(_outputs.absolute(path))
 
@@ -436,6 +479,14 @@ class Job:
         self._plan.run(run_options, identity, rereadable, start_worker, deliver)
         return results[0]
 
+    def _check_may_write_field(self, path: str | os.PathLike) -> None:
+        if self.grid.windows and self._open_scopes == 0:
+            raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
+        if self._open_scopes > (1 if self.grid.windows else 0):
+            raise BadInput("write_field writes each cell once: declare it outside loops and conditions")
+        if _outputs.absolute(path) in self._field_paths:
+            raise BadInput(f"{path} is written twice: give all of its fields in one call")
+
     def _source(self, cells: Any) -> Any:
         """The engine's Source for a step of the library: a variable, or an array in the state."""
         if hasattr(cells, "shape"):
@@ -473,6 +524,10 @@ class Job:
             return _new_or(state, call(lent, state, inbox))
 
         return receiver
+
+    def _receiver_of_value(self, receive: Callable) -> Callable:
+        call = self._callback(receive, 2)
+        return lambda state, value, lent: _new_or(state, call(lent, state, value))
 
     def _merge_arrays(self, elements: _merging.Elements, value_of: Callable, combine: Callable,
                       end: Callable, spread: bool, hints: Any) -> int:

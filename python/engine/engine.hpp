@@ -23,6 +23,7 @@ struct Job : bw::Job<State> {
 void bind_datasets(nb::module_& module);
 void bind_fields(nb::module_& module);
 void bind_grid(nb::module_& module);
+void bind_label(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);

@@ -47,4 +47,5 @@ NB_MODULE(_engine, module) {
   engine::bind_merges(module, job);
   engine::bind_outputs(module, job);
   engine::bind_launch(module, job);
+  engine::bind_label(module);
 }

@@ -1,0 +1,71 @@
+import os
+from collections.abc import Hashable, Iterable, Mapping
+from typing import TYPE_CHECKING, Any
+
+from ._errors import BadInput
+from ._input import names_in
+from ._label_step import LabelStep, checked_measure
+from ._library import Fields, LibraryCall
+
+if TYPE_CHECKING:
+    import pandas
+    import xarray
+
+
+def label(field: "xarray.DataArray", above: float | None = None, below: float | None = None,
+          periodic: Hashable | Iterable[Hashable] = (), connectivity: int = 1, min_cells: int = 1,
+          measure: Mapping[str, "xarray.DataArray"] | None = None, track: Hashable | None = None,
+          output: str | os.PathLike | None = None, *, blocks: Mapping[str, int] | None = None,
+          **options: Any) -> "pandas.DataFrame":
+    """Finds and measures the connected regions of the cells with `above < value < below`.
+
+    Args:
+        field: of 1 to 4 dimensions, in memory or lazy. It may be larger than memory. NaN is in no region.
+        above, below: numbers, which are compared with the values as NumPy would. None sets no bound,
+            except that a field of booleans with neither selects its true cells.
+        periodic: the dimensions across whose ends regions connect.
+        connectivity: cells connect if they differ by one along at most this many dimensions, as in
+            SciPy's `generate_binary_structure`.
+        min_cells: smaller regions are dropped, and their cells get no label.
+        measure: other fields to summarise in each region, by name. They are broadcast against `field`.
+        track: a dimension, usually time, along which regions do not connect but are linked. Two regions
+            at consecutive positions are on one track if each is the other's largest overlap in cells.
+            A tie goes to the lowest id.
+        output: a .zarr or .nc path for the int64 variable `label`: each cell's region, or -1.
+        blocks: how many blocks along some dimensions. No integer in the result depends on them.
+        options: run options, such as `machines=3` or `memory="8G"`.
+
+    Returns:
+        A row for each region, sorted by `id`, which is the lowest C-order index of its cells. The other
+        columns are `cells`; the `sum`, `min` and `max` of the field, in float64; `first_DIM` and
+        `last_DIM`, the least and greatest position along each dimension; `NAME_sum`, `NAME_min` and
+        `NAME_max` for each measure, skipping NaN; and with `track`, the id of the track's first region.
+
+    Raises:
+        BadInput: before any work, for a mistake in the arguments.
+        JobFailed: if the job ends without an answer. The output does not appear then.
+
+    Example:
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[29., 20., 30., 31.], [20., 20., 20., 29.]], dims=("lat", "lon"))
+        >>> bw.label(sst, above=28)[["id", "cells", "max"]]
+           id  cells   max
+        0   0      1  29.0
+        1   2      3  31.0
+    """
+    keys = {name: f"measure[{name!r}]" for name in checked_measure(measure)}
+    fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()})
+    track_axis = None if track is None else fields.axis(track, "track")
+    if track is not None and track in names_in(periodic):
+        raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
+    call = LibraryCall(fields, periodic=periodic, blocks=blocks, windows=track, options=options)
+    labels = None if output is None else call.output(output, "label")
+    with call.job.each_window():
+        step = LabelStep(call.job, fields["field"], call.sources["field"],
+                         {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,
+                         connectivity=connectivity, min_cells=min_cells, track_axis=track_axis,
+                         keep_labels=labels is not None)
+        if labels is not None:
+            step.use_labels(labels)
+        regions = step.gather_regions()
+    return call.run().get(regions)

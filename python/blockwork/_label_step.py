@@ -1,0 +1,110 @@
+"""Declares the steps of a labelling, for `bw.label` and `Job.label`."""
+
+import numbers
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _engine, _sources
+from ._block import Answer
+from ._errors import BadInput
+
+if TYPE_CHECKING:
+    import pandas
+
+    from ._job import Job
+
+SUMMARIES = "sum", "min", "max"
+
+
+def checked_measure(measure: Any) -> Mapping[str, Any]:
+    """A Dataset will do, since it maps names to fields."""
+    if measure is None:
+        return {}
+    if not isinstance(measure, Mapping) or not all(isinstance(name, str) for name in measure):
+        raise BadInput("`measure` maps names to fields, as in measure={'temp': temp}")
+    return measure
+
+
+def _whole_number(value: Any, argument: str, least: int) -> int:
+    if not isinstance(value, numbers.Integral) or value < least:
+        raise BadInput(f"`{argument}` must be a whole number, {least} or more, and not {value!r}")
+    return int(value)
+
+
+def _bound(bound: Any, argument: str, cells: Any) -> int | float | None:
+    """The bound with which the engine selects the cells that `cells > bound` or `cells < bound` does."""
+    if bound is None:
+        return None
+    if np.ndim(bound) > 0:
+        raise BadInput(f"`{argument}` must be one number: for a threshold that varies, label `field - threshold` "
+                       f"with {argument}=0")
+    if hasattr(bound, "dtype"):
+        bound = np.asarray(bound)[()]
+    if not isinstance(bound, (numbers.Real, np.bool_)) or bound != bound:
+        raise BadInput(f"`{argument}` must be a number or None, and not {bound!r}")
+    exact = int(bound) if isinstance(bound, numbers.Integral) and -2 ** 63 <= int(bound) < 2 ** 64 else float(bound)
+    if not hasattr(cells, "dtype"):
+        return exact
+    dtype = _sources.type_of(cells)
+    with np.errstate(over="ignore"):
+        if dtype.kind == "f" and not isinstance(bound, np.generic):  # Python's numbers take the array's type
+            return float(dtype.type(float(bound)))
+        if _sources.working_type(dtype) != np.float32:
+            return exact
+        # The engine would round to the nearest float32, which may put a cell on the wrong side.
+        rounded, outward = np.float32(exact), np.float32(-np.inf if argument == "above" else np.inf)
+        is_inside = float(rounded) > exact if argument == "above" else float(rounded) < exact
+        return float(np.nextafter(rounded, outward) if is_inside else rounded)
+
+
+def _column_names(dims: Sequence[Hashable], measure: Mapping[str, Any], is_tracked: bool) -> list[str]:
+    names = ["id", "cells", *SUMMARIES, *(f"{end}_{dim}" for dim in dims for end in ("first", "last")),
+             *(f"{name}_{summary}" for name in measure for summary in SUMMARIES), *["track"] * is_tracked]
+    if twice := [name for name in names if names.count(name) > 1]:
+        raise BadInput(f"two columns would be named {twice[0]}: give the measure another name")
+    return names
+
+
+class LabelStep:
+    """Making one declares the labelling. Its methods declare what is done with the results.
+
+    `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
+    """
+
+    def __init__(self, job: "Job", cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
+                 below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool) -> None:
+        if above is None and below is None:
+            if not hasattr(cells, "dtype"):
+                raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
+            above = 0 if cells.dtype == bool else None
+        dims = job.grid._dimensions.names()
+        self._job, self._names = job, _column_names(dims, measured, track_axis is not None)
+        settings = (_bound(above, "above", cells), _bound(below, "below", cells),
+                    min(_whole_number(connectivity, "connectivity", 1), len(dims)),
+                    min(_whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
+        job._identity.append(repr(("label", self._names, settings)))
+        self._step = _engine.LabelStep(job._plan, source, *settings[:2], list(measured.values()), *settings[2:])
+
+    def use_labels(self, output: Any, receive: Callable | None = None) -> None:
+        """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""
+        grid, call = self._job.grid, receive and self._job._receiver_of_value(receive)
+
+        def receiver(state: Any, labels: np.ndarray, lent: Any) -> Any:
+            return call(state, labels.reshape(grid.in_window(lent.window() or 0).shape(lent.id())), lent)
+
+        self._step.use_labels(self._job._plan, output, receive and receiver)
+
+    def receive_regions(self, receive: Callable) -> None:
+        call = self._job._receiver_of_value(receive)
+        self._step.receive_regions(self._job._plan, lambda state, arrays, lent: call(state, self._frame(arrays), lent))
+
+    def gather_regions(self) -> "Answer[pandas.DataFrame]":
+        gather = self._step.gather_regions(self._job._plan)
+        return Answer(self._job.grid, lambda result: self._frame(self._step.gathered_regions(result, gather)))
+
+    def _frame(self, arrays: list[np.ndarray]) -> "pandas.DataFrame":
+        import pandas
+
+        return pandas.DataFrame(dict(zip(self._names, arrays)), copy=False)

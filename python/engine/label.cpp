@@ -1,0 +1,113 @@
+// bw::label as steps of a Python job. blockwork/_label_step.py checks the arguments.
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/variant.h>
+#include <nanobind/stl/vector.h>
+
+#include <blockwork/algorithms/label.hpp>
+#include <blockwork/io/field.hpp>
+
+#include "fields.hpp"
+#include "loan.hpp"
+
+namespace engine {
+namespace {
+
+using Bound = std::optional<std::variant<std::int64_t, std::uint64_t, double>>;
+using Labels = bw::SparseArray<std::int64_t>;
+using Tables = std::vector<bw::RegionTable>;
+
+std::optional<long double> exactly(const Bound& bound) {
+  if (!bound) return std::nullopt;
+  return std::visit([](auto number) { return static_cast<long double>(number); }, *bound);
+}
+
+// The id and the cells; the sum, minimum and maximum of the field; the first and last position
+// along each axis; those three of each measured field; and the track, which may be empty.
+nb::list arrays_of(bw::RegionColumns columns) {
+  nb::list arrays;
+  const auto append = [&](auto&... column) { (arrays.append(to_numpy(std::move(column))), ...); };
+  append(columns.id, columns.cells);
+  for (std::size_t field = 0; auto& [sum, min, max] : columns.fields) {
+    append(sum, min, max);
+    for (std::size_t axis = 0; field == 0 && axis < columns.first.size(); ++axis) {
+      append(columns.first[axis], columns.last[axis]);
+    }
+    ++field;
+  }
+  append(columns.track);
+  return arrays;
+}
+
+// A labelling that has been declared. Its methods declare what is done with the results.
+class LabelStep {
+ public:
+  LabelStep(Job& job, const Source& field, const Bound& above, const Bound& below,
+            std::vector<Source> measured, int connectivity, std::int64_t min_cells,
+            std::optional<int> track_axis, bool keep_labels)
+      : labelling_(job),
+        statistics_(bw::label(job, labelling_, field, {exactly(above), exactly(below)},
+                              std::move(measured),
+                              {connectivity, min_cells, track_axis, keep_labels})) {}
+
+  // `output` may be null. `receive(state, flat_labels, block)` may be None.
+  void use_labels(Job& job, const bw::FieldOutput* output, const nb::object& receive) const {
+    const Slot<Labels> labels(job);
+    job.each([labelling = labelling_, labels](State& state) {
+      labels(state) = labelling(state).take_labels();
+    });
+    if (output != nullptr) {
+      job.write_field(*output, [labels](State& state) -> const Labels& { return labels(state); });
+    }
+    job.each([labels, receive](State& state, const bw::Block& block) {
+      const Labels taken = std::exchange(labels(state), {});
+      if (receive.is_none()) return;
+      const bw::Array<std::int64_t> dense = taken.to_array();
+      const nb::object cells = to_numpy(std::vector(dense.values().begin(), dense.values().end()));
+      state.set(call_for(block, receive, state.object(), cells));
+    });
+  }
+
+  // Calls `receive(state, arrays, block)` with the regions that each block holds.
+  void receive_regions(Job& job, Callback receive) const {
+    job.each([*this, receive](State& state, const bw::Block& block) {
+      const nb::list arrays = arrays_of(statistics_.columns(labelling_(state).take_regions()));
+      state.set(call_for(block, receive, state.object(), arrays));
+    });
+  }
+
+  // Blocks keep the regions of all windows until the end. Returns the number of the gather.
+  std::uint32_t gather_regions(Job& job) const {
+    const Slot<Tables> kept(job);
+    job.each([labelling = labelling_, kept](State& state, const bw::Block& block) {
+      if (block.window() == 0) kept(state).clear();  // of an earlier iteration of a loop
+      std::ranges::move(labelling(state).take_regions(), std::back_inserter(kept(state)));
+    });
+    return job.gather([kept](State& state) { return kept(state); }).index;
+  }
+
+  nb::list gathered_regions(const bw::Result& result, std::uint32_t gather) const {
+    return arrays_of(statistics_.columns(result.get(bw::Gathered<bw::RegionTable>{gather})));
+  }
+
+ private:
+  Slot<bw::Labelling> labelling_;
+  bw::RegionStatistics statistics_;
+};
+
+}  // namespace
+
+void bind_label(nb::module_& module) {
+  using namespace nb::literals;
+  nb::class_<LabelStep>(module, "LabelStep")
+      .def(nb::init<Job&, const Source&, const Bound&, const Bound&, std::vector<Source>, int,
+                    std::int64_t, std::optional<int>, bool>(),
+           "job"_a, "field"_a, "above"_a.none(), "below"_a.none(), "measured"_a, "connectivity"_a,
+           "min_cells"_a, "track_axis"_a.none(), "keep_labels"_a)
+      .def("use_labels", &LabelStep::use_labels, "job"_a, "output"_a.none(), "receive"_a.none())
+      .def("receive_regions", &LabelStep::receive_regions)
+      .def("gather_regions", &LabelStep::gather_regions)
+      .def("gathered_regions", &LabelStep::gathered_regions);
+}
+
+}  // namespace engine
