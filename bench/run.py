@@ -13,6 +13,7 @@ import datasets
 import drill
 import eddies
 import grids
+import labelling
 import memory
 import output
 import reading
@@ -34,6 +35,7 @@ BENCHMARKS = {
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
+    "label": labelling.compare,
     "baseline": baseline.compare}
 
 if __name__ == "__main__":
