@@ -21,8 +21,8 @@ import slow_machine
 from harness import ROOT, SCRATCH
 
 
-def script(name):
-    return lambda: subprocess.run([sys.executable, ROOT / "bench" / name], check=True)
+def script(name, python=sys.executable):
+    return lambda: subprocess.run([python, ROOT / "bench" / name], check=True)
 
 
 BENCHMARKS = {
@@ -36,6 +36,7 @@ BENCHMARKS = {
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "label": labelling.compare,
+    "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
     "baseline": baseline.compare}
 
 if __name__ == "__main__":

@@ -11,11 +11,14 @@ from ._label import label
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
 from ._outputs import Table
+from ._particles import advect
+from ._persistence import persistence
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
+    "advect", "persistence",
     "Dataset", "Variable", "open",
     "label",
 ]

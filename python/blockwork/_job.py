@@ -361,6 +361,25 @@ class Job:
             return step.gather_regions()
         step.receive_regions(receive_regions)
         return None
+    def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
+        """The steps of `bw.persistence`, for a variable or for an array in the state.
+
+        `cells` is a variable, the name of a member of the state, or a function of the state. The job's
+        grid says which axes are periodic. `Result.get` gives the DataFrame.
+        """
+        from . import _persistence
+
+        return _persistence.declare(self, self._source(cells), of, min_persistence)
+
+    def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
+               duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:
+        """The steps of `bw.advect`. `Result.get` gives the Dataset.
+
+        The job's dimensions are time, y and x, with one block along time.
+        """
+        from . import _particles
+
+        return _particles.declare_in_own_job(self, u, v, x, y, step, start, end, duration, record_every, sphere)
 
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""

@@ -48,4 +48,6 @@ NB_MODULE(_engine, module) {
   engine::bind_outputs(module, job);
   engine::bind_launch(module, job);
   engine::bind_label(module);
+  engine::bind_particles(module);
+  engine::bind_persistence(module);
 }
