@@ -6,7 +6,7 @@ namespace bw::merge_tree {
 namespace {
 
 // A tile is swept in an order that jumps all over it, so it should fit in a processor's cache.
-constexpr std::int64_t max_tile_cells = 1 << 15;
+constexpr std::int64_t max_tile_cells = 1 << 30;
 
 Coords tile_shape(const Box& bounds) {
   Coords shape = bounds.shape();
