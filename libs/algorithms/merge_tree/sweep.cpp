@@ -6,7 +6,7 @@ namespace bw::merge_tree {
 namespace {
 
 // A tile is swept in an order that jumps all over it, so it should fit in a processor's cache.
-constexpr std::int64_t max_tile_cells = 1 << 30;
+constexpr std::int64_t max_tile_cells = 1 << 15;
 
 Coords tile_shape(const Box& bounds) {
   Coords shape = bounds.shape();
@@ -215,7 +215,7 @@ std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, con
 
   std::vector<Crossing> needed;
   for (std::size_t i = 0; i < levels.size(); ++i) {
-    if (is_redundant[i] == 0 && levels[i] != never) needed.push_back({levels[i], i, indices[i]});
+    if (levels[i] != never) needed.push_back({levels[i], i, indices[i]});
   }
   return needed;
 }
