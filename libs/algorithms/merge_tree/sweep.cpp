@@ -215,7 +215,7 @@ std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, con
 
   std::vector<Crossing> needed;
   for (std::size_t i = 0; i < levels.size(); ++i) {
-    if (levels[i] != never) needed.push_back({levels[i], i, indices[i]});
+    if (is_redundant[i] == 0 && levels[i] != never) needed.push_back({levels[i], i, indices[i]});
   }
   return needed;
 }
