@@ -361,6 +361,7 @@ class Job:
             return step.gather_regions()
         step.receive_regions(receive_regions)
         return None
+
     def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
         """The steps of `bw.persistence`, for a variable or for an array in the state.
 
