@@ -4,6 +4,7 @@ import json
 import math
 import os
 import subprocess
+import sys
 import tempfile
 
 from datasets import PYTHON
@@ -11,14 +12,14 @@ from harness import ROOT, SCRATCH, alternate, expect, row, timed
 
 JOBS = ROOT / "bench/labelling_jobs.py"
 SNAPSHOTS = int(os.environ.get("BENCH_LABEL_SNAPSHOTS", 1024))  # of 720 x 1440 cells: 4.2 GB
-DASK_SNAPSHOTS = SNAPSHOTS // 8  # the time of dask-image grows faster than its input
+DASK_SNAPSHOTS = SNAPSHOTS // 8  # so that it finishes in a minute or less
 
 
 def compare():
     subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", "connected-components-3d", "dask-image",
                     "distributed"], check=True)
     for storage in "nc", "zarr":
-        with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
+        with tempfile.TemporaryDirectory(dir=SCRATCH.absolute()) as folder:
             timed([PYTHON, JOBS, "write", folder, storage, SNAPSHOTS])
             compare_on(folder, storage)
 
@@ -28,6 +29,7 @@ def compare_on(folder, storage):
 
     def run(contender, snapshots):
         seconds, out = timed([PYTHON, JOBS, contender, folder, storage, snapshots])
+        print(f"{storage},{contender},{snapshots},{seconds:.2f}", file=sys.stderr)
         answer = json.loads(out)
         first = answers.setdefault(snapshots, answer)
         expect(all(math.isclose(first[name], answer[name], rel_tol=1e-12) for name in answer),

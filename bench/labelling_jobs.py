@@ -3,6 +3,7 @@
 Each finds the warm regions of a field in time and space, and prints totals that must agree.
 """
 import json
+import os
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
@@ -75,8 +76,6 @@ def blockwork(*source):
 
 def cc3d(folder, storage, snapshots):
     """On one core. Its statistics are counts, boxes and centroids: it is spared those of the values."""
-    import os
-
     os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
     import cc3d
 
@@ -109,4 +108,5 @@ def dask_image(*source):
 
 
 if __name__ == "__main__":
+    os.chdir(sys.argv[2])  # for the job's directory
     print(json.dumps(globals()[sys.argv[1]](sys.argv[2], sys.argv[3], int(sys.argv[4]))))
