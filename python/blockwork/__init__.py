@@ -11,14 +11,15 @@ from ._label import label
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
 from ._outputs import Table
+from ._overlap import map_overlap
 from ._particles import advect
 from ._persistence import persistence
+from ._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "faces_to_cells",
-    "advect", "persistence",
     "Dataset", "Variable", "open",
-    "label",
+    "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

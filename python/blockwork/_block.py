@@ -34,10 +34,26 @@ class Merged(Generic[T]):
 
     __hash__ = object.__hash__
 
-    def _parts(self, grid: Grid, holder: Any) -> list[bytearray]:
+    def _value(self, grid: Grid, holder: Any, writable: bool) -> T:
+        """`holder` is the engine's result, block or context."""
         if grid is not self._grid:
             raise LookupError("that merged value is another job's; read it from that job's result")
-        return holder.parts(self._index)
+        return self._decode(holder, writable)
+
+    def _decode(self, holder: Any, writable: bool) -> T:
+        return _pickling.unpack([bytearray(part) if writable else memoryview(part).toreadonly()
+                                 for part in holder.parts(self._index)])
+
+
+class NativeMerged(Merged[T]):
+    """The result of a merge that the library does in C++."""
+
+    def __init__(self, grid: Grid, merge: Any, convert: Callable[[Any], T]) -> None:
+        super().__init__(grid, merge.index)
+        self._merge, self._convert = merge, convert
+
+    def _decode(self, holder: Any, writable: bool) -> T:
+        return self._convert(self._merge.read(holder))
 
 
 class Answer(Generic[T]):
@@ -69,8 +85,7 @@ class PlanContext:
         if isinstance(merged, Answer):
             raise BadInput("only the script can read that, with job.run().get(...); a callback can read a merge")
         if merged not in self._values:
-            parts = merged._parts(self._declared_grid, self._lent)
-            self._values[merged] = _pickling.unpack([memoryview(p).toreadonly() for p in parts])
+            self._values[merged] = merged._value(self._declared_grid, self._lent, writable=False)
         return self._values[merged]
 
 

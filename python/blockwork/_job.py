@@ -14,6 +14,7 @@ from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._label_step import LabelStep, checked_measure
 from ._random import Generators
+from ._steps import StatisticsSteps
 from ._variables import Variables
 
 T = TypeVar("T")
@@ -40,11 +41,10 @@ class Result:
             if merged._grid is not self._grid:
                 raise LookupError("that answer is another job's; read it from that job's result")
             return merged._read(self._result)
-        parts = merged._parts(self._grid, self._result)
-        return _pickling.unpack([bytearray(part) for part in parts])
+        return merged._value(self._grid, self._result, writable=True)
 
 
-class Job:
+class Job(StatisticsSteps):
     """A plan over blocks that each hold a state: declare the steps in order, then call `run`.
 
     The arguments are those of `Grid`. States, messages and merged values are anything picklable.

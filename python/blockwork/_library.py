@@ -1,7 +1,7 @@
 """What the calls of the analysis library share: checking their fields, and making a job for them."""
 
 import os
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -95,6 +95,12 @@ class Fields(Mapping[str, Any]):
                            f"choose from: {', '.join(map(str, self.dims))}")
         return self.dims.index(dim)
 
+    def check_names(self, **arguments: Any) -> None:
+        """Of arguments that name dimensions, such as `periodic="lon"` and `blocks={"time": 4}`."""
+        for argument, dims in arguments.items():
+            for dim in _input.names_in(dims) if argument != "blocks" or isinstance(dims, Mapping) else ():
+                self.axis(dim, argument)
+
     @property
     def coords(self) -> dict[Hashable, Any]:
         """Of all the fields. Where they differ, the earlier field's."""
@@ -121,6 +127,8 @@ class Fields(Mapping[str, Any]):
         if not isinstance(path, (str, os.PathLike)) or not os.fspath(path).rstrip("/").endswith((".nc", ".zarr")):
             raise BadInput(f"`output` must be a path that ends in .zarr or .nc, and not {path!r}")
         target = os.path.realpath(path)
+        if not os.path.isdir(os.path.dirname(target)):
+            raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")
         for name, field in self.items():
             for read in map(os.path.realpath, _identity.paths_of(field)):
                 if target == read or read.startswith(target + os.sep):
@@ -151,9 +159,7 @@ class LibraryCall:
         self.fields = fields if isinstance(fields, Fields) else Fields(fields)
         self.dims, self.shape, self.axis = self.fields.dims, self.fields.shape, self.fields.axis
         periodic, options = _input.names_in(periodic), dict(options or {})
-        for argument, dims in ("periodic", periodic), ("blocks", blocks if isinstance(blocks, Mapping) else ()):
-            for dim in dims:
-                self.axis(dim, argument)
+        self.fields.check_names(periodic=periodic, blocks=blocks)
         grid = grid or _input.grid_like(self.fields.sizes, [] if blocks else self.fields.chunk_boundaries(), blocks,
                                         ghost, periodic, windows, _options.run_options(options))
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
@@ -161,15 +167,13 @@ class LibraryCall:
         self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 
-    def output(self, path: str | os.PathLike, name: str, attrs: Mapping[str, Any] | None = None,
-               dims: Sequence[str] | None = None, coords: Mapping[Hashable, Any] | None = None) -> Any:
+    def output(self, path: str | os.PathLike, name: str, attrs: Mapping[str, Any] | None = None) -> Any:
         """A bw::FieldOutput with one variable, whose type is that of the cells that it is given.
 
-        By default it has the dimensions and coordinates of the fields, and the first one's attributes.
+        It has the dimensions and coordinates of the fields, and by default the first one's attributes.
         """
         self.fields.check_output(path)
-        return _outputs.new_field(self.job.grid, path, self.dims if dims is None else dims,
-                                  self.fields.coords if coords is None else coords, name,
+        return _outputs.new_field(self.job.grid, path, self.dims, self.fields.coords, name,
                                   self.fields.attrs if attrs is None else attrs)
 
     def run(self, *arguments: Any) -> Result:

@@ -2,6 +2,8 @@
 what callbacks return, and xarray's coordinates, into plain arrays for it."""
 
 import os
+import tempfile
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -127,13 +129,20 @@ class Table:
         return len(arrays[0]), arrays
 
 
+def _storable(coordinate: Any) -> Any:
+    """Without the encoding of its old file. Intervals and pandas' other own types become text."""
+    import xarray
+
+    values = coordinate.values if isinstance(coordinate.dtype, np.dtype) else np.asarray(coordinate.values).astype(str)
+    return xarray.Variable(coordinate.dims, values, coordinate.attrs)
+
+
 def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
     """As xarray would store them: times become numbers with units."""
     import xarray
 
     for name, coordinate in coords.items():
-        stored = xarray.conventions.encode_cf_variable(coordinate.variable.to_base_variable().drop_encoding(),
-                                                       name=name)
+        stored = xarray.conventions.encode_cf_variable(_storable(coordinate), name=name)
         values = np.asarray(stored.values)
         if values.dtype.kind not in "biufc":
             values = np.char.encode(values.astype(str), "utf-8")
@@ -141,15 +150,52 @@ def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
                         _plain(values).tobytes(), _attributes(stored.attrs))
 
 
-def new_field(grid: Grid, path: str | os.PathLike, dims: Sequence[Any], coords: Mapping[Any, Any],
-              name: str, attrs: Attributes) -> Any:
-    """The engine's field with one variable, which takes the type of the cells that it is given."""
-    if name in coords or name in dims:
+def declare_variable(file: Any, name: str, attrs: Attributes, coords: Mapping[Any, Any]) -> None:
+    """Gives the engine's field its one variable, which takes the type of the cells that it is given."""
+    if name in coords:
         raise BadInput(f"the output's variable is named {name}, and so is a coordinate: rename that")
-    file = _engine.Field(absolute(path), grid._decomposition, list(map(str, dims)), {})
     file.variable(name, _attributes(attrs))
     add_coordinates(file, coords)
+
+
+def new_field(grid: Grid, path: str | os.PathLike, dims: Sequence[Any], coords: Mapping[Any, Any],
+              name: str, attrs: Attributes) -> Any:
+    """The engine's field on a job's grid, with one variable."""
+    if name in dims:
+        raise BadInput(f"the output's variable is named {name}, and so is a dimension: rename that")
+    file = _engine.Field(absolute(path), grid._decomposition, list(map(str, dims)), {})
+    declare_variable(file, name, attrs, coords)
     return file
+
+
+def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
+    return _plain(array), _type_of(array.dtype), has_ghosts
+
+
+def write_from_memory(array: Any, path: str | os.PathLike) -> None:
+    """Has xarray write a small DataArray, which appears under its name only once it is complete."""
+    target = Path(os.path.realpath(path))
+    if target.is_dir() and any(target.iterdir()) and not (target / "zarr.json").exists():
+        raise BadInput(f"{target} is a folder, but no Zarr store that may be replaced")
+    array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
+    with tempfile.TemporaryDirectory(prefix=".blockwork-", dir=target.parent) as folder:
+        new = Path(folder, target.name)
+        with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
+            array.to_netcdf(new) if os.fspath(path).endswith(".nc") else array.to_zarr(new)
+        for written in [new, *new.rglob("*")]:
+            _sync(written)
+        if target.is_dir():
+            target.rename(Path(folder, "earlier"))
+        new.replace(target)
+    _sync(target.parent)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attributes | None,
@@ -187,7 +233,7 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
                                  f"or {tuple(ghost_shape)} with ghosts")
             if array.dtype.kind not in "biufc":
                 raise ValueError(f"the field {name} holds {array.dtype}, not numbers")
-            arrays.append((_plain(array), _type_of(array.dtype), list(array.shape) != shape))
+            arrays.append(cells_for_engine(array, list(array.shape) != shape))
         # The job may have learned the order of its dimensions only by reading.
         return dimensions(grid._dimensions.match), arrays
 

@@ -110,9 +110,12 @@ void bind_dataset(nb::module_& module) {
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
                     const std::vector<Numbers>& boundaries, const bw::RunOptions& options,
                     const Counts& blocks, const Counts& ghost, const Names& periodic,
-                    const std::string& windows) {
-  const bw::Resources resources =
+                    const std::string& windows, std::uint64_t max_worker_bytes) {
+  bw::Resources resources =
       blocks.empty() || !windows.empty() ? options.resources() : bw::Resources();
+  if (max_worker_bytes > 0) {
+    resources.memory_bytes = std::min(resources.memory_bytes, max_worker_bytes * resources.workers);
+  }
   const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries, resources,
                                       {blocks, ghost, periodic, windows});
   return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic,

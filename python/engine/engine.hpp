@@ -31,6 +31,7 @@ nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);
 void bind_outputs(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
+void bind_statistics(nb::module_& module);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 
 // Rethrows a callback's exception as one that the engine reports, with the analyst's traceback.

@@ -2,8 +2,6 @@
 
 #include <nanobind/stl/vector.h>
 
-#include "loan.hpp"
-
 namespace engine {
 namespace {
 
@@ -37,6 +35,11 @@ Source source_in_state(Callback find) {
   };
 }
 
+template <class Context>
+nb::object read_in_callback(const NativeMerge& merge, const Borrowed<const Context>& now) {
+  return merge.of_context(now.get());
+}
+
 }  // namespace
 
 bw::Values values_of(nb::handle array, const bw::Box& box) {
@@ -58,6 +61,12 @@ bw::Values values_of(nb::handle array, const bw::Box& box) {
 }
 
 void bind_fields(nb::module_& module) {
+  nb::class_<NativeMerge>(module, "NativeMerge")
+      .def_ro("index", &NativeMerge::index)
+      .def("read", [](const NativeMerge& merge,
+                      const bw::Result& result) { return merge.of_result(result); })
+      .def("read", read_in_callback<bw::Block>)
+      .def("read", read_in_callback<bw::PlanContext>);
   nb::class_<bw::Field>(module, "Input").def("__init__", make_field);
   nb::class_<Source>(module, "Source")
       .def(nb::init<bw::Field>())

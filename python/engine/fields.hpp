@@ -7,7 +7,7 @@
 
 #include <blockwork/algorithms/field.hpp>
 
-#include "engine.hpp"
+#include "loan.hpp"
 
 namespace engine {
 
@@ -40,5 +40,19 @@ nb::object to_numpy(std::vector<T> values) {
                           [](void* all) noexcept { delete static_cast<std::vector<T>*>(all); });
   return nb::cast(nb::ndarray<nb::numpy, T>(owned->data(), {owned->size()}, owner));
 }
+
+// A merge of C++ values, as Python reads it from a result, a block or a condition's context.
+struct NativeMerge {
+  // `to_python` takes a const T&.
+  template <class T>
+  NativeMerge(bw::Merged<T> merged, auto to_python)
+      : index(merged.index),
+        of_result([=](const bw::Result& result) { return to_python(result.get(merged)); }),
+        of_context([=](const bw::PlanContext& now) { return to_python(now.get(merged)); }) {}
+
+  std::uint32_t index;
+  std::function<nb::object(const bw::Result&)> of_result;
+  std::function<nb::object(const bw::PlanContext&)> of_context;
+};
 
 }  // namespace engine

@@ -175,7 +175,8 @@ class CellSource {
   Values read(State& state, const Block& block) const;
 
   // Calls `visit(values, box)` for boxes that cover the block's bounds once, in C order. A field is
-  // read in batches, so that a block may be larger than memory.
+  // read in batches, so that a block may be larger than memory. In a step outside Job::each_window,
+  // a field's batches cover the block's bounds in every window.
   void for_each_batch(State& state, const Block& block,
                       const std::function<void(const Values&, const Box&)>& visit) const;
 
@@ -183,6 +184,10 @@ class CellSource {
   std::optional<Field> field_;
   Callback find_;
 };
+
+// For the parameter of an algorithm, so that the State is deduced from the job alone.
+template <class State>
+using SourceFor = std::type_identity_t<CellSource<State>>;
 
 namespace detail {
 void check_field_fits(const Field& field, const Decomposition& decomposition);
@@ -204,10 +209,15 @@ template <class State>
 void CellSource<State>::for_each_batch(
     State& state, const Block& block,
     const std::function<void(const Values&, const Box&)>& visit) const {
-  const Box bounds = detail::bounds_to_read(block);
-  if (bounds.cells() == 0) return;
-  if (!field_) return visit(find_(state, block), bounds);
-  field_->for_each_batch(bounds, [&](const Values& batch) { visit(batch, batch.box()); });
+  const Decomposition& decomposition = block.decomposition();
+  const auto visit_batch = [&](const Values& batch) { visit(batch, batch.box()); };
+  if (field_ && decomposition.is_outside_windows()) {
+    for (std::int64_t window = 0; window < decomposition.window_count(); ++window) {
+      field_->for_each_batch(decomposition.in_window(window).bounds(block.id()), visit_batch);
+    }
+  } else if (const Box bounds = detail::bounds_to_read(block); bounds.cells() > 0) {
+    field_ ? field_->for_each_batch(bounds, visit_batch) : visit(find_(state, block), bounds);
+  }
 }
 
 }  // namespace bw

@@ -1,0 +1,58 @@
+#pragma once
+
+// Stencils and filters over fields that need not fit in memory. Each block reads its own cells with
+// a halo around them, so no block keeps any cells, and none waits for another. The reader still
+// inflates each chunk only once. For arrays in the blocks' states, use Job::swap_ghosts instead.
+// Link with Blockwork::algorithms.
+
+#include <blockwork/algorithms/field.hpp>
+#include <blockwork/io/field.hpp>
+#include <blockwork/job.hpp>
+
+namespace bw {
+
+struct Halo {
+  Coords depth;  // in cells on each side, along each axis; it may be deeper than the grid is long
+  double fill = std::numeric_limits<double>::quiet_NaN();  // beyond an edge that is not periodic
+};
+
+// Sets every cell of `box` to the field's value. The box may reach outside the grid, where the
+// field wraps around along the grid's periodic axes, and is `fill` along the others. `cells` has an
+// element for each cell of the box, in C order.
+template <ValueType T>
+void read_with_halo(const Field& field, const Grid& grid, const Box& box, T fill,
+                    std::span<T> cells);
+
+// A block's bounds with the halo on every side. Throws BadInput unless the halo has a depth of 0 or
+// more for each axis.
+Box with_halo(const Box& bounds, const Halo& halo);
+
+// A block's cells with their halo, converted to T.
+template <std::floating_point T = float>
+Array<T> read_with_halo(const Field& field, const Block& block, const Halo& halo) {
+  Array<T> array(with_halo(detail::bounds_to_read(block), halo));
+  read_with_halo(field, block.decomposition().grid(), array.box(), static_cast<T>(halo.fill),
+                 array.values());
+  return array;
+}
+
+// Writes `Array<R> function(const std::vector<Array<T>>&)` of every block to `output`. The function
+// is given the block's cells of each field, with their halo, and its result must cover the block's
+// bounds. Like any callback it may also take the block. If the grid has windows, this goes through
+// them, and so must not stand inside Job::each_window.
+template <std::floating_point T = float, class State>
+void map_overlap(Job<State>& job, std::vector<Field> fields, const Halo& halo, auto function,
+                 const FieldOutput& output) {
+  for (const Field& field : fields) detail::check_field_fits(field, job.decomposition());
+  with_halo(job.decomposition().bounds(BlockId(0)), halo);
+  const auto declare = [&] {
+    job.write_field(output, [=](State&, const Block& block) {
+      std::vector<Array<T>> arrays;
+      for (const Field& field : fields) arrays.push_back(read_with_halo<T>(field, block, halo));
+      return detail::call(function, block, std::as_const(arrays));
+    });
+  };
+  job.decomposition().grid().windows ? job.each_window(declare) : declare();
+}
+
+}  // namespace bw

@@ -1,0 +1,133 @@
+"""Applies a function to every block of some fields, with halos, and writes the result."""
+
+import contextlib
+import inspect
+import os
+from collections.abc import Callable, Hashable, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _engine, _fields, _input, _options, _outputs, _sources
+from ._errors import BadInput
+from ._library import Fields, LibraryCall, open_output
+
+if TYPE_CHECKING:
+    import xarray
+
+# Blocks are chosen as if a worker had no more memory than this. That gives them about a million cells,
+# so that the function's temporary arrays stay in the processor's caches.
+_MAX_WORKER_BYTES = 128 << 20
+
+
+def _type_with_fill(dtype: np.dtype, fill: Any) -> np.dtype:
+    """That of the arrays which the function gets."""
+    return dtype if _fields.can_hold(dtype, np.asarray(fill)) else np.dtype(float)
+
+
+def _dimension_of_windows(fields: Fields, periodic: list[Hashable], boundaries: list[list[int]],
+                          blocks: Any) -> Hashable | None:
+    """The first that has many blocks or chunks, so that a window holds a small share of them. Windows
+    cannot go along a periodic dimension."""
+    enough = 16
+    if isinstance(blocks, Mapping) and blocks:
+        counts = {dim: blocks.get(dim, 1) for dim in fields.dims}
+    else:
+        counts = dict(zip(fields.dims, (len(along) + 1 for along in boundaries))) if any(boundaries) else fields.sizes
+    return max((dim for dim in fields.dims if dim not in periodic), key=lambda dim: min(counts[dim], enough),
+               default=None)
+
+
+def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", depth: int | Mapping[Hashable, int],
+                periodic: Any = (), fill: float = np.nan, output: str | os.PathLike,
+                blocks: Mapping[str, int] | None = None, **options: Any) -> "xarray.DataArray":
+    """Applies a stencil or a filter to fields of any size, a block at a time.
+
+    Args:
+        func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
+            array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
+            must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
+        fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
+            them all, in that order.
+        depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
+        periodic: the dimension that wraps around, or a list of them.
+        fill: the halo's value beyond other edges. A field of integers that cannot hold it becomes float64.
+        output: a .zarr or .nc path. It gets the variable `result`, of the type that `func` returns, with the
+            fields' coordinates and the first one's attributes.
+        blocks: how many along some dimensions; the others stay whole. By default any may be divided.
+        options: run options, such as `machines=3`.
+
+    Returns:
+        The result, as a lazy DataArray.
+
+    Example:
+        >>> smooth = bw.map_overlap(lambda a: scipy.ndimage.uniform_filter(a, (1, 5, 5)), sst.fillna(0),
+        ...                         depth={"lat": 2, "lon": 2}, periodic="lon", fill=0,
+        ...                         output="smooth.zarr")  # doctest: +SKIP
+    """
+    if not callable(func) or not fields:
+        raise BadInput("map_overlap takes a function, and then one field or more")
+    _check_takes(func, len(fields))
+    if not isinstance(fill, (int, float, np.integer, np.floating, np.bool_)):
+        raise BadInput(f"`fill` must be a number, and not {fill!r}")
+    inputs = Fields({f"field {number}": field for number, field in enumerate(fields, 1)})
+    inputs.check_output(output)
+    depth = depth if isinstance(depth, Mapping) else dict.fromkeys(inputs.dims, depth)
+    inputs.check_names(depth=depth, periodic=periodic, blocks=blocks)
+    _input.counts_by_name(depth, "depth", inputs.dims, 0)
+    _input.counts_by_name(blocks or {}, "blocks", inputs.dims, 1)
+    depths = [int(depth.get(dim, 0)) for dim in inputs.dims]
+
+    boundaries = [] if blocks else inputs.chunk_boundaries()
+    windows = _dimension_of_windows(inputs, _input.names_in(periodic), boundaries, blocks)
+    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows,
+                            _options.run_options(options), _MAX_WORKER_BYTES)
+    call = LibraryCall(inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
+    readers = [_reader(call.inputs[name], _sources.type_of(field), depths, fill) for name, field in inputs.items()]
+    apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
+    call.job._variables.check(func)
+    interior = tuple(slice(width, -width or None) for width in depths)
+
+    def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
+        with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
+        result = _checked(apply(lent, *[read(lent, with_halo) for read in readers]), with_halo)
+        return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
+
+    with contextlib.nullcontext() if windows is None else call.job.each_window():
+        call.job._plan.write_field(call.output(output, "result"), arrays_of)
+    call.run(depths, fill)
+    return open_output(output, "result")
+
+
+def _check_takes(func: Callable, count: int) -> None:
+    try:
+        inspect.signature(func).bind(*range(count))
+    except ValueError:  # a built-in function
+        pass
+    except TypeError as error:
+        raise BadInput(f"the function of map_overlap must take an array for each field, {count} in all: "
+                       f"{error}") from None
+
+
+def _reader(field: Any, dtype: np.dtype, depths: list[int], fill: Any) -> Callable[[Any, tuple], np.ndarray]:
+    dtype = _type_with_fill(dtype, fill)
+    working_type = _sources.working_type(dtype)
+
+    def read(lent: Any, shape: tuple[int, ...]) -> np.ndarray:
+        cells = np.empty(shape, working_type)
+        _engine.read_with_halo(field, lent, depths, cells, working_type.type(fill).item())
+        return cells.astype(dtype, copy=False)
+
+    return read
+
+
+def _checked(returned: Any, shape: tuple[int, ...]) -> np.ndarray:
+    if not hasattr(returned, "shape"):
+        raise BadInput(f"the function of map_overlap must return an array, and not a {type(returned).__name__}")
+    if tuple(returned.shape) != shape:
+        raise BadInput(f"the function of map_overlap was given arrays of shape {shape}, and must return that "
+                       f"shape, halo included, but it returned {tuple(returned.shape)}")
+    result = _fields.unmasked(returned)
+    if result.dtype.kind not in "biufc":
+        raise BadInput(f"the function of map_overlap must return numbers, and not {result.dtype}")
+    return result.astype(np.float32) if result.dtype == np.float16 else result

@@ -1,0 +1,131 @@
+"""Statistics of a field in one call. docs/library.md says what all such calls have in common."""
+
+import os
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _engine, _options, _outputs, _sources
+from ._library import Fields, LibraryCall, open_output
+from ._reduction import Reduction
+
+if TYPE_CHECKING:
+    import pandas
+    import xarray
+
+Blocks = Mapping[str, int] | None
+
+
+def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
+           output: str | os.PathLike | None = None, *, periodic: Any = (), blocks: Blocks = None,
+           **options: Any) -> "xarray.DataArray":
+    """Computes `field.mean(dim)` or the like, or `field.groupby(by).mean(dim)`, skipping NaN.
+
+    Args:
+        field: a DataArray, in memory or lazy.
+        how: "sum", "mean", "std", "min", "max" or "count".
+        dim: the dimension to reduce, or a list of them. By default those of `by`, or else all.
+        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name.
+        output: a .zarr or .nc path, for a result that is to be kept or is too large for memory.
+        periodic: makes no difference to the result.
+        blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen.
+        options: run options, such as `machines=3`.
+
+    Returns:
+        A DataArray with the field's name, attributes and remaining coordinates, which is lazy if there
+        is an `output`. Sums, means and standard deviations are computed and returned in float64.
+
+    Example:
+        >>> climatology = bw.reduce(sst, "mean", "time", by="time.month")  # doctest: +SKIP
+    """
+    fields = Fields({"field": field})
+    field, grid = fields["field"], None
+    reduction = Reduction(how, dim, by, fields.sizes, fields.coords)
+    if output is not None:
+        fields.check_output(output)
+    if not blocks:
+        counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
+        grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
+    call = LibraryCall(fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
+    arguments = how, reduction.dims, [coordinate.shape for coordinate in reduction.coords.values()]
+    name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
+    dtype = _sources.type_of(field)
+
+    # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
+    lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
+    if output is None or reduction.names_in_file is None or lacks_integers:
+        answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, fields.attrs)
+        result = call.run(*arguments).get(answer)
+        if output is not None:
+            _outputs.write_from_memory(result.rename(name), output)
+        return result
+    file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
+                                 reduction.names_in_file)
+    _outputs.declare_variable(file.file(), name, fields.attrs, reduction.coords)
+    _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
+    call.run(*arguments)
+    return open_output(output, name).transpose(*reduction.dims)
+
+
+def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:
+    call = LibraryCall({"field": field}, periodic=periodic, blocks=blocks, options=options)
+    merged = getattr(call.job, step)(call.fields["field"], *arguments)
+    return call.run(step, [np.asarray(argument).tolist() for argument in arguments]).get(merged)
+
+
+def quantile(field: "xarray.DataArray", q: Any, *, periodic: Any = (), blocks: Blocks = None,
+             **options: Any) -> Any:
+    """Exact quantiles of all of a field's values. It usually reads the field twice, and never holds it.
+
+    Args:
+        field: a DataArray, in memory or lazy.
+        q: a number from 0 to 1, or a list of them.
+        periodic, blocks, options: as for `reduce`. They make no difference to the result.
+
+    Returns:
+        To the bit, `np.nanquantile(field.astype("float64"), q)`: a number, or an array shaped like `q`.
+
+    Example:
+        >>> low, median, high = bw.quantile(u**2 + v**2, [0.01, 0.5, 0.99])  # doctest: +SKIP
+    """
+    return _run_step("quantile", field, (q,), periodic, blocks, options)
+
+
+def histogram(field: "xarray.DataArray", bins: Any = 10, range: tuple[float, float] | None = None, *,
+              periodic: Any = (), blocks: Blocks = None, **options: Any) -> tuple[np.ndarray, np.ndarray]:
+    """Counts a field's values in bins, skipping NaN.
+
+    Args:
+        field: a DataArray, in memory or lazy.
+        bins: the edges of the bins, or how many there are of equal width.
+        range: where a number of bins begins and ends. By default at the least and the greatest value,
+            which takes one more reading of the field.
+        periodic, blocks, options: as for `reduce`. They make no difference to the result.
+
+    Returns:
+        The counts and the edges, exactly as `np.histogram` gives them for the values in float64.
+
+    Example:
+        >>> counts, edges = bw.histogram(sst, np.arange(-2, 36, 0.5))  # doctest: +SKIP
+    """
+    return _run_step("histogram", field, (bins, range), periodic, blocks, options)
+
+
+def top(field: "xarray.DataArray", k: int, *, periodic: Any = (), blocks: Blocks = None,
+        **options: Any) -> "pandas.DataFrame":
+    """Finds the cells with a field's largest values. For the smallest, pass `-field`.
+
+    Args:
+        field: a DataArray, in memory or lazy.
+        k: how many. There are fewer rows only if fewer cells are not NaN.
+        periodic, blocks, options: as for `reduce`. They make no difference to the result.
+
+    Returns:
+        A DataFrame of `id`, a cell's position in the C order of the field, and `value`. The largest
+        value comes first, and of equal values the lowest `id`.
+
+    Example:
+        >>> time, lat, lon = np.unravel_index(bw.top(sst, 100)["id"], sst.shape)  # doctest: +SKIP
+    """
+    return _run_step("top", field, (k,), periodic, blocks, options)
