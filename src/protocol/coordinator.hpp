@@ -18,7 +18,7 @@ namespace bw {
 // decision follows from the record and the latest reports, and counts only once the ledger has it.
 class Coordinator {
  public:
-  Coordinator(NodeContext& context, LedgerView& ledger, PreviousCoordinator previous);
+  Coordinator(NodeContext& context, LedgerView& ledger, const PreviousCoordinator& previous);
 
   void on_record(const Record& before);
   void on_heartbeat(Heartbeat heartbeat);

@@ -69,6 +69,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
     if (!bytes.empty()) {
       coordinator_status = from_bytes<CoordinatorStatus>(bytes);
       checkpoint_history_ = coordinator_status.checkpoints;
+      silent_machines_ = coordinator_status.silent;
     }
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's pulse cannot be read");

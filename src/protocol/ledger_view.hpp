@@ -35,6 +35,7 @@ class LedgerView {
   Duration status_stalled_for() const { return status_stalled_for_; }
   // From the last coordinator status that was read, whichever coordinator wrote it.
   const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
+  const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
 
  private:
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
@@ -54,6 +55,7 @@ class LedgerView {
   std::optional<Time> status_seen_at_;
   Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
+  std::vector<MachineId> silent_machines_;
 };
 
 }  // namespace bw

@@ -73,6 +73,13 @@ struct Timeouts {
   constexpr Duration worker_connect() const { return scaled(3500ms); }
   constexpr Duration control_unacknowledged() const { return scaled(1500ms); }
   constexpr Duration bulk_unacknowledged() const { return scaled(3s); }
+  // In place of those four, on a path that is new or has carried nothing for `path_goes_cold`. In a
+  // large network its first packet may wait seconds for an address lookup, a tunnel or a route.
+  constexpr Duration first_contact() const { return scaled(9s); }
+  static constexpr Duration path_goes_cold = 20s;
+  // When a partition heals, all of its machines reach the coordinator within this time of the
+  // first.
+  constexpr Duration healing() const { return scaled(2s); }
   // Bulk connections to one node that keep breaking for this long count as a partition, unless two
   // of the breaks are further apart than the gap.
   constexpr Duration outage_is_partition() const { return scaled(3s); }
@@ -255,7 +262,9 @@ struct Timeouts {
            // A connection outlasts any pause that the failure detector tolerates.
            failure <= control_unacknowledged() && failure < grace_for_majority() &&
            // Successive breaks of a bulk connection belong to one outage.
-           bulk_unacknowledged() < outage_gap() &&
+           bulk_unacknowledged() < first_contact() && first_contact() < outage_gap() &&
+           // After a partition, a node that was in the middle of connecting has time to try again.
+           node_connect() < healing() &&
            // The last try for a replica ends before its failed transfers cause another eviction.
            last_try_for_result_replica < outage_is_partition() &&
            // The watchdog leaves alone a worker that is idle, or stopped within the timeout.

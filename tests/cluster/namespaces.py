@@ -11,6 +11,7 @@ import subprocess
 from pathlib import Path
 
 from harness import wait_until, words
+from slow_first_packets import rules_for_slow_first_packets
 
 NODE_PORT = 7000
 
@@ -129,6 +130,12 @@ class Network:
                 host.run("nft delete table ip", table)
 
         return heal
+
+    def slow_first_packets(self, hosts, seconds):
+        """The first connection between two of these hosts takes twice `seconds`."""
+        for host in hosts:
+            rules = rules_for_slow_first_packets([peer.address for peer in hosts if peer is not host], [seconds])
+            host.run("nft -f -", input=f"table ip cold {{\n{rules}\n}}")
 
     def narrow(self, host, mbit, queue_bytes):
         """Caps the host's link each way. What does not fit in the queue before it is dropped."""

@@ -77,6 +77,33 @@ def test_a_healed_machine_comes_back(cluster, load):
     cluster.finish()
 
 
+def evictions(cluster):
+    return sorted(note["by"] for note in cluster.events("rejoin"))
+
+
+def test_a_partition_that_paused_the_job_evicts_nobody_on_the_other_side_when_it_heals(cluster, drill):
+    machines = list(cluster.build(drill, machines=4).start())
+    cluster.wait_for_commit()
+    holders = machines[1 - machines.index(cluster.coordinator()) % 2::2]  # replicas go halfway round
+    heal = cluster.network.partition([m.host for m in holders], [*cluster.hosts_besides(*holders), *cluster.etcd.hosts])
+    cluster.release()
+    cluster.wait_for(lambda status: status["missing_blocks"])
+    wait_until(lambda: cluster.events("connection-broke"), "messages to be lost")
+    heal()
+    cluster.finish()
+    assert set(evictions(cluster)) <= {holder.name for holder in holders}
+    assert not any("cut off from another" in note["detail"] for note in cluster.events("replay", "rollback"))
+
+
+def test_slow_first_connections_evict_nobody(cluster, drill):
+    cluster.build(drill, machines=4)
+    cluster.network.slow_first_packets([machine.host for machine in cluster], seconds=3)
+    cluster.start().wait_for_commit()
+    assert cluster.finish()["recoveries"] == 0
+    assert evictions(cluster) == []
+    assert cluster.events("epoch") == [], "the job began without some machines"
+
+
 def test_a_coordinator_that_loses_only_the_ledger_is_replaced(cluster, load):
     cluster.build(load).start().wait_for_commit()
     first = cluster.coordinator()

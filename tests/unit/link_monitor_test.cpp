@@ -12,18 +12,24 @@ struct Situation {
   std::vector<std::pair<int, int>> reports;
   int silent = -1;
   int without_blocks = -1;
+  std::set<int> returned{};  // at time 0
 };
 
-std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time now) {
+LinkMonitor::Findings review(LinkMonitor& monitor, const Situation& situation, Time now) {
   std::array<std::set<IncarnationId>, 4> unreachable;
   for (const auto& [from, to] : situation.reports) unreachable.at(from).emplace(to);
   std::vector<LinkMonitor::Sample> members;
   for (int i = 0; i < 4; ++i) {
     members.push_back({MachineId(i), IncarnationId(i), &unreachable.at(i),
-                       i == situation.silent ? 0s : now, i != situation.without_blocks, i == 0});
+                       i == situation.silent ? 0s : now, i != situation.without_blocks, i == 0,
+                       situation.returned.contains(i) ? std::optional(Time()) : std::nullopt});
   }
+  return monitor.review(members, now);
+}
+
+std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time now) {
   std::vector<int> machines;
-  for (const MachineId machine : monitor.machines_to_evict(members, now))
+  for (const MachineId machine : review(monitor, situation, now).cut_off)
     machines.push_back(machine.value);
   return machines;
 }
@@ -45,7 +51,7 @@ TEST(LinkMonitor, EvictsAsFewAsWillDoOnceBothEndsAreKnownToLive) {
       {"two pairs", {{0, 1}, {2, 3}}, {1, 2}},
   };
   for (const auto& one : cases) {
-    LinkMonitor monitor(400ms);
+    LinkMonitor monitor(400ms, 9s);
     const Situation situation{one.reports, one.silent, one.without_blocks};
     EXPECT_TRUE(evicted(monitor, situation, 1s).empty()) << one.name;
     EXPECT_TRUE(evicted(monitor, situation, 1400ms).empty()) << one.name;
@@ -54,15 +60,31 @@ TEST(LinkMonitor, EvictsAsFewAsWillDoOnceBothEndsAreKnownToLive) {
 }
 
 TEST(LinkMonitor, AMachineThatMeetsNewPeersDoesNotHaveEachEvicted) {
-  LinkMonitor monitor(400ms);
+  LinkMonitor monitor(400ms, 9s);
   evicted(monitor, {{{1, 3}}}, 1s);
   EXPECT_EQ(evicted(monitor, {{{1, 3}}}, 2s), std::vector{1});
   evicted(monitor, {{{2, 3}}}, 3s);
   EXPECT_EQ(evicted(monitor, {{{2, 3}}}, 4s), std::vector{3});
 }
 
+TEST(LinkMonitor, BlamesNobodyForTheLinksThatAHealedPartitionHasBroken) {
+  const auto findings_for = [](const Situation& situation, Time reported_at) {
+    LinkMonitor monitor(400ms, 9s);
+    review(monitor, situation, reported_at);
+    return review(monitor, situation, reported_at + 1s);
+  };
+  const Situation one_was_away{.reports = {{1, 3}, {3, 1}}, .returned = {3}};
+  EXPECT_EQ(findings_for(one_was_away, 1s).returned, std::vector{MachineId(3)});
+  EXPECT_TRUE(findings_for(one_was_away, 1s).cut_off.empty());
+  EXPECT_EQ(findings_for(one_was_away, 10s).cut_off.size(), 1) << "that link broke afterwards";
+
+  const LinkMonitor::Findings half =
+      findings_for({.reports = {{0, 2}, {1, 3}}, .returned = {2, 3}}, 1s);
+  EXPECT_TRUE(half.must_roll_back && half.returned.empty() && half.cut_off.empty());
+}
+
 TEST(LinkMonitor, AvoidsAMachineForLongerEachTime) {
-  LinkMonitor monitor(400ms);
+  LinkMonitor monitor(400ms, 9s);
   const MachineId machine(1);
   Time now{};
   for (const Duration length : {5s, 10s, 20s}) {

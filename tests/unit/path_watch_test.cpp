@@ -10,14 +10,14 @@ namespace {
 std::optional<int> polls_until_unreachable(Duration poll_interval, bool is_each_acknowledged) {
   CongestionGauge gauge;
   PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);
-  for (int look = 1; look <= 100; ++look) {
+  for (int poll = 1; poll <= 100; ++poll) {
     tcp_info info{};
     info.tcpi_state = TCP_ESTABLISHED;
     info.tcpi_unacked = 1;
     // The kernel counts in ticks of its own, which may hide a short round trip.
-    info.tcpi_last_ack_recv = poll_interval * (is_each_acknowledged ? 1 : look) / 1ms;
-    if (watch.classify(-1, info, 1h + poll_interval * look, 3s) == PathWatch::Path::unreachable)
-      return look;
+    info.tcpi_last_ack_recv = poll_interval * (is_each_acknowledged ? 1 : poll) / 1ms;
+    if (watch.classify(-1, info, 1h + poll_interval * poll, 3s) == PathWatch::Path::unreachable)
+      return poll;
   }
   return std::nullopt;
 }
@@ -27,6 +27,23 @@ TEST(PathWatch, ASenderThatLooksJustAfterEachSendSeesNoPartitionUnlessThereIsOne
     EXPECT_EQ(polls_until_unreachable(poll_interval, true), std::nullopt);
     EXPECT_EQ(polls_until_unreachable(poll_interval, false), 12);
   }
+}
+
+TEST(PathWatch, APacketAfterALongSilenceIsGivenLonger) {
+  const auto polls_after = [](Duration idle) {
+    CongestionGauge gauge;
+    PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge, /*cold_timeout=*/9s);
+    for (int poll = 1;; ++poll) {
+      tcp_info info{};
+      info.tcpi_state = TCP_ESTABLISHED;
+      info.tcpi_unacked = 1;
+      info.tcpi_last_ack_recv = (idle + 250ms * poll) / 1ms;
+      if (watch.classify(-1, info, 1h + 250ms * poll, 3s) == PathWatch::Path::unreachable)
+        return poll;
+    }
+  };
+  EXPECT_EQ(polls_after(10s), 12);
+  EXPECT_EQ(polls_after(30s), 36);
 }
 
 }  // namespace

@@ -10,7 +10,8 @@ constexpr std::size_t max_machines_for_instant_decisions = 32;
 
 }  // namespace
 
-Coordinator::Coordinator(NodeContext& context, LedgerView& ledger, PreviousCoordinator previous)
+Coordinator::Coordinator(NodeContext& context, LedgerView& ledger,
+                         const PreviousCoordinator& previous)
     : context_(context),
       ledger_(ledger),
       failure_detector_(context, view(), previous),
@@ -38,7 +39,7 @@ void Coordinator::on_record(const Record& before) {
   checkpoints_.advance_clock(context_.now, is_running());
   checkpoints_.on_record(before, record());
   if (before.counters.commits != record().counters.commits) full_stores_.on_commit();
-  failure_detector_.on_view(view());
+  failure_detector_.on_view(view(), record().generation);
   quarantine_timer_.on_health(record().health, context_.now);
   decide();
 }

@@ -67,6 +67,7 @@ std::optional<Record> Coordinator::change_epoch() {
 }
 
 bool Coordinator::may_start() const {
+  if (failure_detector_.is_any_connecting()) return false;
   const auto will_not_come = std::ranges::count_if(
       record().health.machines,
       [&](const auto& entry) { return !failure_detector_.peers().contains(entry.first); });
@@ -126,8 +127,14 @@ void Coordinator::evict_unhealthy(Change& change) {
     failure_detector_.avoid(machine);
     change.evict(machine, why);
   };
-  for (const MachineId machine : failure_detector_.machines_to_evict(view()))
-    expel(machine, "is cut off from another");
+  const LinkMonitor::Findings links = failure_detector_.review_links(view());
+  for (const MachineId machine : links.cut_off) expel(machine, "is cut off from another");
+  for (const MachineId machine : links.returned)
+    change.evict(machine, "lost messages while it was cut off");
+  if (links.must_roll_back) {
+    change.rollback = true;
+    change.explain("messages were lost in a partition that has healed");
+  }
 
   std::vector<FullStores::Machine> stores;
   Progress total{.finished = true};

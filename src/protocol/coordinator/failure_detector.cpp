@@ -2,14 +2,16 @@
 
 namespace bw {
 FailureDetector::FailureDetector(NodeContext& context, const View& view,
-                                 PreviousCoordinator previous)
+                                 const PreviousCoordinator& previous)
     : context_(context),
       began_at_(context.now),
       last_arrival_(context.now),
-      links_(2 * context.timeouts().heartbeat()) {
-  on_view(view);
+      epoch_(view.epoch),
+      links_(2 * context.timeouts().heartbeat(), context.timeouts().first_contact()) {
+  on_view(view, {});
   for (auto& [name, peer] : peers_) {
     peer.heard_at = context.now;
+    if (std::ranges::count(previous.did_not_hear, peer.machine) > 0) peer.returned_at = context.now;
     if (peer.node.instance != previous.instance) continue;
     peer.heard_at -= std::clamp(previous.silent_for, context_.timeouts().failure,
                                 context.scaled_failure_timeout()) -
@@ -17,7 +19,14 @@ FailureDetector::FailureDetector(NodeContext& context, const View& view,
   }
 }
 
-void FailureDetector::on_view(const View& view) {
+void FailureDetector::on_view(const View& view, Generation generation) {
+  if (std::exchange(epoch_, view.epoch) != view.epoch) {
+    first_return_.reset();
+    if (view.rolled_back == view.epoch) {
+      rolled_back_in_ = generation;
+      for (auto& [name, peer] : peers_) peer.returned_at.reset();
+    }
+  }
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const NodeInfo& node = view.members[i].node;
     peers_.try_emplace(node.name, PeerState{.node = node}).first->second.machine = MachineId(i);
@@ -33,10 +42,16 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
   } else {
     peer.told = {};
     // Not after a restart, or a node that keeps restarting could put off the start for ever.
-    if (!peer.heartbeat) last_arrival_ = context_.now;
+    if (!peer.heartbeat) last_arrival_ = peer.arrived_at = context_.now;
   }
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
     peer.incarnation_began_at = context_.now;
+  const bool was_admitted = !heartbeat.worker_group;
+  if (!was_admitted) peer.returned_at.reset();
+  if (was_admitted && !heartbeat.coordinator_unreachable && time_left(peer) <= Duration::zero()) {
+    peer.returned_at = context_.now;
+    if (!first_return_) first_return_ = context_.now;
+  }
   peer.node = heartbeat.node;
   peer.spoke_at = context_.now;
   if (!heartbeat.coordinator_unreachable) {
@@ -75,7 +90,7 @@ Congestion FailureDetector::worst_congestion() const {
 
 FailureDetector::Absences FailureDetector::absences(const View& view) const {
   Absences absences;
-  bool unheard = false;
+  std::size_t unheard = 0;
   bool any_survivor = false;
   std::size_t quietly_silent = 0;
   for (std::size_t i = 0; i < view.members.size(); ++i) {
@@ -83,7 +98,7 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
     if (!member.alive) continue;
     const PeerState& peer = of(member);
     const Duration left = time_left(peer);
-    unheard = unheard || !peer.heartbeat;
+    unheard += peer.heartbeat ? 0 : 1;
     any_survivor = any_survivor || (peer.heartbeat && peer.node.instance == member.node.instance);
     if (left <= Duration::zero()) {
       absences.silent.emplace_back(i);
@@ -94,14 +109,37 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
   }
   if (2 * quietly_silent > view.count_alive()) absences.settled = false;
   // Everything had stopped, and machines come back one by one.
-  if (unheard && !any_survivor &&
+  if (unheard > 0 && !any_survivor &&
       context_.now - began_at_ < context_.timeouts().wait_for_members()) {
+    absences.settled = false;
+  }
+  if (are_still_connecting(unheard, view.count_alive())) absences.settled = false;
+  // A partition has healed, and its machines do not all get through at the same moment.
+  if (!absences.silent.empty() && first_return_ &&
+      context_.now - *first_return_ < context_.timeouts().healing()) {
     absences.settled = false;
   }
   return absences;
 }
 
-std::vector<MachineId> FailureDetector::machines_to_evict(const View& view) {
+// After a takeover, every member must open a path to this machine. They are awaited while most are
+// missing, or while others still arrive. A few are replayed sooner than they could be waited for.
+bool FailureDetector::are_still_connecting(std::size_t unheard, std::size_t members) const {
+  const Duration waited = context_.now - began_at_;
+  if (unheard < 2 || waited >= context_.timeouts().first_contact()) return false;
+  // One of the unheard is the last coordinator.
+  return 2 * (unheard - 1) > members || waited < 2 * (last_arrival_ - began_at_);
+}
+
+bool FailureDetector::is_any_connecting() const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const PeerState& peer = entry.second;
+    return peer.heartbeat && peer.heartbeat->coordinator_unreachable &&
+           context_.now - peer.arrived_at < context_.timeouts().first_contact();
+  });
+}
+
+LinkMonitor::Findings FailureDetector::review_links(const View& view) {
   std::vector<LinkMonitor::Sample> samples;
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const Member& member = view.member(machine);
@@ -109,14 +147,19 @@ std::vector<MachineId> FailureDetector::machines_to_evict(const View& view) {
     const PeerState& peer = of(member);
     const bool is_heard =
         present(peer) && peer.heartbeat->incarnation == member.worker_group.incarnation;
+    static const std::set<IncarnationId> none;
+    const bool is_stale = is_heard && peer.heartbeat->progress.generation < rolled_back_in_;
     samples.push_back({.machine = machine,
                        .incarnation = member.worker_group.incarnation,
-                       .unreachable = is_heard ? &peer.heartbeat->unreachable : nullptr,
+                       .unreachable = is_stale   ? &none
+                                      : is_heard ? &peer.heartbeat->unreachable
+                                                 : nullptr,
                        .heard_at = peer.heard_at,
                        .has_blocks = is_heard && peer.heartbeat->progress.slowest,
-                       .is_coordinator = peer.node.instance == context_.self.instance});
+                       .is_coordinator = peer.node.instance == context_.self.instance,
+                       .returned_at = peer.returned_at});
   }
-  return links_.machines_to_evict(samples, context_.now);
+  return links_.review(samples, context_.now);
 }
 
 }  // namespace bw

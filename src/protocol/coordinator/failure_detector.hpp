@@ -14,7 +14,10 @@ struct PeerState {
   Time heard_at{};                     // or when the wait for it began
   Time spoke_at{};              // its last report; one that says it is deaf does not count as heard
   Time incarnation_began_at{};  // when its present workers were first heard of
-  bool broken = false;          // the connection to it, since it was last heard
+  Time arrived_at{};            // its first heartbeat
+  // When it was last heard again after a silence for which it could have been evicted.
+  std::optional<Time> returned_at{};
+  bool broken = false;  // the connection to it, since it was last heard
 
   // The last heartbeat reply sent to it.
   HeartbeatReply told;
@@ -26,6 +29,7 @@ struct PeerState {
 struct PreviousCoordinator {
   NodeInstanceId instance;
   Duration silent_for{};
+  std::vector<MachineId> did_not_hear{};  // by its last status
 };
 
 class FailureDetector {
@@ -38,9 +42,9 @@ class FailureDetector {
   };
   using Peers = std::map<std::string, PeerState, ByName>;
 
-  FailureDetector(NodeContext& context, const View& view, PreviousCoordinator previous);
+  FailureDetector(NodeContext& context, const View& view, const PreviousCoordinator& previous);
 
-  void on_view(const View& view);
+  void on_view(const View& view, Generation generation);
   void on_heartbeat(Heartbeat heartbeat);
   void on_broken(const Address& node);
 
@@ -68,16 +72,23 @@ class FailureDetector {
   };
   Absences absences(const View& view) const;
 
+  // Whether a node that has only just begun to send heartbeats does not hear the replies yet.
+  bool is_any_connecting() const;
+
   // Machines that must go so that all the rest can reach each other.
-  std::vector<MachineId> machines_to_evict(const View& view);
+  LinkMonitor::Findings review_links(const View& view);
 
  private:
   Duration time_left(const PeerState& peer) const;
+  bool are_still_connecting(std::size_t unheard, std::size_t members) const;
 
   NodeContext& context_;
   Peers peers_;
   Time began_at_;
   Time last_arrival_;
+  Epoch epoch_;
+  std::optional<Time> first_return_;  // in that epoch
+  Generation rolled_back_in_;         // older reports of broken links no longer matter
   LinkMonitor links_;
 };
 

@@ -7,33 +7,58 @@ namespace {
 
 constexpr int max_doublings = 7;
 constexpr int failures_that_make_a_habit = 3;
+constexpr double max_share_to_replay = 0.25;  // of the members
 
 }  // namespace
 
-std::vector<MachineId> LinkMonitor::machines_to_evict(std::span<const Sample> members, Time now) {
+LinkMonitor::Findings LinkMonitor::review(std::span<const Sample> members, Time now) {
   BW_REQUIRE(std::ranges::is_sorted(members, {}, &Sample::machine));
-  std::vector<BrokenLink> links = confirm_reports(members, now);
-  for (const auto& [from, to] : links) {
-    histories_[from->machine].partitioned_from.insert(to->machine);
-    histories_[to->machine].partitioned_from.insert(from->machine);
+  std::vector<BrokenLink> healed;
+  std::vector<BrokenLink> broken;
+  for (const BrokenLink& link : confirm_reports(members, now)) {
+    (was_away(*link.from, link) || was_away(*link.to, link) ? healed : broken).push_back(link);
+  }
+  for (const BrokenLink& link : broken) {
+    histories_[link.from->machine].partitioned_from.insert(link.to->machine);
+    histories_[link.to->machine].partitioned_from.insert(link.from->machine);
   }
 
-  // Whoever has been cut off from the most machines goes first: one with a bad link meets new peers
-  // in each epoch, and must not have each of them evicted in turn. Of two, one with blocks goes
-  // before one that only has replicas to give, and the coordinator's machine last.
-  std::vector<MachineId> evicted;
+  Findings findings{.cut_off = choose_ends(std::move(broken), /*only_those_away=*/false),
+                    .returned = choose_ends(std::move(healed), /*only_those_away=*/true)};
+  if (static_cast<double>(findings.returned.size()) >
+      max_share_to_replay * static_cast<double>(members.size())) {
+    findings.returned.clear();
+    findings.must_roll_back = true;
+  }
+  return findings;
+}
+
+bool LinkMonitor::was_away(const Sample& machine, const BrokenLink& link) const {
+  return machine.returned_at && link.reported_at < *machine.returned_at + max_report_delay_;
+}
+
+// One end of every link. Whoever has been cut off from the most machines goes first: one with a bad
+// link meets new peers in each epoch, and must not have each of them evicted in turn. Of two, one
+// with blocks goes before one that only has replicas to give, and the coordinator's machine last.
+std::vector<MachineId> LinkMonitor::choose_ends(std::vector<BrokenLink> links,
+                                                bool only_those_away) const {
+  std::vector<MachineId> chosen;
   while (!links.empty()) {
     std::map<const Sample*, int> count;
-    for (const auto& [from, to] : links) ++count[from], ++count[to];
+    for (const BrokenLink& link : links) {
+      for (const Sample* end : {link.from, link.to}) {
+        if (!only_those_away || was_away(*end, link)) ++count[end];
+      }
+    }
     const Sample* worst = std::ranges::max_element(count, {}, [&](const auto& entry) {
                             const Sample& one = *entry.first;
                             return std::tuple(partitioned_from(one.machine).size(), entry.second,
                                               one.has_blocks, !one.is_coordinator);
                           })->first;
-    evicted.push_back(worst->machine);
-    std::erase_if(links, [&](auto& link) { return link.first == worst || link.second == worst; });
+    chosen.push_back(worst->machine);
+    std::erase_if(links, [&](auto& link) { return link.from == worst || link.to == worst; });
   }
-  return evicted;
+  return chosen;
 }
 
 std::vector<LinkMonitor::BrokenLink> LinkMonitor::confirm_reports(std::span<const Sample> members,
@@ -49,7 +74,7 @@ std::vector<LinkMonitor::BrokenLink> LinkMonitor::confirm_reports(std::span<cons
       const Time since = reported_since_[key] = earlier.contains(key) ? earlier.at(key) : now;
       if (to->unreachable != nullptr &&
           std::min(from.heard_at, to->heard_at) > since + confirm_delay_) {
-        links.emplace_back(&from, &*to);
+        links.push_back({&from, &*to, since});
       }
     }
   }

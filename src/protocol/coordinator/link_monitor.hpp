@@ -22,13 +22,27 @@ class LinkMonitor {
     Time heard_at{};
     bool has_blocks = true;
     bool is_coordinator = false;
+    std::optional<Time> returned_at{};  // if the coordinator could not hear it either, for a while
+  };
+
+  // Messages on a broken link may have been lost, so the blocks at one end must be restored.
+  struct Findings {
+    // These must go so that all the rest can reach each other.
+    std::vector<MachineId> cut_off;
+    // These have been away, in a partition that has healed, while the job was paused and could not
+    // evict them. Nothing is wrong with them now, nor with the other ends of their links.
+    std::vector<MachineId> returned;
+    // In place of `returned`, if those are so many that the rest would be slow to replay them.
+    bool must_roll_back = false;
   };
 
   // A report counts once both ends have been heard this long after it: otherwise one has just died.
-  explicit LinkMonitor(Duration confirm_delay) : confirm_delay_(confirm_delay) {}
+  // A link that is reported within `max_report_delay` of a machine's return broke while it was
+  // away.
+  LinkMonitor(Duration confirm_delay, Duration max_report_delay)
+      : confirm_delay_(confirm_delay), max_report_delay_(max_report_delay) {}
 
-  // The machines that must go so that all the rest can reach each other.
-  std::vector<MachineId> machines_to_evict(std::span<const Sample> members, Time now);
+  Findings review(std::span<const Sample> members, Time now);
 
   // The machine is to get no blocks or replicas for a while, if others can; for longer each time.
   void avoid(MachineId machine, Time now);
@@ -46,12 +60,19 @@ class LinkMonitor {
     int failures = 0;
     std::set<MachineId> partitioned_from;
   };
-  using BrokenLink = std::pair<const Sample*, const Sample*>;
+  struct BrokenLink {
+    const Sample* from;
+    const Sample* to;
+    Time reported_at;
+  };
 
   const History& of(MachineId machine) const;
   std::vector<BrokenLink> confirm_reports(std::span<const Sample> members, Time now);
+  bool was_away(const Sample& machine, const BrokenLink& link) const;
+  std::vector<MachineId> choose_ends(std::vector<BrokenLink> links, bool only_those_away) const;
 
   Duration confirm_delay_;
+  Duration max_report_delay_;
   std::map<MachineId, History> histories_;
   std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;  // who, and about whom
 };

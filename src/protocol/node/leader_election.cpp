@@ -25,8 +25,14 @@ void LeaderElection::on_vote(const TakeoverVote& vote) {
   const auto& view = ledger_.record().view;
   if (!view || vote.against != view->coordinator.instance) return;
   voters_[vote.from] = context_.now;
-  if (vote.holds_missing_blocks && vote.against != context_.self.instance &&
-      time_since_heard() < uneasy_after_heartbeats * context_.timeouts().heartbeat()) {
+  if (!vote.holds_missing_blocks || vote.against == context_.self.instance) return;
+  // As a partition heals, a holder's vote may get through a moment before its heartbeat does.
+  const Duration heartbeat = context_.timeouts().heartbeat();
+  if (!holders_votes_ || context_.now - holders_votes_->last > context_.timeouts().healing())
+    holders_votes_ = {context_.now, context_.now};
+  holders_votes_->last = context_.now;
+  if (context_.now - holders_votes_->first >= context_.timeouts().healing() &&
+      time_since_heard() < uneasy_after_heartbeats * heartbeat) {
     take_over_to_unpause();
   }
 }

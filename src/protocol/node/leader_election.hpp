@@ -40,6 +40,12 @@ class LeaderElection {
   bool broken_ = false;
   Time voted_at_{};
   std::map<NodeInstanceId, Time> voters_;
+  // An unbroken run of votes from machines that hold missing blocks.
+  struct Span {
+    Time first;
+    Time last;
+  };
+  std::optional<Span> holders_votes_;
   // The coordinators that it has stepped in for, and the commit at which it did.
   std::set<NodeInstanceId> stepped_in_for_;
   Generation stepped_in_at_;

@@ -142,7 +142,7 @@ void Node::on_record(const Record& before) {
   if (!before.view || before.view->coordinator.instance != view.coordinator.instance) {
     const PreviousCoordinator previous{
         before.view ? before.view->coordinator.instance : NodeInstanceId(),
-        election_.time_since_heard()};
+        election_.time_since_heard(), ledger_.silent_machines()};
     election_.on_coordinator_heard(false);
     coordinator_.reset();
     if (view.coordinator.instance == context_.self.instance) {

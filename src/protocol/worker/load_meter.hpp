@@ -42,8 +42,6 @@ class LoadMeter {
   // slows the whole worker, since that strikes a different block in each iteration.
   struct WorkerLoad {
     SteadyCost cost;
-    // Processor seconds for each second in callbacks. It errs on the high side, because it includes
-    // what the worker uses between callbacks.
     bool has_news = false;
     // The measurement that is under way.
     double seconds = 0;

@@ -114,7 +114,10 @@ void Router::disconnect_evicted(const View& next) {
     const IncarnationId peer = member.worker_group.incarnation;
     if (member.alive && !next.find_alive(peer)) env_.host.hang_up(peer);
   }
-  std::erase_if(unreachable_, [&](IncarnationId peer) { return !next.find_alive(peer); });
+  // After a rollback, nothing that was sent before it is missed.
+  const bool rolls_back = next.rolled_back > env_.view->epoch;
+  std::erase_if(unreachable_,
+                [&](IncarnationId peer) { return rolls_back || !next.find_alive(peer); });
 }
 
 void Router::begin_replay(Epoch known) {

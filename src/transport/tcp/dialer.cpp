@@ -31,7 +31,7 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gaug
       channel_(std::make_shared<Channel>(io)),
       redial_timer_(io),
       watch_timer_(io),
-      path_(target_.endpoint, gauge) {}
+      path_(target_.endpoint, gauge, target_.cold_timeout) {}
 
 void Dialer::send(Frame frame, Flush when) {
   channel_->send(std::move(frame), when);
@@ -62,10 +62,11 @@ void Dialer::connect() {
   asio::error_code reported_below;
   socket_.open(target_.endpoint.protocol(), reported_below);
   retry_steadily(socket_);
-  socket_.async_connect(target_.endpoint,
-                        [self = shared_from_this()](const asio::error_code& error) {
-                          if (self->stage_ != Stage::closed) self->on_connected(error);
-                        });
+  socket_.async_connect(
+      target_.endpoint, [self = shared_from_this()](const asio::error_code& error) {
+        if (self->stage_ == Stage::connecting && error != asio::error::operation_aborted)
+          self->on_connected(error);
+      });
   watch();
 }
 
@@ -75,7 +76,7 @@ void Dialer::on_connected(const asio::error_code& error) {
   if (bound_endpoint(socket_.native_handle()) == target_.endpoint) return give_up("refused");
   stage_ = Stage::handshake;
   handshake_waited_ = {};
-  path_.on_answer();
+  path_.restart_timeout();
   asio::error_code ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   // Without this, a partition would go unnoticed while the dialer only waits for an answer.
@@ -126,12 +127,21 @@ void Dialer::watch() {
   });
 }
 
+// Until the connection is open no frame has been written, so none is lost by beginning again.
+void Dialer::on_no_answer() {
+  connect_waited_ += target_.connect_timeout;
+  if (stage_ != Stage::connecting || connect_waited_ >= target_.cold_timeout)
+    return give_up("no answer");
+  path_.restart_timeout();
+  redial();
+}
+
 void Dialer::poll() {
   const bool open = stage_ == Stage::open;
   const PathWatch::Path path =
       path_.poll(open ? channel_->socket() : socket_,
                  stage_ == Stage::connecting ? target_.connect_timeout : target_.timeout);
-  if (path == PathWatch::Path::unreachable) return give_up("no answer");
+  if (path == PathWatch::Path::unreachable) return on_no_answer();
   // A process that has taken over a dead listener's port may never answer. It must not keep this
   // connection from reaching the listener once that is back.
   if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {

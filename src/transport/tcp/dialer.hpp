@@ -21,6 +21,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     // Whether to use TCP keepalive. A peer that loses power does not close its connections, and the
     // next frame to its address would be lost.
     bool probed_while_idle = false;
+    // In place of both timeouts, if it is longer, for the first packet and for one after a long
+    // silence. A connection that is not answered is then begun again after each `connect_timeout`.
+    Duration cold_timeout{};
   };
   // Returns this dialer's identity, with a higher `attempt` at each call.
   using NextCaller = std::function<Caller()>;
@@ -47,6 +50,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void redial();
   void watch();
   void poll();
+  void on_no_answer();
   void give_up(std::string_view why);
 
   const Secret& secret_;
@@ -59,6 +63,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   std::optional<TlsSession> tls_;
   std::shared_ptr<Channel> channel_;
   // Counted in polls, so that time for which this process was paused does not count.
+  Duration connect_waited_{};
   Duration handshake_waited_{};
   Duration handshake_timeout_ = Timeouts::min_handshake_timeout;
   asio::steady_timer redial_timer_;

@@ -49,24 +49,26 @@ PathWatch::Path PathWatch::classify(int socket, const tcp_info& info, Time now, 
   // A worker that sends between long callbacks polls just after each send. It then finds a packet
   // in flight every time, although each was acknowledged in turn.
   const std::chrono::milliseconds ack_age(info.tcpi_last_ack_recv);
-  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) on_answer();
+  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) restart_timeout();
   if (is_unanswered(info)) {
     if (unanswered_ == 0s) unanswered_since_ = now;
     unanswered_ += poll_interval;
     check_probes();
     timeout = gauge_.worst().scaled_for_congestion(timeout);
+    const bool was_idle = ack_age >= now - unanswered_since_ + Timeouts::path_goes_cold;
+    if (was_idle && info.tcpi_state != TCP_SYN_SENT) timeout = std::max(timeout, cold_timeout_);
     if (unanswered_ >= timeout) return Path::unreachable;
     probe(timeout);
     return Path::busy;
   }
-  on_answer();
+  restart_timeout();
   int waiting_bytes = 0;
   ioctl(socket, SIOCOUTQ, &waiting_bytes);
   if (in_flight_ > poll_interval && waiting_bytes >= min_backlog_bytes) gauge_.measure_backlog();
   return waiting_bytes > 0 ? Path::busy : Path::idle;
 }
 
-void PathWatch::on_answer() {
+void PathWatch::restart_timeout() {
   unanswered_ = stalled_ = {};
   probes_.clear();
 }

@@ -23,7 +23,10 @@ class PathWatch {
 
   enum class Path : std::uint8_t { idle, busy, unreachable };
 
-  PathWatch(Endpoint peer, CongestionGauge& gauge) : peer_(std::move(peer)), gauge_(gauge) {}
+  // `cold_timeout` is the least that a packet is given on an open connection that has long been
+  // idle.
+  PathWatch(Endpoint peer, CongestionGauge& gauge, Duration cold_timeout = {})
+      : peer_(std::move(peer)), gauge_(gauge), cold_timeout_(cold_timeout) {}
 
   // Call this at every `poll_interval`. `timeout` is how long packets may go unanswered on a
   // network that is not congested.
@@ -32,8 +35,8 @@ class PathWatch {
   // The same, given what the kernel says of `socket` at this moment.
   Path classify(int socket, const tcp_info& info, Time now, Duration timeout);
 
-  // The peer has answered, so the timeout starts over.
-  void on_answer();
+  // For when the peer has answered, or a new attempt to connect begins.
+  void restart_timeout();
 
  private:
   // A new connection, made only to see whether the peer's kernel answers.
@@ -47,6 +50,7 @@ class PathWatch {
 
   Endpoint peer_;
   CongestionGauge& gauge_;
+  Duration cold_timeout_;
   Duration in_flight_{};     // for how long there have been packets in flight
   Duration unanswered_{};    // for how long none of them has been acknowledged
   Duration stalled_{};       // for how much of that time probes show that the peer was reachable

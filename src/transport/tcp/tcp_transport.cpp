@@ -5,6 +5,8 @@
 namespace bw {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // Nodes give up early, since a new connection finds a healed network sooner than TCP's backoff
 // would. Control messages are repeated anyway. A lost blob is requested again only after a long
 // wait, so bulk connections are given more time.
@@ -50,8 +52,17 @@ TcpTransport::TcpTransport(asio::io_context& io, const Secret& secret, Congestio
 std::unique_ptr<Connection> TcpTransport::connect(const Destination& to, OnBroken on_broken) {
   const std::uint64_t stream = first_stream_ + static_cast<std::uint64_t>(to.traffic);
   const auto next_caller = [this, stream] { return Caller{name_, stream, ++attempts_}; };
-  return std::make_unique<TcpConnection>(Dialer::dial(
-      io_, secret_, gauge_, target_for(to, timeouts_), next_caller, std::move(on_broken)));
+  Dialer::Target target = target_for(to, timeouts_);
+  // Packets were sent that way just now, so if there is no answer again, it is not for being cold.
+  const auto broken = broke_at_.find(to.host);
+  if (broken == broke_at_.end() || Clock::now() - broken->second > Timeouts::path_goes_cold)
+    target.cold_timeout = timeouts_.first_contact();
+  auto on_end = [this, host = to.host, on_broken = std::move(on_broken)](std::string_view why) {
+    broke_at_[host] = Clock::now();
+    on_broken(why);
+  };
+  return std::make_unique<TcpConnection>(
+      Dialer::dial(io_, secret_, gauge_, std::move(target), next_caller, std::move(on_end)));
 }
 
 void TcpTransport::on_open(Socket socket, TlsSession tls) {

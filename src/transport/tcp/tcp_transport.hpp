@@ -35,7 +35,8 @@ class TcpTransport final : public Transport {
   FrameParser::OnBody on_body_;
   std::uint64_t first_stream_ = random_number();  // There is one stream for each kind of Traffic.
   std::uint64_t attempts_ = 0;
-  std::map<std::uint64_t, Incoming> incoming_;  // by stream
+  std::map<std::uint64_t, Incoming> incoming_;                             // by stream
+  std::map<std::string, std::chrono::steady_clock::time_point> broke_at_;  // by host
   Acceptor acceptor_;
 };
 
