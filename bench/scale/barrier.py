@@ -1,37 +1,56 @@
-"""Lets all machines begin a run together. A caller names the run and the count, and waits to be hung up on."""
+"""A server on each of the ledger's hosts, which lets all machines begin a run together, and helps to time a link."""
 import asyncio
 import collections
 import contextlib
+import os
 import socket
 import time
 
 PORT = 2381
-TIMEOUT_SECONDS = 60  # then the run goes ahead without those that are missing
+TIMEOUT_SECONDS = 120  # then the run goes ahead without those that are missing
 
 
 def wait(host, run, count):
+    """Returns the time of day at which the run is to begin. It is a little ahead, so that all have heard it by then."""
     while True:
-        with contextlib.suppress(ConnectionRefusedError), socket.create_connection((host, PORT)) as connection:
-            connection.sendall(f"{run} {count}\n".encode())
-            connection.recv(1)
-            return
+        with contextlib.suppress(OSError, ValueError), socket.create_connection((host, PORT)) as connection:
+            connection.sendall(f"wait {run} {count}\n".encode())
+            return float(connection.makefile().readline())
         time.sleep(0.5)
+
+
+def open_stream(host):
+    """A socket on which bytes arrive as fast as the link allows."""
+    connection = socket.create_connection((host, PORT))
+    connection.sendall(b"stream\n")
+    return connection
 
 
 async def serve():
     arrived = collections.Counter()
     complete = collections.defaultdict(asyncio.Event)
+    begins_at = {}
+    noise = os.urandom(1 << 20)
 
-    async def hold(reader, writer):
-        run, count = (await reader.readline()).split()
+    async def hold(writer, run, count):
         arrived[run] += 1
-        if arrived[run] < int(count):
+        if arrived[run] < count:
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(complete[run].wait(), TIMEOUT_SECONDS)
         complete[run].set()
-        writer.close()
+        writer.write(f"{begins_at.setdefault(run, time.time() + 0.5 + count / 100)}\n".encode())
 
-    await (await asyncio.start_server(hold, "0.0.0.0", PORT, backlog=4096)).serve_forever()
+    async def answer(reader, writer):
+        with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+            match (await reader.readline()).split():
+                case [b"wait", run, count]:
+                    await hold(writer, run, int(count))
+                case [b"stream"]:
+                    while True:
+                        writer.write(noise)
+                        await writer.drain()
+
+    await (await asyncio.start_server(answer, "0.0.0.0", PORT, backlog=4096)).serve_forever()
 
 
 if __name__ == "__main__":

@@ -1,15 +1,13 @@
 #!/bin/bash
 # Usage: ledger.sh BUNDLE KEYS_DIR DATA_DIR THIS_HOST LEDGER_HOST...
-# Runs this host's etcd member until it is killed, and on the first host the barrier between runs.
+# Runs this host's etcd member, and the server of barrier.py, until it is killed.
 set -euo pipefail
 
 bundle=$1 keys=$2 data=$3 host=$4
 shift 4
 
-if [ "$host" = "$1" ]; then
-  /usr/bin/python3 "$(dirname "$0")/barrier.py" &
-  trap "kill $!" EXIT
-fi
+/usr/bin/python3 "$(dirname "$0")/barrier.py" &
+trap "kill $!" EXIT
 members=$(for one in "$@"; do echo "$one=https://$one:2380"; done | paste -sd ,)
 security=()
 for side in "" peer-; do

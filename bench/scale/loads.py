@@ -1,7 +1,24 @@
 """The jobs, sized so that each machine has 256 blocks and, in the census, 1 GiB of input.
 
-Those that read files have a fixed size. inputs.sh makes the files, in the folder `inputs` of --scratch.
+`ocean-N`, `plain-N` and `rows-N` have N snapshots. Those that read files have a fixed size.
+inputs.sh makes the files, in the folder `inputs` of --scratch.
 """
+import re
+
+
+def ocean(snapshots):
+    """With 1,024 snapshots, the consortium's run: 3 TB in 65,536 blocks."""
+    return f"{plain(snapshots)} --smooth 8 --blocks {snapshots},1,8,8"
+
+
+def plain(snapshots):
+    """The same ocean, with default options."""
+    return f"census --synthetic {snapshots},42,2400,3600 --seed 91 -o catalog.csv"
+
+
+def rows(snapshots):
+    """Only its surface, so that a few machines make rows faster than one can write them."""
+    return f"census --synthetic {snapshots},1,2400,3600 --seed 91 -o catalog.csv"
 
 
 def command(load, machines):
@@ -10,7 +27,13 @@ def command(load, machines):
     drill = f"drill --blocks {snapshots},32,32"
     deflated = "census ../inputs/rectilinear-16,16,1024,2048.nc -o catalog.csv"
     model = "census ../inputs/curvilinear-8,8,1024,2048.nc -o catalog.csv"
+    if sized := re.fullmatch(r"(ocean|plain|rows)-(\d+)", load):
+        return {"ocean": ocean, "plain": plain, "rows": rows}[sized[1]](int(sized[2])).split()
     return {
+        "full": ocean(1024),
+        "share": ocean(round(machines * 1024 / 997)),  # what each of 997 machines has of the full size
+        "drill-full": "drill --blocks 64,32,32 --rounds 40 --hot moving --commit 10",
+        "merge-full": "drill --blocks 64,32,32 --rounds 40 --merge-every 1 --ghost-bytes 0 --state-bytes 8",
         "default": f"census --synthetic {snapshots},16,4096,8192 -o catalog.csv",
         "default-long": f"census --synthetic {4 * machines},10,2400,3600 -o catalog.csv",
         "default-window-4": f"census --synthetic {4 * machines},10,2400,3600 --window 4 -o catalog.csv",

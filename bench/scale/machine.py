@@ -1,30 +1,29 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
-A run is a load of loads.py. With `+m7@5` after it, machine 7 stops without a word as it reaches round 5; with
-`+m0@result`, as it first saves anything. With `+writer@fetching`, the machine that is to write the catalog stops
-once it has fetched half of it; with `+writer@output`, as it begins to write it. The machine that did write it then
-times its disk.
-The machine named by --founder starts a second before the others, and so is the first coordinator.
+A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine that has written
+the catalog then times its own disk and link. The machine named by --founder starts before the others, and so is the
+first coordinator.
 """
 import argparse
-import contextlib
+import gzip
 import hashlib
 import json
 import os
 import resource
 import shutil
-import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
 
 import barrier
+import faults
 import loads
 from disk_floor import disk_floor
+from link_floor import link_floor
 
-FETCHING_BYTES_PER_MACHINE = 280_000  # about half of the compressed catalog
-STOPPED_SECONDS = 8  # long after the others have given it up
+FOUNDERS_HEAD_START_SECONDS = 1
+MAX_DISK_SAMPLE_BYTES = 2 << 30
+MAX_NOTES_OF_A_KIND = 200  # from one machine in one run
 
 
 def parse_options():
@@ -32,113 +31,138 @@ def parse_options():
     for path, meaning in {"bundle": "from `make bundle`", "keys": "from keys.sh", "out": "for the events",
                           "scratch": "on this machine's own disk"}.items():
         parser.add_argument(f"--{path}", type=lambda text: Path(text).resolve(), required=True, help=meaning)
-    parser.add_argument("--ledger", required=True, help="HOST,HOST,HOST on which ledger.sh runs")
-    parser.add_argument("--host", required=True, help="the name by which others reach this machine")
-    parser.add_argument("--index", type=int, required=True, help="of this machine, from 0")
-    parser.add_argument("--machines", type=int, required=True)
+    parser.add_argument("--ledger", type=lambda text: text.split(","), required=True,
+                        help="HOST,HOST,HOST on which ledger.sh runs")
+    parser.add_argument("--hosts", type=lambda text: text.split(","), required=True,
+                        help="HOST,HOST,...: the name by which each machine is reached")
+    parser.add_argument("--index", type=int, required=True, help="of this machine among those, from 0")
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
-    parser.add_argument("--processes", type=int, default=16)
+    parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
     parser.add_argument("--ports", help="FROM:TO")
     parser.add_argument("--founder", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
-    parser.add_argument("--again", action="store_true", help="return to a run, with what is left on the disk")
+    parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
     parser.add_argument("runs", nargs="+")
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.machines = len(options.hosts)
+    options.host = options.hosts[options.index] if options.index < options.machines else None
+    return options
 
 
-def node_command(options, job, run, store):
-    load, *freezes = run.split("+")
-    freezes = [one for one in freezes if one[-1].isdigit()]
+def node_command(options, job, load, store):
     blockwork, keys = options.bundle / "bin/blockwork", options.keys
-    ledger = ",".join(f"https://{host}:2379" for host in options.ledger.split(","))
+    ledger = ",".join(f"https://{host}:2379" for host in options.ledger)
+    optional = {"--processes": options.processes, "--ports": options.ports}
     return [str(word) for word in [
         blockwork, "node", "--name", f"m{options.index}", "--listen", options.host, "--store", store,
-        "--machines", options.machines, "--processes", options.processes, "--secret", keys / "secret",
-        "--job", job, "--ledger", ledger, "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt",
-        "--ledger-key", keys / "client.key", *(["--ports", options.ports] if options.ports else []),
-        "--", blockwork, *loads.command(load, options.machines), "--json", *(f"--freeze={one}" for one in freezes)]]
-
-
-def bytes_in(folder, pattern):
-    return sum(path.stat().st_size for path in folder.glob(pattern))
-
-
-def is_first_writer(options, folder):
-    """One that takes its place says more in this note."""
-    return 'is to write the output"' in (folder / f"store/logs/m{options.index}.jsonl").read_text()
-
-
-def moments_to_stop(options, folder):
-    packs, half = "store/*/pack-*", FETCHING_BYTES_PER_MACHINE * options.machines
-    return {f"+m{options.index}@result": lambda: bytes_in(folder, packs) > 0,
-            "+writer@fetching": lambda: bytes_in(folder, packs) > half and is_first_writer(options, folder),
-            "+writer@output": lambda: bytes_in(folder, ".blockwork-*.part") > 0 and is_first_writer(options, folder)}
-
-
-def stop_once(process, has_come):
-    while process.poll() is None:
-        with contextlib.suppress(FileNotFoundError):
-            if has_come():
-                os.killpg(process.pid, signal.SIGSTOP)
-                time.sleep(STOPPED_SECONDS)
-                return os.killpg(process.pid, signal.SIGKILL)
-        time.sleep(0.02)
+        "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
+        "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
+        *(f"{name}={value}" for name, value in optional.items() if value),
+        "--", blockwork, *loads.command(load, options.machines), "--json"]]
 
 
 def processor_seconds():
+    """Of the job's processes in user and kernel mode, and of everything on this machine."""
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime, usage.ru_stime
+    user, nice, system, _idle, _waiting, *others = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return usage.ru_utime, usage.ru_stime, (user + nice + system + sum(others)) / os.sysconf("SC_CLK_TCK")
+
+
+def rows_of_snapshots(catalog, first, end):
+    """The header and those rows. The catalog is in the order of its snapshots, so they are found by bisection."""
+    with open(catalog, "rb") as file:
+        header = file.readline()
+        column = header.strip().split(b",").index(b"snapshot")
+
+        def offset_of(snapshot):
+            low, high = len(header), catalog.stat().st_size
+            while low < high:
+                file.seek((middle := (low + high) // 2) - 1)
+                file.readline()
+                row = file.readline()
+                low, high = (middle + 1, high) if row and int(row.split(b",")[column]) < snapshot else (low, middle)
+            file.seek(low - 1)
+            file.readline()
+            return file.tell()
+
+        stop, start = offset_of(end), offset_of(first)
+        return header + file.read(stop - start)
+
+
+def examine_catalog(options, job, folder, note):
+    catalog = folder / "catalog.csv"
+    size = catalog.stat().st_size
+    with open(catalog, "rb") as file:
+        note("catalog", sha256=hashlib.file_digest(file, "sha256").hexdigest(), bytes=size)
+    if options.keep_snapshots:
+        rows = rows_of_snapshots(catalog, *map(int, options.keep_snapshots.split(":")))
+        (options.scratch / f"{job}.csv.gz").write_bytes(gzip.compress(rows, 1))
+    stored = sum(path.stat().st_size for path in folder.glob("store/*/pack-*"))
+    shutil.rmtree(folder)
+    os.sync()
+    sample = min(size, MAX_DISK_SAMPLE_BYTES)
+    note("disk-floor", seconds=round(disk_floor(options.scratch / "floor", sample) * size / sample, 2))
+    note("link-floor", seconds=round(link_floor(options.ledger, stored), 2), stored_bytes=stored)
+
+
+def notes_in(logs):
+    kept = {}
+    for log in logs:
+        # A kill or a loss of power may leave a note cut short, and the next on the same line.
+        for line in log.read_text().splitlines():
+            if (text := line[line.rfind('{"time":'):])[:1] + text[-1:] == "{}":
+                note = json.loads(text)
+                kept.setdefault(note["event"], []).append(note)
+    # Connections break by the thousand as a job ends.
+    kept["connection-broke"] = [one for one in kept.get("connection-broke", []) if "no answer" in one["detail"]]
+    return [note for notes in kept.values() for note in notes[:MAX_NOTES_OF_A_KIND]]
 
 
 def take_part(options, job, run, folder):
     """The events of this machine's share of one run."""
-    def event(name, **more):
-        return {"time": time.time(), "by": f"m{options.index}", "event": name, **more}
+    def note(name, **more):
+        events.append({"time": time.time(), "by": f"m{options.index}", "event": name, **more})
 
-    before = processor_seconds()
-    events = [event("command-started", machines=options.machines)]
-    command = ["timeout", "--signal=KILL", str(options.timeout), *node_command(options, job, run, folder / "store")]
-    process = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
-                               process_group=0)
-    for moment, has_come in moments_to_stop(options, folder).items():
-        if moment in run:
-            threading.Thread(target=stop_once, args=(process, has_come)).start()
-    printed, said = process.communicate()
-    events.append(event("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"),
-                        processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())],
-                        said=said[-2000:]))
-    catalog = folder / "catalog.csv"
-    if catalog.exists():
-        with open(catalog, "rb") as file:
-            digest = hashlib.file_digest(file, "sha256").hexdigest()
-        events.append(event("catalog", sha256=digest, bytes=catalog.stat().st_size))
-        catalog.replace(options.scratch / f"{run.split('+')[0]}.csv")  # the last of each load is kept
-        events.append(event("disk-floor", seconds=round(disk_floor(folder / "floor", events[-1]["bytes"]), 2),
-                            stored_bytes=bytes_in(folder, "store/*/pack-*")))
-    for log in (folder / "store/logs").glob("*.jsonl"):
-        # A kill or a loss of power may leave a note cut short, and the next on the same line.
-        notes = (line[line.rfind('{"time":'):] for line in log.read_text().splitlines())
-        events += [json.loads(note) for note in notes if note[:1] + note[-1:] == "{}"]
-    # Connections break by the thousand as a job ends.
-    return [one for one in events if one["event"] != "connection-broke"]
+    events = []
+    load, *fault_names = run.split("+")
+    command = ["timeout", "--signal=KILL", str(options.timeout), *node_command(options, job, load, folder / "store"),
+               *faults.freeze_options(fault_names)]
+    begins_at = barrier.wait(options.ledger[0], job, options.machines)
+    with faults.network_for(fault_names, options):
+        head_start = FOUNDERS_HEAD_START_SECONDS if options.index == options.founder else 0
+        time.sleep(max(begins_at + FOUNDERS_HEAD_START_SECONDS - head_start - time.time(), 0))
+        before = processor_seconds()
+        note("command-started", machines=options.machines)
+        process = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                                   process_group=0)
+        time.sleep(head_start)
+        in_force = faults.Faults(options, job, process, folder / f"store/logs/m{options.index}.jsonl", note)
+        threads = [in_force.start(name) for name in fault_names]
+        printed, said = process.communicate()
+        note("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"), said=said[-1000:],
+             processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())])
+        in_force.ended.set()
+        for thread in filter(None, threads):
+            thread.join()
+    events += notes_in((folder / "store/logs").glob("*.jsonl"))
+    if (folder / "catalog.csv").exists():
+        examine_catalog(options, job, folder, note)
+    return events
 
 
 def main():
     options = parse_options()
-    if options.index >= options.machines:
+    if options.host is None:
         return
     (options.keys / "secret").chmod(0o600)
     options.out.mkdir(parents=True, exist_ok=True)
     folder = options.scratch / "job"
     for number, run in enumerate(options.runs):
         job = f"{options.batch}.{number:02}.{run}"
-        if not options.again:
-            shutil.rmtree(folder, ignore_errors=True)
-            barrier.wait(options.ledger.split(",")[0], job, options.machines)
-            time.sleep(0 if options.index == options.founder else 1)
         folder.mkdir(parents=True, exist_ok=True)
         events = take_part(options, job, run, folder)
-        with open(options.out / f"{options.batch}.jsonl", "a") as file:
+        shutil.rmtree(folder, ignore_errors=True)
+        with gzip.open(options.out / f"{options.batch}.m{options.index}.jsonl.gz", "at") as file:
             file.writelines(json.dumps({"job": job} | event) + "\n" for event in events)
 
 

@@ -2,6 +2,7 @@
 import argparse
 import collections
 import csv
+import gzip
 import json
 import statistics
 import sys
@@ -10,13 +11,13 @@ from pathlib import Path
 # Counted in the column "events". A run in which nothing goes wrong has none of them.
 WARNINGS = ["takeover", "takeover-with-support", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
             "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget", "quarantine", "piece-lost",
-            "output-damaged", "store-stalled", "move-by-replay"]
+            "output-damaged", "store-stalled", "move", "move-by-replay", "lag", "connection-broke", "died"]
 
 
 def read_jobs(folder, pattern):
     jobs = collections.defaultdict(list)
-    for path in Path(folder).rglob(f"{pattern}.jsonl"):
-        for line in path.read_text().splitlines():
+    for path in Path(folder).rglob(f"{pattern}.m*.jsonl.gz"):
+        for line in gzip.decompress(path.read_bytes()).splitlines():
             event = json.loads(line)
             jobs[event["job"]].append(event)
     return {job: sorted(events, key=lambda event: event["time"]) for job, events in sorted(jobs.items())}
@@ -46,8 +47,8 @@ def row_of(job, events):
         "to_start": seconds_to("start"),
         "to_pieces": seconds_to("pieces"),
         "to_result": seconds_to("ended"),
-        "median_processor_seconds": round(statistics.median(sum(end["processor_seconds"]) for end in ends), 2),
-        "most_processor_seconds": round(max(sum(end["processor_seconds"]) for end in ends), 2),
+        "median_processor_seconds": round(statistics.median(sum(end["processor_seconds"][:2]) for end in ends), 2),
+        "most_processor_seconds": round(max(sum(end["processor_seconds"][:2]) for end in ends), 2),
         "merge_ms": " ".join(str(merge["measured_ms"]) for merge in outcome.get("merges", [])),
         "answer": outcome.get("answer") or " ".join({event["sha256"][:16] for event in named(events, "catalog")}),
         "eddies": outcome.get("eddies", ""),
@@ -57,6 +58,8 @@ def row_of(job, events):
         "events": " ".join(f"{name}={counts[name]}" for name in WARNINGS if counts[name]),
         "to_last_exit": round(ends[-1]["time"] - last_start(events), 2) if ends else "",
         "disk_floor": " ".join(str(event["seconds"]) for event in named(events, "disk-floor")),
+        "link_floor": " ".join(str(event["seconds"]) for event in named(events, "link-floor")),
+        "catalog_bytes": " ".join({str(event["bytes"]) for event in named(events, "catalog")}),
     }
 
 
