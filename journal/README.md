@@ -55,6 +55,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
 | [worker-speed](worker-speed.md) | A worker runs its blocks in Morton order, several rounds deep. Envelopes are packed once and never sorted. |
+| [worker-parts](worker-parts.md) | The worker is a set of concrete parts, grouped by how long they live, over one record for each block. |
 
 ## Balancing the load
 | page | decision |
@@ -69,6 +70,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [processes](processes.md) | One launcher serves local and real machines. Every process is forked, and dies with its parent. |
 | [threads](threads.md) | Workers are still forked. The launcher stops OpenMP's threads first, and divides the cores among the workers. |
 | [transport](transport.md) | One thread runs callbacks and sockets. The peer's kernel tells a partition from a busy peer. |
+| [shared-memory](shared-memory.md) | The workers of one machine reach each other through a ring for each pair, and wake each other through an eventfd. |
 | [encryption](encryption.md) | Traffic uses TLS 1.3 with a pre-shared key that names both ends. Connections are accepted on a thread of their own. |
 | [private-files](private-files.md) | Files are private by default, a directory that others can write to is refused, and a folder's mode says whether it is shared. |
 | [operators](operators.md) | `--from-start` acts only on a job that has stopped, and a machine refuses a ledger that is older than one it has seen. |
