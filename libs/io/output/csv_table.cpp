@@ -41,7 +41,7 @@ class CsvWriter final : public OutputWriter {
       const std::span<char> text = text_buffer(piece.text_bytes);
       decompress_text(piece.compressed, text);
       file_.write(offset, {text.data(), text.size()});
-      file_.keep_disk_near(offset);
+      file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
     });
     size_ += piece.text_bytes;
     rows_ += piece.rows;

@@ -82,13 +82,13 @@ void OpenFile::write(std::uint64_t offset, std::string_view data) const {
 }
 
 // A failed write is reported only once, so it must not be left for sync() to find.
-void OpenFile::keep_disk_near(std::uint64_t offset) const {
-  constexpr std::uint64_t max_unwritten_bytes = std::uint64_t{256} << 20;
+void OpenFile::keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_bytes) const {
   destination_.count_progress();
   if (offset <= max_unwritten_bytes) return;
-  const int result = ::sync_file_range(fd_, 0, static_cast<off_t>(offset - max_unwritten_bytes),
-                                       SYNC_FILE_RANGE_WAIT_BEFORE);
+  const auto behind = static_cast<off_t>(offset - max_unwritten_bytes);
+  const int result = ::sync_file_range(fd_, 0, behind, SYNC_FILE_RANGE_WAIT_BEFORE);
   destination_.check(result == 0 || errno == ENOSYS || errno == EINVAL || errno == ESPIPE);
+  ::posix_fadvise(fd_, 0, behind, POSIX_FADV_DONTNEED);
 }
 
 void OpenFile::sync() const {

@@ -57,7 +57,9 @@ class OpenFile {
   void write(std::uint64_t offset, std::string_view data) const;
   // Waits until the disk is not far behind `offset`, so that the last sync is short, and a writer
   // that counts progress is really getting somewhere.
-  void keep_disk_near(std::uint64_t offset) const;
+  // What the disk has leaves the page cache, so that the same pages are used again. On a virtual
+  // machine, fresh ones took longer than everything else that a writer does.
+  void keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_bytes = 256 << 20) const;
   void sync() const;
 
  private:

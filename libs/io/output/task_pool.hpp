@@ -20,6 +20,7 @@ class TaskPool {
   // Waits while enough tasks are queued. Both throw what an earlier task has thrown.
   void add(Task task);
   void wait_for_all();
+  std::size_t threads() const { return max_threads_; }
 
  private:
   void work(const std::stop_token& stop);
