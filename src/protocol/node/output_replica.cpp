@@ -47,12 +47,25 @@ void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignm
                            ? "this machine is to write the output"
                            : "this machine is to write the output, after a recovery");
   }
+  if (assignment && !assignment_) connect_to_members();
   assignment_ = assignment;
   fetcher_.set_committed_sources(assignment ? assignment->committed_on : std::vector<Address>());
   if (!assignment) return;
   if (stage_ == Stage::absent) return restart();
   collector_->on_assignment(*assignment);
   advance();
+}
+
+// Any member may make pieces, perhaps only at the very end, and in a large job the first
+// connections take seconds. So they are opened now, both ways, while the analysis goes on.
+void OutputReplica::connect_to_members() {
+  constexpr std::size_t min_machines = 16;
+  if (record_.view->members.size() < min_machines) return;
+  for (const Member& member : record_.view->members) {
+    if (!member.alive || member.node.instance == context_.self.instance) continue;
+    context_.host.send(member.node.address, Lane::bulk,
+                       Ping{.reply_to = context_.self.address, .lane = Lane::bulk});
+  }
 }
 
 void OutputReplica::on_pieces(const PiecesGiven& given) {

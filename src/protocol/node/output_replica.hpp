@@ -41,6 +41,7 @@ class OutputReplica {
   bool holds_committed() const;
   std::set<Hash> blobs_of_first(std::size_t segments) const;
 
+  void connect_to_members();
   void restart();
   void advance();
   void index_committed();
