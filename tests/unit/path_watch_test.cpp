@@ -46,5 +46,18 @@ TEST(PathWatch, APacketAfterALongSilenceIsGivenLonger) {
   EXPECT_EQ(polls_after(30s), 36);
 }
 
+TEST(PathWatch, ASlowHandshakeIsNoCongestion) {
+  CongestionGauge gauge;
+  PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);
+  for (int poll = 1; poll <= 13; ++poll) {
+    tcp_info info{};
+    info.tcpi_state = poll < 13 ? TCP_SYN_SENT : TCP_ESTABLISHED;
+    info.tcpi_unacked = 1;
+    info.tcpi_rtt = poll < 13 ? 0 : 3'000'000;
+    watch.classify(-1, info, 1h + 250ms * poll, 1min);
+  }
+  EXPECT_LE(gauge.worst().lag(), Timeouts::tolerable_lag);
+}
+
 }  // namespace
 }  // namespace bw

@@ -43,20 +43,21 @@ PathWatch::Path PathWatch::poll(Socket& socket, Duration timeout) {
 PathWatch::Path PathWatch::classify(int socket, const tcp_info& info, Time now, Duration timeout) {
   // The kernel's round-trip time may date from a slow handshake. So it counts only up to the time
   // for which packets have been seen in flight.
-  in_flight_ = info.tcpi_unacked > 0 ? in_flight_ + poll_interval : Duration();
+  const bool is_open = info.tcpi_state != TCP_SYN_SENT;
+  in_flight_ = is_open && info.tcpi_unacked > 0 ? in_flight_ + poll_interval : Duration();
   gauge_.measure(std::min<Duration>(std::chrono::microseconds(info.tcpi_rtt), in_flight_));
 
   // A worker that sends between long callbacks polls just after each send. It then finds a packet
   // in flight every time, although each was acknowledged in turn.
   const std::chrono::milliseconds ack_age(info.tcpi_last_ack_recv);
-  if (info.tcpi_state != TCP_SYN_SENT && ack_age < now - unanswered_since_) restart_timeout();
+  if (is_open && ack_age < now - unanswered_since_) restart_timeout();
   if (is_unanswered(info)) {
     if (unanswered_ == 0s) unanswered_since_ = now;
     unanswered_ += poll_interval;
     check_probes();
     timeout = gauge_.worst().scaled_for_congestion(timeout);
     const bool was_idle = ack_age >= now - unanswered_since_ + Timeouts::path_goes_cold;
-    if (was_idle && info.tcpi_state != TCP_SYN_SENT) timeout = std::max(timeout, cold_timeout_);
+    if (was_idle && is_open) timeout = std::max(timeout, cold_timeout_);
     if (unanswered_ >= timeout) return Path::unreachable;
     probe(timeout);
     return Path::busy;
