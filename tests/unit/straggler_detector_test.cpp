@@ -68,6 +68,15 @@ TEST(StragglerDetector, ShortSpellsOfStarvationDoNotAddUp) {
   }
 }
 
+TEST(StragglerDetector, WaitingForOthersNowAndThenDoesNotClearAStarvedMachine) {
+  StragglerDetector detector;
+  std::optional<StragglerDetector::Straggler> found;
+  for (int step = 0; step < 10 && !found; ++step) {
+    found = detector.observe(machines_with({0.25F, step % 3 != 0}), 0s, step * 100ms);
+  }
+  EXPECT_TRUE(found);
+}
+
 TEST(StragglerDetector, TheNextStragglerIsAwaitedForLongerUnlessItComesMuchLater) {
   StragglerDetector detector;
   detector.on_eviction(1s);

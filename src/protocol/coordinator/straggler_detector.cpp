@@ -44,13 +44,17 @@ std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
 
   std::optional<Straggler> slowest;
   for (const auto& [machine, processors, blocks_per_worker] : machines) {
-    if (!processors.share || !processors.is_busy) continue;
+    if (!processors.share) continue;
     const double slowness = usual_share / std::max<double>(*processors.share, min_processor_share);
     if (slowness < min_slowness || blocks_per_worker < min_share_of_usual_blocks * usual_blocks)
       continue;
+    // It loses no time while it waits for others, but what it has lost still counts.
     const auto earlier = lost_before.find(machine);
-    const Seconds lost = time_lost_[machine] =
-        earlier == lost_before.end() ? Seconds() : earlier->second + elapsed * (1 - 1 / slowness);
+    Seconds& lost = time_lost_[machine];
+    if (earlier == lost_before.end()) continue;
+    lost = earlier->second;
+    if (!processors.is_busy) continue;
+    lost += elapsed * (1 - 1 / slowness);
 
     const double helpers =
         std::clamp(blocks_per_worker, 1.0, static_cast<double>(machines.size() - 1));

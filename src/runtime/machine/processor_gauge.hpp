@@ -15,7 +15,7 @@ class ProcessorGauge {
   // What the node sees of its workers at one tick.
   struct Sample {
     Duration elapsed{};       // since the last tick
-    Duration used{};          // processor time of all the workers, since the last tick
+    Duration used{};          // processor time of the job's processes, since the last tick
     double cores_wanted = 0;  // one for each worker in a callback, up to the machine's cores
     bool is_asleep = false;   // one of those workers, taken in turn, does not want to run
   };

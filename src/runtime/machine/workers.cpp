@@ -123,6 +123,10 @@ void Workers::tick() {
 void Workers::sample_processors() {
   const Clock::time_point now = Clock::now();
   ProcessorGauge::Sample sample{.elapsed = now - std::exchange(sampled_at_, now)};
+  // What the node and the launcher take, to coordinate or to write the output, is the job's too.
+  Duration own = processor_time_of(getpid()).value_or(Duration());
+  if (machine_.has_own_launcher) own += processor_time_of(getppid()).value_or(Duration());
+  sample.used = std::max(own - std::exchange(own_processor_time_, own), Duration());
   std::vector<const Process*> in_callback;
   for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
     Process& process = processes_[slot];

@@ -67,6 +67,7 @@ class Workers {
   std::vector<pid_t> dying_;
   ProcessorGauge processors_;
   Clock::time_point sampled_at_ = Clock::now();
+  Duration own_processor_time_{};
   std::size_t samples_taken_ = 0;
 };
 
