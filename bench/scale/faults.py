@@ -2,7 +2,7 @@
 
     m7@5            machine 7 stops without closing a connection, as it reaches round 5
     m7@3s           the same, 3 s after the start
-    writer@3s       the same for the machine that is to write the catalog
+    writer@3s       the same for the machine that is to write the catalog; or `coordinator@3s`
     deaths          every 10 s another machine stops so: the coordinator third, the writer sixth, others at random
     m7-throttled    machine 7 is stopped for 16 ms of every 20
     m7-overloaded   other programs leave the workers of machine 7 a fifth of its core
@@ -10,7 +10,6 @@
     m4-m7-cut       machines 4 to 7 are cut off from all others and from the ledger, from 12 s to 27 s after the start
 """
 import contextlib
-import itertools
 import os
 import random
 import re
@@ -63,8 +62,8 @@ class Faults:
 
     def start(self, name):
         me = f"m{self.options.index}"
-        if timed := re.fullmatch(rf"({me}|writer)@([\d.]+)s", name):
-            return self.in_background(self.die_after, float(timed[2]), timed[1] == "writer")
+        if timed := re.fullmatch(rf"({me}|writer|coordinator)@([\d.]+)s", name):
+            return self.in_background(self.die_after, float(timed[2]), timed[1])
         if cut := re.fullmatch(r"m(\d+)-m(\d+)-cut", name):
             return self.in_background(self.cut_off, range(int(cut[1]), int(cut[2]) + 1))
         others = {"deaths": self.die_in_turn, f"{me}-throttled": self.throttle, f"{me}-overloaded": self.overload}
@@ -79,8 +78,12 @@ class Faults:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.process.pid, number)
 
-    def is_writer(self):
-        return '"output-writer"' in self.log.read_text()
+    def is_machine(self, name):
+        """Whether it has that name, or has been given that role at some time."""
+        events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-with-support"]}
+        if name not in events:
+            return name == f"m{self.options.index}"
+        return any(f'"event":"{event}"' in self.log.read_text() for event in events[name])
 
     def die(self):
         self.send(signal.SIGSTOP)
@@ -88,18 +91,18 @@ class Faults:
         self.ended.wait(STOPPED_SECONDS)
         self.send(signal.SIGKILL)
 
-    def die_after(self, seconds, only_writer):
-        if not self.ended.wait(seconds) and (not only_writer or self.is_writer()):
+    def die_after(self, seconds, victim):
+        if not self.ended.wait(seconds) and self.is_machine(victim):
             self.die()
 
     def die_in_turn(self):
-        victims = random.Random(self.job).sample(range(self.options.machines), self.options.machines)
-        victims.remove(self.options.founder)
-        victims.insert(2, self.options.founder)
-        for turn in itertools.count():
+        victims = [f"m{index}" for index in range(self.options.machines) if index != self.options.founder]
+        random.Random(self.job).shuffle(victims)
+        victims[2], victims[5] = "coordinator", "writer"
+        for victim in victims:
             if self.ended.wait(SECONDS_BETWEEN_DEATHS):
                 return
-            if self.is_writer() if turn == 5 else victims[turn] == self.options.index:
+            if self.is_machine(victim):
                 return self.die()
 
     def throttle(self):

@@ -36,6 +36,8 @@ def row_of(job, events):
     ends = named(events, "command-ended")
     outcome = next((end["outcome"] for end in ends if "merges" in end["outcome"]), {})
     counts = collections.Counter(event["event"] for event in events)
+    dead = {event["by"] for event in named(events, "died")}
+    exits = [end["time"] for end in ends if end["by"] not in dead]
 
     def seconds_to(name):
         return next((round(event["time"] - last_start(events), 2) for event in named(events, name)), "")
@@ -54,9 +56,9 @@ def row_of(job, events):
         "eddies": outcome.get("eddies", ""),
         "commits": outcome.get("commits", ""),
         "input": " ".join(f"{name}={count}" for name, count in outcome.get("input", {}).items() if count),
-        "failed_machines": sum(end["status"] != 0 for end in ends),
+        "failed_machines": sum(end["status"] != 0 for end in ends if end["by"] not in dead),
         "events": " ".join(f"{name}={counts[name]}" for name in WARNINGS if counts[name]),
-        "to_last_exit": round(ends[-1]["time"] - last_start(events), 2) if ends else "",
+        "to_last_exit": round(exits[-1] - last_start(events), 2) if exits else "",
         "disk_floor": " ".join(str(event["seconds"]) for event in named(events, "disk-floor")),
         "link_floor": " ".join(str(event["seconds"]) for event in named(events, "link-floor")),
         "catalog_bytes": " ".join({str(event["bytes"]) for event in named(events, "catalog")}),
