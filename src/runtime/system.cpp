@@ -20,6 +20,8 @@
 #include <sstream>
 #include <vector>
 
+#include "core/linux.hpp"
+
 namespace bw {
 namespace {
 
@@ -37,18 +39,13 @@ bool is_file_for_reading(int fd) {
 
 void close_all_but(std::vector<int> keep) {
   std::ranges::sort(keep);
-  const auto close_span = [](unsigned first, unsigned last) {
-    if (first > last || close_range(first, last, 0) == 0) return;
-    last = std::min<std::uint64_t>(last, sysconf(_SC_OPEN_MAX));  // before Linux 5.9
-    for (unsigned fd = first; fd <= last; ++fd) close(static_cast<int>(fd));
-  };
   unsigned next = STDERR_FILENO + 1;
   for (const int fd : keep) {
     if (fd < static_cast<int>(next)) continue;
-    close_span(next, fd - 1);
+    close_descriptors(next, fd - 1);
     next = fd + 1;
   }
-  close_span(next, ~0U);
+  close_descriptors(next);
 }
 
 void flush_streams() {

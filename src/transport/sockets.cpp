@@ -14,6 +14,7 @@ namespace {
 // TCP_RTO_MAX_MS and TCP_RTO_MIN_US came with Linux 6.15, and older headers lack them.
 constexpr int option_rto_max_ms = 44;
 constexpr int option_rto_min_us = 45;
+constexpr int option_buf_lock = 72;  // SO_BUF_LOCK, from Linux 5.15 on
 
 void set_option(int socket, int level, int name, int value) {
   // Errors are ignored, since the socket works without any of the options that are set here.
@@ -91,7 +92,7 @@ void set_throttle(Socket& socket, bool on) {
   set_option(handle, IPPROTO_TCP, option_rto_min_us, on ? 20'000 : 200'000);
   set_option(handle, SOL_SOCKET, SO_SNDBUF, on ? 32 << 10 : 2 << 20);
   // This turns the kernel's autotuning back on.
-  if (!on) set_option(handle, SOL_SOCKET, SO_BUF_LOCK, 0);
+  if (!on) set_option(handle, SOL_SOCKET, option_buf_lock, 0);
 }
 
 void keep_alive(int socket, std::chrono::seconds interval) {

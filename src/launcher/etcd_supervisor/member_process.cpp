@@ -13,6 +13,7 @@
 #include <random>
 #include <sstream>
 
+#include "core/linux.hpp"
 #include "core/require.hpp"
 
 namespace bw::storage {
@@ -31,7 +32,7 @@ namespace {
   const int output = ::open(log, O_WRONLY | O_CREAT | O_APPEND, 0600);
   ::dup2(nothing, STDIN_FILENO);
   for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(output >= 0 ? output : nothing, fd);
-  ::closefrom(STDERR_FILENO + 1);
+  close_descriptors(STDERR_FILENO + 1);
   // The user's environment is left out: etcd obeys ETCD_* and proxy variables.
   const std::array<const char*, 3> environment = {"GOMAXPROCS=4", "ETCD_UNSUPPORTED_ARCH=arm64"};
   ::execve(arguments[0], arguments, const_cast<char* const*>(environment.data()));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "core/buffer_cache.hpp"
+#include "core/linux.hpp"
 
 namespace bw {
 namespace {
@@ -20,7 +21,7 @@ constexpr std::ptrdiff_t huge_page_bytes = 2 << 20;
 constexpr int collapse = 25;  // MADV_COLLAPSE, which Linux has from 6.1 on
 
 char* end_of_heap() { return static_cast<char*>(sbrk(0)); }
-char* end_of_use() { return end_of_heap() - mallinfo2().keepcost; }
+char* end_of_use() { return end_of_heap() - free_bytes_at_end_of_heap(); }
 
 char* next_huge_page(char* address) {
   return address + (huge_page_bytes - reinterpret_cast<std::uintptr_t>(address) % huge_page_bytes);

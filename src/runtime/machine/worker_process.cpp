@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "core/buffer_cache.hpp"
+#include "core/linux.hpp"
 #include "protocol/worker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/machine/event_log.hpp"
@@ -250,7 +251,7 @@ class WorkerProcess final : public WorkerHost {
 
 void start_beating(WorkerLiveness& liveness) {
   std::thread([&liveness] {
-    liveness.beating_thread = gettid();
+    liveness.beating_thread = thread_id();
     while (true) {
       liveness.beats.fetch_add(1, std::memory_order_relaxed);
       std::this_thread::sleep_for(Timeouts::worker_beat);

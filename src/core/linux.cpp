@@ -1,0 +1,29 @@
+#include "core/linux.hpp"
+
+#include <malloc.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace bw {
+
+void close_descriptors(unsigned first, unsigned last) {
+  constexpr long close_range_call = 436;  // on every architecture, from Linux 5.9 on
+  if (first > last || syscall(close_range_call, first, last, 0) == 0) return;
+  last = std::min<std::uint64_t>(last, sysconf(_SC_OPEN_MAX));
+  for (unsigned fd = first; fd <= last; ++fd) close(static_cast<int>(fd));
+}
+
+pid_t thread_id() { return static_cast<pid_t>(syscall(SYS_gettid)); }
+
+std::size_t free_bytes_at_end_of_heap() {
+#if __GLIBC_PREREQ(2, 33)
+  return mallinfo2().keepcost;
+#else
+  return static_cast<unsigned>(mallinfo().keepcost);  // malloc trims long before this overflows
+#endif
+}
+
+}  // namespace bw
