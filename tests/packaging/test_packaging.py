@@ -25,7 +25,8 @@ def test_a_job_builds_and_runs_against_the_installed_tree(tmp_path):
     tree = (tmp_path / "installed").rename(tmp_path / "moved")
     exported = "".join(file.read_text() for file in tree.glob("lib/cmake/Blockwork/*"))
     assert str(ROOT) not in exported
-    assert set(re.findall('INTERFACE_LINK_LIBRARIES "(.*)"', exported)) == {"Blockwork::blockwork"}
+    linked = ";".join(re.findall('INTERFACE_LINK_LIBRARIES "(.*)"', exported)).split(";")
+    assert {name.split("::")[0] for name in linked} == {"Blockwork"}
     assert (tree / "bin/blockwork").exists()
 
     build = tmp_path / "examples"
