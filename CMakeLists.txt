@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Blockwork VERSION 0.1.0 LANGUAGES C CXX)
 
 set(BLOCKWORK_SANITIZE "" CACHE STRING "address (with undefined behavior), thread, or nothing")
+option(BLOCKWORK_DEVELOP "Also build the examples, benchmarks and tests" ON)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -17,6 +18,11 @@ add_compile_options(-fno-semantic-interposition -Wall -Wextra -Wno-missing-field
 # A short loop that happens to straddle two cache lines can take a third longer.
 add_compile_options(-falign-loops=32)
 
+find_program(ccache_program ccache)
+if(ccache_program AND NOT DEFINED CMAKE_CXX_COMPILER_LAUNCHER)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${ccache_program})
+endif()
+
 if(BLOCKWORK_SANITIZE)
   string(REPLACE address address,undefined sanitizers -fsanitize=${BLOCKWORK_SANITIZE})
   add_compile_options(${sanitizers} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
@@ -27,8 +33,10 @@ if(BLOCKWORK_SANITIZE)
   add_link_options(${sanitizers})
 endif()
 
+include(cmake/optional_parts.cmake)
+include(cmake/dependencies.cmake)
+
 if(SKBUILD)  # pip install
-  include(python/prepare.cmake)
   add_subdirectory(src EXCLUDE_FROM_ALL)
   add_subdirectory(libs EXCLUDE_FROM_ALL)
   add_subdirectory(apps EXCLUDE_FROM_ALL)
@@ -39,12 +47,17 @@ endif()
 add_subdirectory(src)
 add_subdirectory(libs)
 add_subdirectory(apps)
+include(cmake/install.cmake)
+
+# The examples, benchmarks and tests use every part.
+if(NOT (BLOCKWORK_WITH_ETCD AND BLOCKWORK_WITH_NETCDF AND BLOCKWORK_WITH_CENSUS) OR NOT BLOCKWORK_DEVELOP)
+  return()
+endif()
 add_subdirectory(examples)
 add_subdirectory(bench/input EXCLUDE_FROM_ALL)
 add_subdirectory(bench/merges EXCLUDE_FROM_ALL)
 add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
 add_subdirectory(bench/transport EXCLUDE_FROM_ALL)
-include(cmake/install.cmake)
 
 # A plain `make` does not install GoogleTest.
 find_package(GTest QUIET)

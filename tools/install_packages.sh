@@ -1,13 +1,9 @@
 #!/bin/bash
-# Usage: install_packages.sh [--list-missing] GROUP...
-# Installs the packages of those groups of packages.txt that are missing, or only lists them.
+# Usage: install_packages.sh GROUP...
+# Says which packages of those groups of packages.txt are missing, and installs them. Where it
+# cannot, or with INSTALL_PACKAGES=no, it only says so: the libraries may come from elsewhere, and
+# CMake names any that it does not find.
 set -euo pipefail
-
-only_list=false
-if [ "${1-}" = --list-missing ]; then
-  only_list=true
-  shift
-fi
 
 list="$(dirname "$0")/../packages.txt"
 for group in "$@"; do
@@ -15,29 +11,32 @@ for group in "$@"; do
 done
 wanted=$(for group in "$@"; do sed -n "s/^$group  *//p" "$list"; done | xargs -n 1 | sort -u)
 
-if ! command -v dpkg-query >/dev/null; then
-  echo "This is not Debian, so nothing is installed. The build needs the like of:" $wanted >&2
-  exit 0
-fi
+# Usage: say TEXT PACKAGES
+say() {
+  echo "$1"
+  echo $2 | fold -s -w 96 | sed 's/^/    /'
+} >&2
 
+carry_on_without() {
+  say "$1, so nothing is installed (see docs/installing.md). Carrying on without these:" "$2"
+  exit 0
+}
+
+command -v dpkg-query >/dev/null || carry_on_without "This is not Debian" "$wanted"
 installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
   sed -n 's/^installed //p' | sort -u)
 missing=$(comm -23 <(echo "$wanted") <(echo "$installed"))
 [ -n "$missing" ] || exit 0
-if $only_list; then
-  echo $missing
-  exit 0
-fi
+[ "${INSTALL_PACKAGES-}" != no ] || carry_on_without "INSTALL_PACKAGES is no" "$missing"
 
 as_root=()
 if [ "$(id -u)" != 0 ]; then
-  if ! command -v sudo >/dev/null; then
-    echo "Ask an administrator to run: apt-get install" $missing >&2
-    exit 1
-  fi
+  command -v sudo >/dev/null || carry_on_without "You are not root and have no sudo" "$missing"
   as_root=(sudo)
 fi
-echo "Installing" $missing >&2
+say "Installing these Debian packages with ${as_root:+sudo }apt-get (to decline, add INSTALL_PACKAGES=no):" "$missing"
+"${as_root[@]}" true || carry_on_without "sudo refused" "$missing"
+
 # SYSTEMD_OFFLINE keeps etcd, munge and Slurm from starting their services: tests run their own.
 apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive SYSTEMD_OFFLINE=1
   apt-get -qq -o DPkg::Lock::Timeout=300)

@@ -1,16 +1,18 @@
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(census_formats REQUIRED IMPORTED_TARGET netcdf)
-find_package(fmt REQUIRED)
-find_package(Threads REQUIRED)
-find_path(highway_headers hwy/highway.h REQUIRED)  # See simd.hpp for why we do not link it.
-
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
+choose_sources(sources NETCDF "/output/(field|netcdf_file)\\.cpp$")
+choose_sources(sources CENSUS "\\.cpp$")
 add_library(blockwork_census STATIC ${sources})
 target_include_directories(blockwork_census PUBLIC ${PROJECT_SOURCE_DIR}/apps)
-target_link_libraries(blockwork_census PUBLIC Blockwork::io PkgConfig::census_formats
-                      Blockwork::algorithms Blockwork::grids
-                      PRIVATE blockwork_arguments fmt::fmt Threads::Threads)
-target_include_directories(blockwork_census SYSTEM PRIVATE ${highway_headers})
+target_link_libraries(blockwork_census PUBLIC Blockwork::io Blockwork::algorithms Blockwork::grids
+                      PRIVATE blockwork_arguments fmt::fmt Threads::Threads external::json)
+if(NOT BLOCKWORK_WITH_CENSUS)
+  return()
+endif()
+
+target_link_libraries(blockwork_census PRIVATE external::highway)
+if(BLOCKWORK_WITH_NETCDF)
+  target_link_libraries(blockwork_census PUBLIC external::netcdf)
+endif()
 # The script that draws the map becomes one string in the program.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS output/map.py)
 file(READ output/map.py script)

@@ -1,5 +1,3 @@
-find_package(fmt REQUIRED)
-
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_algorithms STATIC ${sources})
 add_library(Blockwork::algorithms ALIAS blockwork_algorithms)

@@ -1,13 +1,13 @@
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(io_formats REQUIRED IMPORTED_TARGET netcdf hdf5 libdeflate libzstd blosc liblz4 libisal)
-find_package(fmt REQUIRED)
-find_package(Threads REQUIRED)
-
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
+choose_sources(sources NETCDF "/(netcdf4|hdf5_storage|netcdf_draft)\\.cpp$")
 add_library(blockwork_io STATIC ${sources})
 add_library(Blockwork::io ALIAS blockwork_io)
 target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)
-set(dependencies PkgConfig::io_formats fmt::fmt Threads::Threads xxhash bz2 sz)
+set(dependencies fmt::fmt Threads::Threads external::json external::xxhash external::blosc external::bzip2
+                 external::deflate external::isal external::lz4 external::szip external::zstd)
+if(BLOCKWORK_WITH_NETCDF)
+  list(APPEND dependencies external::netcdf external::hdf5)
+endif()
 target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork PRIVATE ${dependencies})
 # Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let
 # loops that choose between numbers be vectorized.

@@ -1,7 +1,6 @@
 #include "io/file_index.hpp"
 
 #include <fmt/format.h>
-#include <netcdf.h>
 
 #include <algorithm>
 #include <cmath>
@@ -39,10 +38,11 @@ namespace {
 constexpr double max_array_bytes = 0x1p60;
 constexpr double max_compressed_chunk_bytes = 0x1p32;  // HDF5's limit
 
+// The values that NetCDF's formats define for cells that were never written.
 constexpr std::tuple<float, double, std::int8_t, std::uint8_t, std::int16_t, std::uint16_t,
                      std::int32_t, std::uint32_t, std::int64_t, std::uint64_t>
-    default_fills{NC_FILL_FLOAT,  NC_FILL_DOUBLE, NC_FILL_BYTE, NC_FILL_UBYTE, NC_FILL_SHORT,
-                  NC_FILL_USHORT, NC_FILL_INT,    NC_FILL_UINT, NC_FILL_INT64, NC_FILL_UINT64};
+    default_fills{0x1.ep122F, 0x1.ep122,  -127,           255,           -32767, 65535,
+                  -INT32_MAX, UINT32_MAX, -INT64_MAX + 1, UINT64_MAX - 1};
 
 // An attribute's values, cast to the variable's type T by the rule of docs/spec/census.md.
 template <class T>

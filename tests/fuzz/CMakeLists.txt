@@ -1,7 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(fuzz_formats REQUIRED IMPORTED_TARGET netcdf libdeflate libzstd blosc liblz4)
-set(formats PkgConfig::fuzz_formats)  # which make the seeds
+# These make the seeds.
+set(formats external::netcdf external::blosc external::deflate external::lz4 external::zstd)
 
 # Only the build that run.sh configures links them: libFuzzer needs clang, and every layer
 # instrumented. Any other compiles them, so that a change to what they use is noticed at once.

@@ -4,7 +4,6 @@ add_library(simulator OBJECT ${sources})
 target_include_directories(simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC blockwork_protocol)
 
-find_package(CLI11 REQUIRED)
 add_library(simulator_main OBJECT main.cpp)
 target_link_libraries(simulator_main PUBLIC simulator PRIVATE CLI11::CLI11)
 

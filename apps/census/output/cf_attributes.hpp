@@ -5,11 +5,10 @@
 #include <blockwork/io/attributes.hpp>
 
 #include "census/geometry.hpp"
-#include "census/input/netcdf_file.hpp"
 
 namespace census {
 
-using Attributes = NetcdfFile::Attributes;
+using Attributes = std::vector<std::pair<std::string, std::string>>;
 
 // Without those that are empty.
 inline bw::Attributes as_text(const Attributes& texts) {

@@ -4,6 +4,7 @@
 #include "census/kernel.hpp"
 #include "census/output/cf_attributes.hpp"
 #include "census/output/in_order.hpp"
+#include "census/output/netcdf_file.hpp"
 #include "census/output/writers.hpp"
 
 namespace census {

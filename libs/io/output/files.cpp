@@ -8,6 +8,7 @@
 #include <blockwork/errors.hpp>
 #include <random>
 
+#include "io/output/netcdf_draft.hpp"
 #include "io/output/zarr_draft.hpp"
 
 namespace bw::io {
@@ -32,7 +33,9 @@ std::uint32_t short_hash(std::string_view text) { return XXH32(text.data(), text
 
 Destination::Destination(std::string path)
     : path_(without_last_slashes(std::move(path))), format_(format_of(path_)) {
-  format_ == Format::zarr ? check_zarr_writable(path_) : check_writable(path_);
+  if (format_ == Format::csv) check_writable(path_);
+  if (format_ == Format::netcdf) check_netcdf_writable(path_);
+  if (format_ == Format::zarr) check_zarr_writable(path_);
 }
 
 void Destination::prepare(const OutputContext& context) {

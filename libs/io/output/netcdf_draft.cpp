@@ -226,6 +226,8 @@ class NetcdfDraft final : public ArrayDraft {
 
 }  // namespace
 
+void check_netcdf_writable(const std::string& path) { check_writable(path); }
+
 std::unique_ptr<ArrayDraft> open_netcdf_draft(const Destination& destination,
                                               DatasetDescription description) {
   auto draft = std::make_unique<NetcdfDraft>(destination, std::move(description));

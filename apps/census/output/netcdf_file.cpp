@@ -1,4 +1,4 @@
-#include "census/input/netcdf_file.hpp"
+#include "census/output/netcdf_file.hpp"
 
 #include <fmt/format.h>
 
