@@ -29,7 +29,7 @@ void LedgerView::refresh(Duration age) {
   const std::uint64_t known = record_.version;
   context_.host.ledger().read(known, [this, known](std::optional<Ledger::Entry> entry) {
     reading_ = false;
-    silent_ = !entry;
+    unreachable_ = !entry;
     context_.advance_clock();
     if (entry) return on_entry(*entry, *asked_at_, known);
     context_.host.note(Event::ledger_unreachable, "the ledger does not answer");

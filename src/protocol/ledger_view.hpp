@@ -17,7 +17,7 @@ class LedgerView {
   // Version 0, with no view, until there is one.
   const Record& record() const { return record_; }
   bool was_read() const { return read_at_.has_value(); }
-  bool silent() const { return silent_; }  // the last read got no answer
+  bool unreachable() const { return unreachable_; }  // the last read got no answer
 
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
@@ -45,7 +45,7 @@ class LedgerView {
   Changed changed_;
   Record record_;
   bool reading_ = false;
-  bool silent_ = false;
+  bool unreachable_ = false;
   std::optional<Time> asked_at_;
   std::optional<Time> read_at_;
   bool proposing_ = false;

@@ -17,23 +17,22 @@ void CheckpointDriver::on_record(const Record& before, const Record& after) {
   if (before.counters.commits != after.counters.commits) policy_.on_commit(timing());
   if (before.counters.recoveries != after.counters.recoveries) policy_.on_failure();
   if (before.view->rolled_back != after.view->rolled_back) policy_.on_rollback();
-  checkpoint_ = {};
-  open_.reset();
+  state_ = Idle();
 }
 
 void CheckpointDriver::consider(const Situation& situation, const Progress& total) {
-  BW_REQUIRE(!open_);
+  BW_REQUIRE(!is_open());
   const bool between_windows = situation.has_windows && !is_wanted_inside_window(situation, total);
   if (!situation.can_save) {
-    checkpoint_ = {.stage = Checkpoint::Stage::never};
+    state_ = Disabled();
   } else if (situation.to_move || is_wanted(situation, total, between_windows)) {
-    checkpoint_ = {.stage = Checkpoint::Stage::asking,
-                   .hold = situation.to_move,
-                   .urgent = situation.urgent,
-                   .between_windows = between_windows};
-    open_ = Open{now_};
+    const Checkpoint question{.stage = Checkpoint::Stage::asking,
+                              .hold = situation.to_move,
+                              .urgent = situation.urgent,
+                              .between_windows = between_windows};
+    state_ = Asking{{question, now_}};
   } else {
-    checkpoint_ = {};
+    state_ = Idle();
   }
 }
 
@@ -55,8 +54,8 @@ bool CheckpointDriver::is_wanted_inside_window(const Situation& situation,
 }
 
 bool CheckpointDriver::is_overtaken(const Situation& situation, const Progress& total) const {
-  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::saving);
-  return checkpoint_.between_windows && !total.window_end &&
+  BW_REQUIRE(checkpoint().stage == Checkpoint::Stage::saving);
+  return checkpoint().between_windows && !total.window_end &&
          is_wanted_inside_window(situation, total);
 }
 
@@ -66,36 +65,57 @@ CheckpointPolicy::Size CheckpointDriver::expected_size(CheckpointPolicy::Size pr
 }
 
 void CheckpointDriver::on_answers(Round furthest) {
-  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::asking);
-  checkpoint_.stage = Checkpoint::Stage::saving;
-  checkpoint_.round = furthest;
+  BW_REQUIRE(std::holds_alternative<Asking>(state_));
+  Open announcement = *open();
+  announcement.checkpoint.stage = Checkpoint::Stage::saving;
+  announcement.checkpoint.round = furthest;
+  state_ = Saving{announcement};
 }
 
 void CheckpointDriver::on_progress(const Progress& total,
                                    std::optional<std::uint64_t> saved_bytes) {
-  BW_REQUIRE(checkpoint_.stage == Checkpoint::Stage::saving);
+  Checkpoint& checkpoint = announced().checkpoint;
   BW_REQUIRE(!total.window_end ||
-             (checkpoint_.between_windows && total.window_end >= checkpoint_.round));
-  checkpoint_.round = total.window_end.value_or(checkpoint_.round);
-  const bool is_round_known = total.window_end || !checkpoint_.between_windows;
-  if (!open_->reached_at &&
-      (saved_bytes || (is_round_known && total.slowest >= checkpoint_.round))) {
-    open_->reached_at = now_;
-  }
-  if (!open_->saved_at && saved_bytes) {
-    open_->saved_at = now_;
-    open_->saved_bytes = *saved_bytes;
-    if (checkpoint_.between_windows) bytes_between_windows_ = *saved_bytes;
-  }
+             (checkpoint.between_windows && total.window_end >= checkpoint.round));
+  checkpoint.round = total.window_end.value_or(checkpoint.round);
+
+  Saving* saving = std::get_if<Saving>(&state_);
+  if (saving == nullptr) return;
+  const bool is_round_known = total.window_end || !checkpoint.between_windows;
+  if (!saving->reached_at && (saved_bytes || (is_round_known && total.slowest >= checkpoint.round)))
+    saving->reached_at = now_;
+  if (!saved_bytes) return;
+  if (checkpoint.between_windows) bytes_between_windows_ = *saved_bytes;
+  state_ = Replicating{announced(), *saving->reached_at, now_, *saved_bytes};
+}
+
+void CheckpointDriver::hurry() { announced().checkpoint.urgent = true; }
+
+Checkpoint CheckpointDriver::checkpoint() const {
+  if (std::holds_alternative<Disabled>(state_)) return {.stage = Checkpoint::Stage::never};
+  return is_open() ? open()->checkpoint : Checkpoint();
+}
+
+const CheckpointDriver::Open* CheckpointDriver::open() const {
+  if (const auto* asking = std::get_if<Asking>(&state_)) return asking;
+  if (const auto* saving = std::get_if<Saving>(&state_)) return saving;
+  return std::get_if<Replicating>(&state_);
+}
+
+CheckpointDriver::Open& CheckpointDriver::announced() {
+  if (auto* saving = std::get_if<Saving>(&state_)) return *saving;
+  BW_REQUIRE(std::holds_alternative<Replicating>(state_));
+  return std::get<Replicating>(state_);
 }
 
 // Nothing is known of a commit that another coordinator made.
 CheckpointPolicy::Timing CheckpointDriver::timing() const {
-  if (!open_ || !open_->saved_at) return {};
-  return {.bytes = open_->saved_bytes,
-          .latency = now_ - open_->asked_at,
-          .age = now_ - *open_->reached_at,
-          .replication = now_ - *open_->saved_at};
+  const auto* last = std::get_if<Replicating>(&state_);
+  if (last == nullptr) return {};
+  return {.bytes = last->saved_bytes,
+          .latency = now_ - last->asked_at,
+          .age = now_ - last->reached_at,
+          .replication = now_ - last->saved_at};
 }
 
 }  // namespace bw

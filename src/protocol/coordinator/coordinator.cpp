@@ -1,11 +1,9 @@
 #include "protocol/coordinator.hpp"
 
-#include "protocol/relay.hpp"
-
 namespace bw {
 namespace {
 
-// A decision looks at every machine, so in a larger job it is made once a tick, not once a report.
+// A decision looks at every machine, so a larger job makes one for each tick, not each heartbeat.
 constexpr std::size_t max_machines_for_instant_decisions = 32;
 
 }  // namespace
@@ -14,33 +12,34 @@ Coordinator::Coordinator(NodeContext& context, LedgerView& ledger,
                          const PreviousCoordinator& previous)
     : context_(context),
       ledger_(ledger),
-      failure_detector_(context, view(), previous),
+      versions_{record().version, record().version},
+      failure_detector_(context, *record().view, previous),
+      links_(2 * context.timeouts().heartbeat(), context.timeouts().first_contact()),
+      health_(context.host, record().health, context.now),
+      membership_(links_, health_, context.now),
+      recovery_(context.host, links_),
+      replicas_(context.host, links_),
       checkpoints_(context.now, CheckpointPolicy(ledger.checkpoint_history(),
                                                  context.settings.save_bytes_per_second)),
-      view_version_(record().version),
-      commit_version_(record().version),
-      generation_began_at_(context.now) {
-  if (record().commit) status_.round = record().commit->round;
-  quarantine_timer_.on_health(record().health, context.now);
-}
+      commits_(context.host, checkpoints_, replicas_, output_),
+      moves_(context.host, links_, checkpoints_, context.now),
+      schedules_(context),
+      result_(context.host, context.plan, replicas_, output_),
+      replies_(context),
+      status_(context.host, record()) {}
 
 void Coordinator::on_record(const Record& before) {
-  // A record that was read from the ledger has new pointers even to what has not changed. Taking
-  // its commit for a new one does no harm.
-  if (!before.view || before.view->epoch != view().epoch) view_version_ = record().version;
-  if (before.commit != record().commit) commit_version_ = record().version;
+  versions_.on_record(before, record());
   if (before.generation != record().generation) {
-    replicate_requests_.clear();
+    replicas_.clear_requests();
     output_.on_generation();
-    alone_since_.reset();
-    has_noted_pieces_ = false;
-    generation_began_at_ = context_.now;
+    result_.on_generation();
   }
   checkpoints_.advance_clock(context_.now, is_running());
   checkpoints_.on_record(before, record());
-  if (before.counters.commits != record().counters.commits) full_stores_.on_commit();
-  failure_detector_.on_view(view(), record().generation);
-  quarantine_timer_.on_health(record().health, context_.now);
+  membership_.on_record(before, record(), context_.now);
+  failure_detector_.on_view(*record().view, record().generation);
+  health_.on_health(record().health, context_.now);
   decide();
 }
 
@@ -52,11 +51,11 @@ void Coordinator::on_heartbeat(Heartbeat heartbeat) {
 }
 
 void Coordinator::on_pong(const Pong& pong) {
-  if (probe_.on_pong(pong)) decide();
+  if (schedules_.on_pong(pong)) decide();
 }
 
 void Coordinator::tick() {
-  // It may have been deposed, or the operator may have spoken.
+  // Another node may have taken over, or the operator may have asked for a restart.
   ledger_.refresh(ledger_.can_propose() ? Timeouts::ledger_read_interval
                                         : Timeouts::status_interval);
   if (has_news_ || context_.now - decided_at_ >= Timeouts::status_interval / 2) decide();
@@ -67,109 +66,66 @@ void Coordinator::decide() {
   decided_at_ = context_.now;
   checkpoints_.advance_clock(context_.now, is_running());
   context_.congestion_anywhere = failure_detector_.worst_congestion();
+
+  const ClusterSnapshot cluster(context_, record(), versions_, failure_detector_, links_);
   if (!record().outcome && ledger_.can_propose()) {
-    if (std::optional<Record> next = next_record()) ledger_.propose(std::move(*next));
+    if (std::optional<Record> next = next_record(cluster)) ledger_.propose(std::move(*next));
   }
-  for (auto& [name, peer] : failure_detector_.peers()) direct(peer);
-  if (!record().outcome) probe_.advance(view());
-  publish_status();
+  replies_.send(cluster,
+                {checkpoints_.checkpoint(), replicas_.requests(), output_, ledger_.unreachable()});
+  if (!record().outcome) schedules_.measure_network(cluster.view);
+  publish_status(cluster);
 }
 
-// Work that is complete counts before the loss of the machine that did it.
-std::optional<Record> Coordinator::next_record() {
-  if (!view().started()) return change_epoch();
-  const std::optional<Progress> total = total_progress();
-  ReplicaMap copies(failure_detector_, view(), record().generation);
-  if (has_outputs()) {
-    output_.update(
-        {record(), copies, current_heartbeats(), total, checkpoint(), alone_since_.has_value()});
+// The order matters: work that is complete is recorded before the loss of a machine that did it.
+std::optional<Record> Coordinator::next_record(const ClusterSnapshot& cluster) {
+  if (!cluster.view.started()) return change_epoch(cluster);
+  replicas_.clear_requests();
+  if (cluster.has_outputs()) {
+    output_.update(cluster, links_, checkpoints_.checkpoint(), result_.is_on_last_try());
   }
+  moves_.observe(cluster);
 
-  if (total) observe_load(*total);
-
-  std::optional<Record> next = end_in_failure();
-  if (!next) next = finish(copies, total);
-  if (!next && !record().start_over) next = commit(copies, total);
-  if (!next) next = change_epoch();
-  if (!next) next = evict_straggler(copies, total);
-  if (!next) next = choose_schedules();
-  if (!next) next = repair(copies);
-  if (!next) next = release_machines();
-  replicate_requests_ = copies.take_requests();
+  std::optional<Record> next = health_.fail_job(cluster);
+  if (!next) next = result_.finish(cluster);
+  if (!next) next = commit(cluster);
+  if (!next) next = change_epoch(cluster);
+  if (!next) next = evict_straggler(cluster);
+  if (!next) next = schedules_.choose(cluster);
+  if (!next) next = replicas_.repair_commit(cluster);
+  if (!next) next = health_.release_machines(cluster);
   return next;
 }
 
-// Its latest report, if that speaks for all of its workers in this generation.
-const Heartbeat* Coordinator::current_heartbeat(const Member& member) const {
-  const std::optional<Heartbeat>& heartbeat = failure_detector_.of(member).heartbeat;
-  const bool is_current = member.alive && heartbeat &&
-                          heartbeat->incarnation == member.worker_group.incarnation &&
-                          heartbeat->progress.generation == record().generation;
-  return is_current ? &*heartbeat : nullptr;
+std::optional<Record> Coordinator::commit(const ClusterSnapshot& cluster) {
+  std::optional<Record> next = commits_.advance(cluster, moves_.move_pays(cluster));
+  const bool is_commit = next && next->commit != record().commit;
+  if (is_commit && checkpoints_.checkpoint().hold) moves_.move_blocks(cluster, *next);
+  return next;
 }
 
-// Of the members that have one, by rising id.
-std::vector<Coordinator::CurrentHeartbeat> Coordinator::current_heartbeats() const {
-  std::vector<CurrentHeartbeat> reports;
-  for (MachineId machine; machine.value < view().members.size(); machine = machine + 1) {
-    if (const Heartbeat* heartbeat = current_heartbeat(view().member(machine)))
-      reports.push_back({machine, *heartbeat});
-  }
-  return reports;
+std::optional<Record> Coordinator::change_epoch(const ClusterSnapshot& cluster) {
+  std::optional<EpochChange> change =
+      membership_.assess(cluster, {.is_checkpoint_open = checkpoints_.is_open(),
+                                   .slowest = status_.latest().round,
+                                   .wanted_for_result = result_.wanted_machines()});
+  if (!change) return std::nullopt;
+  return recovery_.plan(cluster, std::move(*change), moves_.slowness());
 }
 
-// Nothing unless every member has been heard in this generation.
-std::optional<Progress> Coordinator::total_progress() const {
-  const std::vector<CurrentHeartbeat> reports = current_heartbeats();
-  if (reports.empty() || reports.size() < view().count_alive()) return std::nullopt;
-  Progress total = reports.front().heartbeat.progress;
-  for (const auto& [machine, heartbeat] : std::span(reports).subspan(1))
-    combine(total, heartbeat.progress);
-  return total;
+std::optional<Record> Coordinator::evict_straggler(const ClusterSnapshot& cluster) {
+  if (recovery_.is_paused()) return std::nullopt;
+  std::optional<EpochChange> change = moves_.evict_straggler(cluster);
+  if (!change) return std::nullopt;
+  return recovery_.begin_epoch(cluster, std::move(*change), cluster.replicas, moves_.slowness());
 }
 
-void Coordinator::direct(PeerState& peer) {
-  const Time now = context_.now;
-  const std::optional<MachineId> machine = peer.machine;
-  const bool is_member = machine && view().member(*machine).alive;
-  if (!is_member && (!peer.heartbeat || now - peer.spoke_at > context_.scaled_failure_timeout()))
-    return;
-
-  HeartbeatReply reply{
-      .version = record().version, .to = peer.node.instance, .checkpoint = checkpoint()};
-  reply.ledger_unreachable = ledger_.silent();
-  reply.congestion = context_.congestion_anywhere;
-  if (machine && replicate_requests_.contains(*machine))
-    reply.replicate_requests = replicate_requests_.at(*machine);
-  if (machine) reply.output = output_.assignment_of(*machine);
-  const bool is_new_version = peer.told.version != reply.version;
-  if (!is_new_version && peer.told.checkpoint == checkpoint() &&
-      peer.told.replicate_requests == reply.replicate_requests &&
-      peer.told.output == reply.output && now - peer.told_at < context_.timeouts().heartbeat()) {
-    return;
-  }
-  bring_up_to_date(peer, is_member);
-  reply.serial = ++serial_;
-  peer.told = reply;
-  peer.told_at = now;
-  context_.host.send(peer.node.address, Lane::control, std::move(reply));
-}
-
-void Coordinator::bring_up_to_date(PeerState& peer, bool is_member) {
-  const std::uint64_t known = peer.heartbeat ? peer.heartbeat->version : 0;
-  if (known >= record().version) return;
-  const bool is_new_version = peer.told.version != record().version;
-  const bool is_relayed = is_member && !record().outcome;
-  if (is_relayed && known >= peer.told.version) peer.record_sent_at = context_.now;
-  const bool is_overdue =
-      peer.broken || context_.now - peer.record_sent_at >
-                         context_.congestion().scaled_for_congestion(Timeouts::resend_record);
-  if (!is_overdue && (is_relayed || !is_new_version)) return;
-
-  peer.record_sent_at = context_.now;
-  context_.host.send(
-      peer.node.address, Lane::control,
-      make_update(record(), known, known >= view_version_, known >= commit_version_));
+void Coordinator::publish_status(const ClusterSnapshot& cluster) {
+  status_.publish(cluster, {.missing = recovery_.missing(),
+                            .is_output_missing = output_.is_committed_log_missing(),
+                            .full_stores = membership_.full_stores().paused_for(),
+                            .checkpoints = checkpoints_,
+                            .health = health_});
 }
 
 }  // namespace bw

@@ -3,11 +3,7 @@
 namespace bw {
 FailureDetector::FailureDetector(NodeContext& context, const View& view,
                                  const PreviousCoordinator& previous)
-    : context_(context),
-      began_at_(context.now),
-      last_arrival_(context.now),
-      epoch_(view.epoch),
-      links_(2 * context.timeouts().heartbeat(), context.timeouts().first_contact()) {
+    : context_(context), began_at_(context.now), last_arrival_(context.now), epoch_(view.epoch) {
   on_view(view, {});
   for (auto& [name, peer] : peers_) {
     peer.heard_at = context.now;
@@ -40,7 +36,7 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
   } else if (present(peer) && peer.node.address != heartbeat.node.address) {
     return;  // two nodes go by one name, and the first keeps it
   } else {
-    peer.told = {};
+    ++peer.processes;
     // Not after a restart, or a node that keeps restarting could put off the start for ever.
     if (!peer.heartbeat) last_arrival_ = peer.arrived_at = context_.now;
   }
@@ -139,7 +135,7 @@ bool FailureDetector::is_any_connecting() const {
   });
 }
 
-LinkMonitor::Findings FailureDetector::review_links(const View& view) {
+std::vector<LinkMonitor::Sample> FailureDetector::link_samples(const View& view) const {
   std::vector<LinkMonitor::Sample> samples;
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const Member& member = view.member(machine);
@@ -159,7 +155,7 @@ LinkMonitor::Findings FailureDetector::review_links(const View& view) {
                        .is_coordinator = peer.node.instance == context_.self.instance,
                        .returned_at = peer.returned_at});
   }
-  return links_.review(samples, context_.now);
+  return samples;
 }
 
 }  // namespace bw

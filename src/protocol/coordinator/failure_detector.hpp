@@ -17,12 +17,8 @@ struct PeerState {
   Time arrived_at{};            // its first heartbeat
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
-  bool broken = false;  // the connection to it, since it was last heard
-
-  // The last heartbeat reply sent to it.
-  HeartbeatReply told;
-  Time told_at{};
-  Time record_sent_at{};  // directly, or down the tree
+  bool broken = false;          // the connection to it, since it was last heard
+  std::uint32_t processes = 0;  // how many node processes have been heard under this name
 };
 
 // The last coordinator, if there was one. It is not given the whole wait again.
@@ -48,7 +44,6 @@ class FailureDetector {
   void on_heartbeat(Heartbeat heartbeat);
   void on_broken(const Address& node);
 
-  Peers& peers() { return peers_; }
   const Peers& peers() const { return peers_; }
   const PeerState& of(const Member& member) const { return peers_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
@@ -56,15 +51,6 @@ class FailureDetector {
 
   // It has reported, and lately.
   bool present(const PeerState& peer) const;
-  bool is_avoided(const PeerState& peer) const {
-    return peer.machine && links_.is_avoided(*peer.machine, context_.now);
-  }
-  // It keeps being cut off. Waiting for it to take a copy would hold up the job for ever.
-  bool is_flapping(const PeerState& peer) const {
-    return peer.machine && links_.keeps_failing(*peer.machine, context_.now);
-  }
-  void avoid(MachineId machine) { links_.avoid(machine, context_.now); }
-  const LinkMonitor& links() const { return links_; }
 
   struct Absences {
     std::vector<MachineId> silent;
@@ -75,8 +61,8 @@ class FailureDetector {
   // Whether a node that has only just begun to send heartbeats does not hear the replies yet.
   bool is_any_connecting() const;
 
-  // Machines that must go so that all the rest can reach each other.
-  LinkMonitor::Findings review_links(const View& view);
+  // What the LinkMonitor needs to know of each live member.
+  std::vector<LinkMonitor::Sample> link_samples(const View& view) const;
 
  private:
   Duration time_left(const PeerState& peer) const;
@@ -89,7 +75,6 @@ class FailureDetector {
   Epoch epoch_;
   std::optional<Time> first_return_;  // in that epoch
   Generation rolled_back_in_;         // older reports of broken links no longer matter
-  LinkMonitor links_;
 };
 
 }  // namespace bw

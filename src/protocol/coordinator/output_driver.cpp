@@ -11,15 +11,16 @@ constexpr std::size_t min_machines_for_a_spare = 16;
 
 // The last round whose pieces have all been counted in the reports. It never passes an announced
 // cut, since a commit needs the log up to exactly there.
-Round complete_through(const OutputDriver::Situation& situation) {
-  const auto& [record, copies, reports, total, checkpoint, is_last_try] = situation;
+Round complete_through(const ClusterSnapshot& cluster, const Checkpoint& checkpoint) {
+  const Record& record = cluster.record;
+  const std::optional<Progress>& total = cluster.total;
   const Round committed = record.commit ? record.commit->round : Round();
   if (!total) return committed;
   if (total->finished) return every_round;
   const Round slowest = std::max(total->slowest.value_or(committed), committed);
   if (checkpoint.stage != Checkpoint::Stage::saving) return slowest;
   const bool all_saved =
-      std::ranges::all_of(reports, [](auto& one) { return !!one.heartbeat.shards; });
+      std::ranges::all_of(cluster.heartbeats, [](auto& one) { return !!one.heartbeat.shards; });
   const Round round = total->window_end.value_or(checkpoint.round);
   const bool is_round_known = total->window_end || !checkpoint.between_windows;
   return all_saved && is_round_known ? round : std::min(slowest, round);
@@ -27,10 +28,11 @@ Round complete_through(const OutputDriver::Situation& situation) {
 
 }  // namespace
 
-void OutputDriver::update(const Situation& situation) {
-  choose_replicas(situation);
-  assignment_ = {.through = complete_through(situation)};
-  for (const auto& [machine, heartbeat] : situation.reports) {
+void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& links,
+                          const Checkpoint& checkpoint, bool last_try) {
+  choose_replicas(cluster, links, last_try);
+  assignment_ = {.through = complete_through(cluster, checkpoint)};
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (heartbeat.output.pieces_made == 0) continue;
     assignment_.makers.push_back({heartbeat.node.address, heartbeat.output.pieces_made});
   }
@@ -38,12 +40,12 @@ void OutputDriver::update(const Situation& situation) {
   holders_.clear();
   damaged_holders_.clear();
   is_missing_ = false;
-  const Shard& committed = situation.record.commit ? situation.record.commit->output : Shard();
+  const Shard& committed = cluster.record.commit ? cluster.record.commit->output : Shard();
   if (committed.manifest == Hash()) return;
-  const std::vector<MachineId>& whole = situation.copies.holders(committed.manifest);
+  const std::vector<MachineId>& whole = cluster.replicas.holders(committed.manifest);
   is_missing_ = whole.empty();
   for (const MachineId machine : whole.empty() ? committed.holders : whole) {
-    const PeerState* peer = situation.copies.peer(machine);
+    const PeerState* peer = cluster.replicas.peer(machine);
     if (peer == nullptr) continue;
     holders_.emplace(machine, peer->node.address);
     if (whole.empty()) damaged_holders_.push_back(machine);
@@ -52,28 +54,30 @@ void OutputDriver::update(const Situation& situation) {
 
 // A replica stays one for as long as it is in good standing, since another would begin with
 // nothing. New ones are far apart in the order of names, and leave the coordinator's link free.
-void OutputDriver::choose_replicas(const Situation& situation) {
-  const View& view = *situation.record.view;
-  const ReplicaMap& copies = situation.copies;
+void OutputDriver::choose_replicas(const ClusterSnapshot& cluster, const LinkMonitor& links,
+                                   bool last_try) {
+  const View& view = cluster.view;
+  const ReplicaMap& replicas = cluster.replicas;
   const std::size_t wanted = view.count_alive() >= min_machines_for_a_spare ? 3 : 2;
-  std::vector<MachineId> candidates = copies.target_ids(situation.is_last_try);
+  std::vector<MachineId> candidates = replicas.targets();
+  if (last_try) std::ranges::copy(replicas.flapping(), std::back_inserter(candidates));
   std::set<MachineId> partitioned;
-  for (const auto& [machine, heartbeat] : situation.reports) {
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (heartbeat.output.pieces_made == 0) continue;
-    const std::set<MachineId>& others = copies.links().partitioned_from(machine);
+    const std::set<MachineId>& others = links.partitioned_from(machine);
     partitioned.insert(others.begin(), others.end());
   }
-  const Hash head = situation.record.commit ? situation.record.commit->output.manifest : Hash();
+  const Hash head = cluster.record.commit ? cluster.record.commit->output.manifest : Hash();
   const std::size_t stride = std::max<std::size_t>(1, view.members.size() / wanted);
   const auto drawbacks = [&](MachineId machine) {
-    const PeerState& peer = *copies.peer(machine);
+    const PeerState& peer = *replicas.peer(machine);
     const Heartbeat& heartbeat = *peer.heartbeat;
     const std::size_t rank = rank_of(machine);
-    return std::tuple(heartbeat.store_failing, !copies.is_preferred(machine),
-                      partitioned.contains(machine), rank,
-                      heartbeat.output.rank.value_or(UINT32_MAX), !heartbeat.holds.contains(head),
-                      peer.node.instance == view.coordinator.instance,
-                      (machine.value + stride - 1) % stride, machine);
+    return std::tuple(
+        heartbeat.store_failing, !std::ranges::binary_search(replicas.preferred(), machine),
+        partitioned.contains(machine), rank, heartbeat.output.rank.value_or(UINT32_MAX),
+        !heartbeat.holds.contains(head), peer.node.instance == view.coordinator.instance,
+        (machine.value + stride - 1) % stride, machine);
   };
   const auto count = static_cast<std::ptrdiff_t>(std::min(wanted, candidates.size()));
   std::ranges::partial_sort(candidates, candidates.begin() + count, {}, drawbacks);
@@ -105,9 +109,9 @@ std::vector<MachineId> OutputDriver::holders_of_result(const Shard& log,
   return holders;
 }
 
-Shard OutputDriver::synced_through(Round round, std::span<const MemberHeartbeat> reports) const {
+Shard OutputDriver::synced_through(Round round, std::span<const MemberHeartbeat> heartbeats) const {
   Shard log;
-  for (const auto& [machine, heartbeat] : reports) {
+  for (const auto& [machine, heartbeat] : heartbeats) {
     const std::optional<SyncedLog>& synced = heartbeat.output.synced;
     if (!synced || synced->through != round) continue;
     BW_REQUIRE(log.holders.empty() || log.manifest == synced->head);

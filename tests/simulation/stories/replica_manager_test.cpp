@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "protocol/coordinator/replica_map.hpp"
+#include "protocol/coordinator/replica_planner.hpp"
 
 namespace bw {
 namespace {
@@ -221,8 +221,10 @@ TEST_F(HeldCopy, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasDrop
                        .holds = {manifest}});
   }
   Shard shard{manifest};
+  const LinkMonitor links({}, {});
+  const ReplicaMap replicas(roll, links, next, Generation(3), context.now);
   EXPECT_FALSE(
-      ReplicaMap(roll, next, Generation(3)).ensure_replicated(shard, 2, MachineId(1), {0, 1}));
+      ReplicaPlanner(host, links).ensure_replicated(replicas, shard, 2, MachineId(1), {0, 1}));
 
   replica_manager.on_record({.generation = Generation(3), .view = std::make_shared<View>(next)});
   EXPECT_FALSE(replica_manager.holds().contains(manifest))

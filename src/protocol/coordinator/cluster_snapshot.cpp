@@ -1,0 +1,71 @@
+#include "protocol/coordinator/cluster_snapshot.hpp"
+
+namespace bw {
+
+// A record that was read from the ledger has new pointers even to what has not changed. Taking its
+// commit for a new one does no harm.
+void RecordVersions::on_record(const Record& before, const Record& after) {
+  if (!before.view || before.view->epoch != after.view->epoch) view = after.version;
+  if (before.commit != after.commit) commit = after.version;
+}
+
+ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,
+                                 RecordVersions versions, const FailureDetector& detector,
+                                 const LinkMonitor& links)
+    : plan(context.plan),
+      settings(context.settings),
+      now(context.now),
+      record(record),
+      view(*record.view),
+      versions(versions),
+      detector(detector),
+      absences(detector.absences(view)),
+      heartbeats(current_heartbeats()),
+      total(total_progress()),
+      replicas(detector, links, view, record.generation, now) {}
+
+const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
+  const std::optional<Heartbeat>& heartbeat = detector.of(member).heartbeat;
+  const bool is_current = member.alive && heartbeat &&
+                          heartbeat->incarnation == member.worker_group.incarnation &&
+                          heartbeat->progress.generation == record.generation;
+  return is_current ? &*heartbeat : nullptr;
+}
+
+std::vector<MemberHeartbeat> ClusterSnapshot::current_heartbeats() const {
+  std::vector<MemberHeartbeat> current;
+  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
+    if (const Heartbeat* heartbeat = current_heartbeat(view.member(machine)))
+      current.push_back({machine, *heartbeat});
+  }
+  return current;
+}
+
+std::optional<Progress> ClusterSnapshot::total_progress() const {
+  if (heartbeats.empty() || heartbeats.size() < view.count_alive()) return std::nullopt;
+  Progress sum = heartbeats.front().heartbeat.progress;
+  for (const auto& [machine, heartbeat] : std::span(heartbeats).subspan(1))
+    combine(sum, heartbeat.progress);
+  return sum;
+}
+
+bool ClusterSnapshot::is_any_present(const std::function<bool(const Heartbeat&)>& test) const {
+  return std::ranges::any_of(detector.peers(), [&](const auto& entry) {
+    return detector.present(entry.second) && test(*entry.second.heartbeat);
+  });
+}
+
+// A job that never had a second machine keeps one replica to resume from. But a job that has lost
+// all machines but one must not replace a commit that has two replicas.
+std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
+  if (targets >= 2) return 2;
+  return view.members.size() == 1 && settings.machines == 1 ? targets : 0;
+}
+
+bool ClusterSnapshot::is_commit_at_risk() const {
+  return record.commit && std::ranges::any_of(record.commit->shards, [&](const Shard& shard) {
+           return replicas.holders(shard.manifest).empty();
+         });
+}
+
+}  // namespace bw

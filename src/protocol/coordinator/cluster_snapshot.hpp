@@ -1,0 +1,60 @@
+#pragma once
+
+#include "protocol/coordinator/replica_map.hpp"
+
+namespace bw {
+
+// The first versions of the record that had the present view and the present commit. A node whose
+// record is at least that new need not be sent them again.
+struct RecordVersions {
+  std::uint64_t view = 0;
+  std::uint64_t commit = 0;
+
+  void on_record(const Record& before, const Record& after);
+};
+
+struct MemberHeartbeat {
+  MachineId machine;
+  const Heartbeat& heartbeat;
+};
+
+// All that the coordinator knows at the moment of one decision: the record, the latest heartbeat of
+// each node, and the time. It refers to those and copies none, so it lasts for that decision only.
+struct ClusterSnapshot {
+  ClusterSnapshot(const NodeContext& context, const Record& record, RecordVersions versions,
+                  const FailureDetector& detector, const LinkMonitor& links);
+
+  // A member's latest heartbeat, if that speaks for its admitted workers in this generation.
+  const Heartbeat* current_heartbeat(const Member& member) const;
+  // Whether any node that is present, member or not, has sent a heartbeat for which `test` holds.
+  bool is_any_present(const std::function<bool(const Heartbeat&)>& test) const;
+
+  // How many holders each shard of a commit needs, if `targets` machines can take replicas. It is 0
+  // if no commit may be made.
+  std::size_t replicas_needed(std::size_t targets) const;
+  // Whether some shard of the last commit has no live replica.
+  bool is_commit_at_risk() const;
+
+  bool has_outputs() const { return !plan.outputs.empty(); }
+  std::uint32_t block_count() const { return plan.decomposition.block_count(); }
+  BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }
+
+  const detail::Plan& plan;
+  const Settings& settings;
+  const Time now;
+  const Record& record;
+  const View& view;
+  const RecordVersions versions;
+
+  const FailureDetector& detector;
+  const FailureDetector::Absences absences;
+  const std::vector<MemberHeartbeat> heartbeats;  // the current ones, by rising id
+  const std::optional<Progress> total;            // only if every live member has a current one
+  const ReplicaMap replicas;
+
+ private:
+  std::vector<MemberHeartbeat> current_heartbeats() const;
+  std::optional<Progress> total_progress() const;
+};
+
+}  // namespace bw

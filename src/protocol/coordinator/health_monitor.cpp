@@ -1,0 +1,201 @@
+#include "protocol/coordinator/health_monitor.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace bw {
+namespace {
+
+using Kind = Incident::Kind;
+
+std::string describe_fatal_crash(const Incident& crash) {
+  if (crash.kind == Kind::out_of_memory) {
+    return fmt::format(
+        "out of memory: the system has killed workers three times or more, last on {}; use fewer "
+        "--processes or smaller blocks, or give a --memory that the machines really have",
+        crash.machine);
+  }
+  const std::string what = crash.site->step == CallSite::starting
+                               ? "workers crashed as they started"
+                               : fmt::format("block {} crashed in round {}",
+                                             crash.site->block.value, crash.site->round.value);
+  return fmt::format("{} ({}), where workers have now died three times or more, last on {}", what,
+                     crash.detail, crash.machine);
+}
+
+// The exception's own message, without the block and the round that the worker has put before it.
+std::string_view message_of(const Failure& failure) {
+  const std::string_view reason = failure.reason;
+  const std::size_t colon = reason.find(": ");
+  return failure.kind == OutcomeKind::bad_input || colon == reason.npos ? reason
+                                                                        : reason.substr(colon + 2);
+}
+
+// The crash that has ended the member's admitted workers, if one has.
+std::optional<Incident> find_crash(const ClusterSnapshot& cluster, const Member& member) {
+  const std::optional<Heartbeat>& heartbeat = cluster.detector.of(member).heartbeat;
+  if (!member.alive || !heartbeat) return std::nullopt;
+  const auto crash =
+      std::ranges::find(heartbeat->crashes, member.worker_group.incarnation, &Crash::incarnation);
+  if (crash == heartbeat->crashes.end()) return std::nullopt;
+  if (crash->out_of_memory) {
+    return Incident{Kind::out_of_memory, member.node.name, crash->site,
+                    "the system killed a worker"};
+  }
+  return Incident{crash->signal == SIGKILL ? Kind::lost : Kind::crashed, member.node.name,
+                  crash->site, crash->signal != 0 ? strsignal(crash->signal) : "it exited"};
+}
+
+// After a replay, an exception may come from a callback that is not deterministic. It then counts
+// against nobody, and a rollback shows whether it happens again. That excuse does not hold if the
+// exception is about the input, or if the same block has thrown in that round before.
+std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Member& member) {
+  const Heartbeat* heartbeat = cluster.current_heartbeat(member);
+  if (heartbeat == nullptr || !heartbeat->progress.failure) return std::nullopt;
+  const Failure& failure = *heartbeat->progress.failure;
+  const bool is_about_input =
+      failure.kind == OutcomeKind::bad_input || failure.site.round == Round();
+  const bool is_repeated =
+      std::ranges::any_of(cluster.record.health.incidents, [&](const Incident& one) {
+        return one.kind == Kind::threw && one.site->is_at(failure.site);
+      });
+  if (cluster.record.replayed && !is_about_input && !is_repeated) return std::nullopt;
+  return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
+}
+
+// Every machine that is, or may yet prove to be, alive and able to save blocks.
+std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
+  std::vector<std::string> able;
+  std::vector<std::string> without_store;
+  for (const auto& [name, peer] : cluster.detector.peers()) {
+    const bool is_awaited = !peer.heartbeat && cluster.view.member(*peer.machine).alive;
+    if (!cluster.detector.present(peer) && !is_awaited) continue;
+    (peer.heartbeat && peer.heartbeat->store_failing ? without_store : able).push_back(name);
+  }
+  return able.empty() ? without_store : able;
+}
+
+}  // namespace
+
+std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) const {
+  std::vector<std::pair<Incident, Failure>> found;
+  for (const Member& member : cluster.view.members) {
+    if (const std::optional<Incident> crash = find_crash(cluster, member)) {
+      found.emplace_back(*crash, Failure{OutcomeKind::failed, describe_fatal_crash(*crash)});
+    } else if (const std::optional<Incident> exception = find_exception(cluster, member)) {
+      found.emplace_back(*exception, *cluster.current_heartbeat(member)->progress.failure);
+    }
+  }
+  if (found.empty()) return std::nullopt;
+
+  const std::vector<std::string> candidates = candidates_for_blocks(cluster);
+  Health health = cluster.record.health;
+  for (const auto& [incident, failure] : found) {
+    health.add(incident);
+    if (!is_fault_of_job(incident, health, candidates)) continue;
+    Record next = cluster.record;
+    next.outcome = Outcome{failure.kind, failure.reason};
+    next.health = {};  // The machines were not to blame.
+    return next;
+  }
+  return std::nullopt;
+}
+
+// A machine that is released has no blocks, and gets some in the next move or recovery.
+std::optional<Record> HealthMonitor::release_machines(const ClusterSnapshot& cluster) const {
+  const Health& before = cluster.record.health;
+  if (before.machines.empty()) return std::nullopt;
+  std::optional<Health> health = timer_.expire(before, cluster.now);
+  if (!health) health = acquit_of_hangs(long_calls(cluster), before);
+  if (!health) return std::nullopt;
+  note_quarantines(host_, before, *health);
+  Record next = cluster.record;
+  next.health = std::move(*health);
+  return next;
+}
+
+// If most machines are lost at once, as in a power failure, the cause is common to all. Then only a
+// crash counts against a machine.
+void HealthMonitor::count_losses(const ClusterSnapshot& cluster, EpochChange& change) {
+  const bool is_common = 2 * change.view.count_alive() < cluster.view.count_alive();
+  for (std::size_t i = 0; i < change.evicted.size(); ++i) {
+    if (!change.evicted[i]) continue;
+    const Member& member = cluster.view.members[i];
+    if (std::optional<Incident> crash = find_crash(cluster, member)) {
+      change.health.add(std::move(*crash));
+    } else if (!is_common && change.health.of(member.node.name).last.kind != Kind::not_started) {
+      change.health.add({Kind::lost, member.node.name});
+    }
+  }
+}
+
+void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster,
+                                           EpochChange& change) const {
+  const auto evict = [&](MachineId machine, const Incident& incident) {
+    change.health.add(incident);
+    change.evict(machine, "failed: " + describe(change.health.of(incident.machine).last));
+  };
+  for (MachineId machine; machine.value < cluster.view.members.size(); machine = machine + 1) {
+    const std::optional<Incident> exception = find_exception(cluster, cluster.view.member(machine));
+    if (!exception || change.evicted[machine.value]) continue;
+    if (change.view.count_alive() > 1) {
+      evict(machine, *exception);
+    } else {  // Some machine has to hold the blocks until the others are back.
+      change.health.add(*exception);
+      change.roll_back(exception->machine + " failed, and is the last member");
+    }
+  }
+  for (const LongCall& call : long_calls(cluster)) {
+    if (!call.is_hung || change.evicted[call.machine.value] || change.view.count_alive() < 2)
+      continue;
+    evict(call.machine, {Kind::hung, std::string(call.name), call.callback.site,
+                         fmt::format("no return after {:.0f} s", call.callback.seconds)});
+  }
+}
+
+bool HealthMonitor::suspects_replay(const ClusterSnapshot& cluster) {
+  return std::ranges::any_of(cluster.heartbeats, [&](const MemberHeartbeat& one) {
+    return one.heartbeat.progress.failure &&
+           !find_exception(cluster, cluster.view.member(one.machine));
+  });
+}
+
+std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) const {
+  const auto has_one = [](const auto& entry) {
+    return entry.second.heartbeat && entry.second.heartbeat->callbacks.running;
+  };
+  if (std::ranges::none_of(cluster.detector.peers(), has_one)) return {};
+  // The heartbeats cannot tell this, since a worker that is in its first load has reported nothing.
+  const View& view = cluster.view;
+  std::vector<bool> has_blocks(view.members.size());
+  for (const Placement::Range& range : view.placement.ranges)
+    has_blocks[range.worker.machine.value] = true;
+
+  std::vector<CallbackSample> samples;
+  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
+    const Member& member = view.member(machine);
+    const PeerState& peer = cluster.detector.of(member);
+    // The heartbeat need not be of this generation, since a worker that hangs hears of no new one.
+    if (!member.alive || !cluster.detector.present(peer) ||
+        peer.heartbeat->incarnation != member.worker_group.incarnation)
+      continue;
+    samples.push_back(
+        {machine, member.node.name, &peer.heartbeat->callbacks, has_blocks[machine.value]});
+  }
+  return find_long_calls(samples, cluster.record.health, timer_, cluster.now);
+}
+
+void note_quarantines(Host& host, const Health& before, const Health& after) {
+  for (const auto& [name, history] : after.machines) {
+    if (!history.quarantined || history.failures == before.of(name).failures) continue;
+    host.note(Event::quarantine, fmt::format("{} for {} s: {}", name, history.quarantine_seconds,
+                                             describe(history.last)));
+  }
+  for (const auto& [name, history] : before.machines) {
+    if (history.quarantined && !after.of(name).quarantined) host.note(Event::release, name);
+  }
+}
+
+}  // namespace bw

@@ -1,0 +1,167 @@
+#include "protocol/coordinator/membership_policy.hpp"
+
+namespace bw {
+namespace {
+
+bool may_start(const ClusterSnapshot& cluster) {
+  const FailureDetector& detector = cluster.detector;
+  if (detector.is_any_connecting()) return false;
+  const auto will_not_come = std::ranges::count_if(
+      cluster.record.health.machines,
+      [&](const auto& entry) { return !detector.peers().contains(entry.first); });
+  return detector.peers().size() + will_not_come >= cluster.settings.machines ||
+         cluster.now - detector.last_arrival() > cluster.settings.timeouts.wait_for_members();
+}
+
+void evict_dead(const ClusterSnapshot& cluster, EpochChange& change) {
+  for (const MachineId machine : cluster.absences.silent) change.evict(machine, "is silent");
+  for (MachineId machine; machine.value < cluster.view.members.size(); machine = machine + 1) {
+    const Member& member = cluster.view.member(machine);
+    const std::optional<Heartbeat>& heartbeat = cluster.detector.of(member).heartbeat;
+    if (heartbeat && heartbeat->incarnation != member.worker_group.incarnation)
+      change.evict(machine, "lost its workers");
+  }
+  HealthMonitor::count_losses(cluster, change);
+}
+
+// Evicts the machines whose blocks fit neither in memory nor on the disk, if another machine may
+// have room. Otherwise they keep their blocks and wait, and the job is paused.
+void evict_out_of_room(const ClusterSnapshot& cluster, EpochChange& change) {
+  std::vector<MemberHeartbeat> full;
+  bool is_room_elsewhere = false;
+  for (const MemberHeartbeat& one : cluster.heartbeats) {
+    if (change.evicted[one.machine.value]) continue;
+    if (!one.heartbeat.progress.spill_error.empty()) {
+      full.push_back(one);
+    } else if (!one.heartbeat.store_failing &&
+               !change.health.of(one.heartbeat.node.name).quarantined) {
+      is_room_elsewhere = true;
+    }
+  }
+  if (!is_room_elsewhere) return;
+  for (const auto& [machine, heartbeat] : full) {
+    change.health.add(
+        {Incident::Kind::cannot_spill, heartbeat.node.name, {}, heartbeat.progress.spill_error});
+    change.evict(machine, "has no room for its blocks");
+  }
+}
+
+// Whether some live member is out of quarantine, or has failed less often than `machine`.
+bool has_healthier_member_than(const EpochChange& change, const std::string& machine) {
+  return std::ranges::any_of(change.view.members, [&](const Member& member) {
+    const MachineHistory& other = change.health.of(member.node.name);
+    return member.alive &&
+           (!other.quarantined || other.failures < change.health.of(machine).failures);
+  });
+}
+
+void admit_newcomers(const ClusterSnapshot& cluster, const MembershipPolicy::Situation& situation,
+                     EpochChange& change) {
+  std::vector<Member>& members = change.view.members;
+  for (const auto& [name, peer] : cluster.detector.peers()) {
+    if (!cluster.detector.present(peer)) continue;
+    if (change.health.of(name).last.kind == Incident::Kind::not_started)
+      change.health.machines.erase(name);
+    if (!peer.heartbeat->worker_group) continue;
+    const Member newcomer{peer.node, *peer.heartbeat->worker_group};
+    if (peer.machine &&
+        members[peer.machine->value].worker_group.incarnation == newcomer.worker_group.incarnation)
+      continue;
+    // Probation is waived if the machine is needed for blocks, or for the result's second replica.
+    if (cluster.now - peer.incarnation_began_at < probation(change.health.of(name)) &&
+        has_healthier_member_than(change, name) &&
+        !(situation.wanted_for_result && situation.wanted_for_result(name, change.health))) {
+      continue;
+    }
+    (peer.machine ? members[peer.machine->value] : members.emplace_back()) = newcomer;
+    change.explain(name + " joins");
+  }
+}
+
+bool is_replay_invalid(const ClusterSnapshot& cluster) {
+  const auto says_so = [](const MemberHeartbeat& one) {
+    return one.heartbeat.progress.replay_invalid;
+  };
+  return std::ranges::any_of(cluster.heartbeats, says_so) ||
+         HealthMonitor::suspects_replay(cluster);
+}
+
+}  // namespace
+
+void MembershipPolicy::on_record(const Record& before, const Record& after, Time now) {
+  if (before.generation != after.generation) generation_began_at_ = now;
+  if (before.counters.commits != after.counters.commits) full_stores_.on_commit();
+}
+
+std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& cluster,
+                                                    const Situation& situation) {
+  if (!cluster.view.started() && !may_start(cluster)) return std::nullopt;
+  if (!cluster.absences.settled) return std::nullopt;
+
+  EpochChange change(cluster.record);
+  evict_dead(cluster, change);
+  evict_partitioned(cluster, change);
+  evict_full_stores(cluster, situation.slowest, change);
+  health_.evict_failing_machines(cluster, change);
+  evict_out_of_room(cluster, change);
+  admit_newcomers(cluster, situation, change);
+
+  if (cluster.record.start_over) {
+    change.roll_back("the operator asked to start again");
+  } else if (is_replay_invalid(cluster)) {
+    change.roll_back("the replay cannot be trusted");
+  }
+  // The new epoch drops the checkpoint, and the next one begins afresh.
+  if (is_checkpoint_stuck(cluster, situation.is_checkpoint_open))
+    change.explain("the open checkpoint cannot be saved");
+  return change;
+}
+
+void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change) {
+  const LinkMonitor::Findings findings =
+      links_.review(cluster.detector.link_samples(cluster.view), cluster.now);
+  for (const MachineId machine : findings.cut_off) {
+    links_.avoid(machine, cluster.now);
+    change.evict(machine, "is cut off from another");
+  }
+  for (const MachineId machine : findings.returned)
+    change.evict(machine, "lost messages while it was cut off");
+  if (findings.must_roll_back)
+    change.roll_back("messages were lost in a partition that has healed");
+}
+
+void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round slowest,
+                                         EpochChange& change) {
+  std::vector<FullStores::Machine> stores;
+  bool is_finished = true;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    if (change.evicted[machine.value]) continue;
+    stores.push_back({machine, heartbeat.incarnation, heartbeat.progress.slowest.has_value(),
+                      heartbeat.store_failing, heartbeat.takes_replicas});
+    is_finished = is_finished && heartbeat.progress.finished;
+  }
+  const FullStores::Job job{is_finished, cluster.has_outputs(), slowest};
+  for (const MachineId machine : full_stores_.review(stores, job, cluster.now)) {
+    links_.avoid(machine, cluster.now);
+    change.evict(machine, "cannot write to its disk");
+  }
+}
+
+// A checkpoint, or the result, is stuck if the disk of a machine with blocks has failed, or if too
+// few machines are left to take replicas.
+bool MembershipPolicy::is_checkpoint_stuck(const ClusterSnapshot& cluster, bool is_open) const {
+  if (cluster.now - generation_began_at_ < full_stores_.retry_interval(cluster.now)) return false;
+  std::size_t targets = 0;
+  for (const Member& member : cluster.view.members) {
+    const Heartbeat* heartbeat = cluster.current_heartbeat(member);
+    if (heartbeat != nullptr && heartbeat->store_failing && heartbeat->progress.slowest &&
+        (is_open || heartbeat->progress.finished)) {
+      return true;
+    }
+    const PeerState& peer = cluster.detector.of(member);
+    targets += member.alive && peer.heartbeat && !peer.heartbeat->store_failing ? 1 : 0;
+  }
+  return is_open && cluster.replicas_needed(targets) == 0;
+}
+
+}  // namespace bw

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/coordinator/checkpoint_driver.hpp"
+#include "protocol/coordinator/epoch_change.hpp"
+#include "protocol/coordinator/rebalancer.hpp"
+#include "protocol/coordinator/straggler_detector.hpp"
+
+namespace bw {
+
+// Moves blocks that stay hot, sit on a slow machine, or could go to an idle one. It feeds the
+// Rebalancer and the StragglerDetector, and carries out what they decide. A move is the same
+// operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
+// commit restores some of them elsewhere.
+class MovePlanner {
+ public:
+  MovePlanner(Host& host, const LinkMonitor& links, const CheckpointDriver& checkpoints, Time now)
+      : host_(host), links_(links), checkpoints_(checkpoints), rebalancer_(now) {}
+
+  // Call it before each decision.
+  void observe(const ClusterSnapshot& cluster);
+
+  // Whether a move would repay the commit that it needs.
+  bool move_pays(const ClusterSnapshot& cluster) const;
+  // Adds the epoch of a move to `next`, which commits a checkpoint at which every block is waiting.
+  void move_blocks(const ClusterSnapshot& cluster, Record& next);
+
+  // A starved machine may need seconds to reach a checkpoint, and the checkpoint may be too costly
+  // to take at all. A replay needs nothing of that machine, so this evicts it instead.
+  std::optional<EpochChange> evict_straggler(const ClusterSnapshot& cluster);
+
+  const Slowness& slowness() const { return rebalancer_.slowness(); }
+
+ private:
+  bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
+
+  Host& host_;
+  const LinkMonitor& links_;
+  const CheckpointDriver& checkpoints_;
+  Rebalancer rebalancer_;
+  StragglerDetector stragglers_;
+};
+
+}  // namespace bw

@@ -1,0 +1,147 @@
+#include "protocol/coordinator/recovery_planner.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/plan_state.hpp"
+
+namespace bw {
+namespace {
+
+using Kind = EpochChange::Kind;
+
+// The links of the first few exchanges, which is enough to judge a placement by.
+std::vector<Links> exchanges_of(const detail::Plan& plan) {
+  constexpr std::size_t max_exchanges = 4;
+  std::vector<Links> links;
+  for (const detail::Step& step : plan.steps) {
+    const auto* exchange = std::get_if<detail::Exchange>(&step);
+    if (exchange != nullptr && links.size() < max_exchanges) links.push_back(exchange->links);
+  }
+  return links;
+}
+
+BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& change) {
+  return cluster.view.started() ? change.lost_blocks(cluster.view.placement)
+                                : cluster.every_block();
+}
+
+// Returns nothing if all that has to be restored has a live replica. Otherwise it returns every
+// block that has none, so that the operator learns of all the machines that may be needed.
+BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& replicas,
+                         const BlockRanges& to_restore) {
+  const std::shared_ptr<const Commit>& commit = cluster.record.commit;
+  if (!commit || cluster.record.start_over) return {};
+  // No block can go on without the output that the commit covers.
+  const Hash output = commit->output.manifest;
+  if (output != Hash() && replicas.holders(output).empty()) return cluster.every_block();
+  std::set<Hash> being_restored;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    being_restored.insert(heartbeat.needs.begin(), heartbeat.needs.end());
+  }
+  std::vector<BlockRange> without_replica;
+  bool is_wanted = false;
+  for (const Shard& shard : commit->shards) {
+    if (!replicas.holders(shard.manifest).empty()) continue;
+    without_replica.insert(without_replica.end(), shard.blocks.begin(), shard.blocks.end());
+    is_wanted =
+        is_wanted || !intersection(shard.blocks, to_restore).empty() ||
+        (!to_restore.empty() && shard.blocks.back().contains(plan_state_id(cluster.plan))) ||
+        being_restored.contains(shard.manifest);
+  }
+  if (!is_wanted) return {};
+  const BlockRanges everything = cluster.every_block();
+  const BlockRanges blocks = intersection(normalized(std::move(without_replica)), everything);
+  // If only the plan state is missing, no block can go on either.
+  return blocks.empty() ? everything : blocks;
+}
+
+Event event_for(const ClusterSnapshot& cluster, Kind kind, const BlockRanges& lost) {
+  if (!cluster.view.started()) return Event::start;
+  if (kind == Kind::move) return Event::move_by_replay;
+  if (kind == Kind::rollback) return Event::rollback;
+  return lost.empty() ? Event::epoch : Event::replay;
+}
+
+}  // namespace
+
+std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, EpochChange change,
+                                            const Slowness& slowness) {
+  // A restore that is under way may lose its last source, without any need for a new epoch.
+  const auto is_restoring = [](const Heartbeat& one) { return !one.needs.empty(); };
+  if (!change.is_needed() && !cluster.is_any_present(is_restoring)) {
+    missing_.clear();
+    return std::nullopt;
+  }
+  const BlockRanges everything = cluster.every_block();
+  const BlockRanges lost = lost_blocks(cluster, change);
+  if (lost == everything || (!lost.empty() && cluster.settings.recovery == Recovery::rollback))
+    change.kind = Kind::rollback;
+
+  // Unlike the snapshot's map, this one counts the replicas of machines that join in this change.
+  const ReplicaMap replicas(cluster.detector, links_, change.view, cluster.record.generation,
+                            cluster.now);
+  const BlockRanges missing =
+      find_missing(cluster, replicas, change.kind == Kind::rollback ? everything : lost);
+  if (!missing.empty()) {
+    pause(cluster, missing);
+    return std::nullopt;
+  }
+  if (!std::exchange(missing_, {}).empty()) host_.note(Event::unpause, "every block has a replica");
+  if (!change.is_needed() || change.view.count_alive() == 0) return std::nullopt;
+  return begin_epoch(cluster, std::move(change), replicas, slowness);
+}
+
+// The pause is not announced while some node may still find the replicas on its disk.
+void RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& missing) {
+  const auto may_find_more = [&](const Heartbeat& one) {
+    return one.checking || one.version < cluster.versions.commit;
+  };
+  if (cluster.is_any_present(may_find_more) || missing == missing_) return;
+  host_.note(Event::pause, fmt::format("{} blocks have no live replica", count_blocks(missing)));
+  missing_ = missing;
+}
+
+Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange change,
+                                    const ReplicaMap& replicas, const Slowness& slowness) const {
+  const BlockRanges lost = lost_blocks(cluster, change);
+  View& view = change.view;
+  view.epoch = view.epoch + 1;
+  view.placement = place_blocks(cluster, change, lost, slowness);
+  if (change.kind == Kind::rollback) {
+    view.rolled_back = view.epoch;
+    for (Placement::Range& range : view.placement.ranges) range.since = view.epoch;
+  }
+
+  Record next = cluster.record;
+  next.generation = next.generation + 1;
+  next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
+  next.start_over = false;
+  next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
+  if (cluster.view.started() && !lost.empty()) {
+    next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
+    next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
+  }
+  note_quarantines(host_, next.health, change.health);
+  host_.note(event_for(cluster, change.kind, lost), change.why);
+  next.health = std::move(change.health);
+  next.view = std::make_shared<View>(std::move(view));
+  return next;
+}
+
+Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
+                                        const BlockRanges& lost, const Slowness& slowness) const {
+  if (lost.empty()) return cluster.view.placement;
+  std::vector<Capacity> machines = capacities(cluster, links_, change.view, change.health);
+  // A slow machine has few blocks, and so would otherwise be the first to get the lost ones.
+  const auto is_slow = [&](const Capacity& one) { return slowness.contains(one.machine); };
+  if (!std::ranges::all_of(machines, is_slow)) std::erase_if(machines, is_slow);
+
+  const detail::Plan& plan = cluster.plan;
+  const Epoch epoch = change.view.epoch;
+  return count_blocks(lost) == cluster.block_count()
+             ? place(cluster.block_count(), plan.hints, machines, epoch, exchanges_of(plan))
+             : reassign(cluster.view.placement, lost, plan.hints, machines, epoch);
+}
+
+}  // namespace bw

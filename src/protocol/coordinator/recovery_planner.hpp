@@ -1,0 +1,36 @@
+#pragma once
+
+#include "layout/balance.hpp"
+#include "protocol/coordinator/epoch_change.hpp"
+
+namespace bw {
+
+// Turns a change of members into the record of a new epoch: it places the lost blocks, and chooses
+// between replay and rollback. Starting, recovering and resuming are all this one operation. If a
+// block that must be restored has no live replica, it pauses the job instead.
+class RecoveryPlanner {
+ public:
+  RecoveryPlanner(Host& host, const LinkMonitor& links) : host_(host), links_(links) {}
+
+  // Returns nothing if the change is not needed, or cannot be made yet. Machines in `slowness` get
+  // lost blocks only if no others can.
+  std::optional<Record> plan(const ClusterSnapshot& cluster, EpochChange change,
+                             const Slowness& slowness);
+  // The same, for a change whose lost blocks are known to have live replicas.
+  Record begin_epoch(const ClusterSnapshot& cluster, EpochChange change, const ReplicaMap& replicas,
+                     const Slowness& slowness) const;
+
+  bool is_paused() const { return !missing_.empty(); }
+  const BlockRanges& missing() const { return missing_; }  // the blocks that it is paused for
+
+ private:
+  void pause(const ClusterSnapshot& cluster, const BlockRanges& missing);
+  Placement place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
+                         const BlockRanges& lost, const Slowness& slowness) const;
+
+  Host& host_;
+  const LinkMonitor& links_;
+  BlockRanges missing_;
+};
+
+}  // namespace bw

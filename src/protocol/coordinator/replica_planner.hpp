@@ -1,0 +1,59 @@
+#pragma once
+
+#include "protocol/coordinator/cluster_snapshot.hpp"
+
+namespace bw {
+
+// What one machine has made of the result: its chunks of a gathered list, or the last plan state.
+struct ResultShard {
+  Hash manifest;
+  MachineId maker;
+  std::uint64_t chunk_bytes = 0;  // 0 for the plan state
+};
+
+// Decides which machine is to fetch which replica. The requests are worked out anew in each
+// decision, and every reply to a heartbeat repeats them; a node abandons a fetch that is no longer
+// among them.
+class ReplicaPlanner {
+ public:
+  using Requests = std::map<MachineId, std::vector<ReplicateRequest>>;
+
+  // One of several replicas from the same source. Each goes to a different range of machine ids.
+  struct Nth {
+    std::size_t index;
+    std::size_t count;
+  };
+
+  ReplicaPlanner(Host& host, const LinkMonitor& links) : host_(host), links_(links) {}
+
+  const Requests& requests() const { return requests_; }
+  void clear_requests() { requests_.clear(); }
+
+  // Fills in the holders of a shard that `maker` has saved for the open checkpoint. Returns whether
+  // there are `needed` of them, and otherwise requests another replica.
+  bool ensure_replicated(const ReplicaMap& replicas, Shard& shard, std::size_t needed,
+                         MachineId maker, Nth nth);
+
+  // Requests replicas for the shards of the last commit that have fewer than two. From time to time
+  // it also proposes a record that lists the holders which have been added.
+  std::optional<Record> repair_commit(const ClusterSnapshot& cluster);
+
+  // Has the root block's machine, and that many `others`, fetch what they lack of the result.
+  void gather_result(const ReplicaMap& replicas, std::span<const ResultShard> shards,
+                     MachineId root, std::size_t others);
+  // Has `machine` fetch the first few of the result's shards that it lacks.
+  void fetch_result_to(const ReplicaMap& replicas, std::span<const ResultShard> shards,
+                       MachineId machine);
+
+ private:
+  void repair(const ReplicaMap& replicas, const Shard& shard);
+  void repair_from_partial(const ReplicaMap& replicas, const Shard& shard);
+  void request_replica(const ReplicaMap& replicas, Hash manifest, MachineId source, Nth nth);
+
+  Host& host_;
+  const LinkMonitor& links_;
+  Requests requests_;
+  Time holders_updated_at_{};
+};
+
+}  // namespace bw

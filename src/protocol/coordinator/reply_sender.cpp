@@ -1,0 +1,67 @@
+#include "protocol/coordinator/reply_sender.hpp"
+
+#include "protocol/relay.hpp"
+
+namespace bw {
+
+void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents) {
+  for (const auto& [name, peer] : cluster.detector.peers()) {
+    const bool is_member = peer.machine && cluster.view.member(*peer.machine).alive;
+    const bool is_waiting =
+        peer.heartbeat && cluster.now - peer.spoke_at <= context_.scaled_failure_timeout();
+    if (!is_member && !is_waiting) continue;
+    Sent& sent = sent_[name];
+    // A new process knows nothing of what the last one was told.
+    if (std::exchange(sent.processes, peer.processes) != peer.processes) sent.reply = {};
+    send_to(cluster, contents, peer, is_member, sent);
+  }
+}
+
+void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& contents,
+                          const PeerState& peer, bool is_member, Sent& sent) {
+  HeartbeatReply reply{.version = cluster.record.version,
+                       .to = peer.node.instance,
+                       .checkpoint = contents.checkpoint,
+                       .ledger_unreachable = contents.ledger_unreachable,
+                       .congestion = context_.congestion_anywhere};
+  if (peer.machine) {
+    const auto requests = contents.requests.find(*peer.machine);
+    if (requests != contents.requests.end()) reply.replicate_requests = requests->second;
+    reply.output = contents.output.assignment_of(*peer.machine);
+  }
+  const auto gist = [](const HeartbeatReply& one) {
+    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output);
+  };
+  if (gist(reply) == gist(sent.reply) &&
+      cluster.now - sent.reply_at < context_.timeouts().heartbeat()) {
+    return;
+  }
+  send_record(cluster, peer, is_member, sent);
+  reply.serial = ++serial_;
+  sent.reply = reply;
+  sent.reply_at = cluster.now;
+  context_.host.send(peer.node.address, Lane::control, std::move(reply));
+}
+
+// A member gets a new record through the relay tree, and directly only if that seems to have
+// failed. Other nodes get it directly, and so does everyone once the job has ended.
+void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
+                              Sent& sent) {
+  const Record& record = cluster.record;
+  const std::uint64_t known = peer.heartbeat ? peer.heartbeat->version : 0;
+  if (known >= record.version) return;
+  const bool is_new_version = sent.reply.version != record.version;
+  const bool is_relayed = is_member && !record.outcome;
+  if (is_relayed && known >= sent.reply.version) sent.record_at = cluster.now;
+  const bool is_overdue =
+      peer.broken || cluster.now - sent.record_at >
+                         context_.congestion().scaled_for_congestion(Timeouts::resend_record);
+  if (!is_overdue && (is_relayed || !is_new_version)) return;
+
+  sent.record_at = cluster.now;
+  context_.host.send(
+      peer.node.address, Lane::control,
+      make_update(record, known, known >= cluster.versions.view, known >= cluster.versions.commit));
+}
+
+}  // namespace bw

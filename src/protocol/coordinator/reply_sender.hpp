@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/coordinator/output_driver.hpp"
+#include "protocol/coordinator/replica_planner.hpp"
+
+namespace bw {
+
+// Sends each node its HeartbeatReply: at once if that has changed, and otherwise at the rate of
+// heartbeats. It also sends the record to any node that the relay tree has not brought up to date.
+class ReplySender {
+ public:
+  // What the other policies want of the nodes.
+  struct Contents {
+    Checkpoint checkpoint;
+    const ReplicaPlanner::Requests& requests;
+    const OutputDriver& output;
+    bool ledger_unreachable = false;
+  };
+
+  explicit ReplySender(NodeContext& context) : context_(context) {}
+
+  // Call it after each decision.
+  void send(const ClusterSnapshot& cluster, const Contents& contents);
+
+ private:
+  struct Sent {
+    HeartbeatReply reply;
+    Time reply_at{};
+    Time record_at{};             // directly, or down the tree
+    std::uint32_t processes = 0;  // see PeerState::processes
+  };
+
+  void send_to(const ClusterSnapshot& cluster, const Contents& contents, const PeerState& peer,
+               bool is_member, Sent& sent);
+  void send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
+                   Sent& sent);
+
+  NodeContext& context_;
+  std::map<std::string, Sent> sent_;  // by the node's name
+  std::uint64_t serial_ = 0;          // of the last reply
+};
+
+}  // namespace bw

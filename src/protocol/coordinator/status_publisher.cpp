@@ -1,0 +1,105 @@
+#include "protocol/coordinator/status_publisher.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "protocol/plan_checks.hpp"
+
+namespace bw {
+namespace {
+
+// Logging the first rounds shows where a job spends its time, and the limit bounds the log.
+constexpr Round last_noted_round(64);
+constexpr std::size_t max_long_callbacks_shown = 8;
+
+// Empty unless some machine's blocks fit neither in its memory nor on its disk.
+std::string why_out_of_room(const ClusterSnapshot& cluster) {
+  for (const auto& [machine, heartbeat] : cluster.heartbeats | std::views::reverse) {
+    const std::string& error = heartbeat.progress.spill_error;
+    if (!error.empty())
+      return fmt::format("{} is out of memory and {}", heartbeat.node.name, error);
+  }
+  return "";
+}
+
+std::vector<LongCallback> describe(std::span<const LongCall> calls, const detail::Plan& plan) {
+  std::vector<LongCallback> shown;
+  for (const LongCall& call : calls | std::views::take(max_long_callbacks_shown)) {
+    const CallSite& site = call.callback.site;
+    const std::uint32_t step = site.step < CallSite::starting ? step_number(plan, site.step) : 0;
+    shown.push_back(
+        {call.machine, site.block, site.round, step, call.callback.seconds, call.is_outlier});
+  }
+  return shown;
+}
+
+}  // namespace
+
+StatusPublisher::StatusPublisher(NodeHost& host, const Record& record) : host_(host) {
+  if (record.commit) status_.round = record.commit->round;
+}
+
+void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& situation) {
+  const Progress total = known_progress(cluster);
+  std::string no_room = why_out_of_room(cluster);
+  const bool is_paused =
+      !situation.missing.empty() || !no_room.empty() || !situation.full_stores.empty();
+  const JobState state = job_state(cluster, is_paused, total.recovering);
+  const bool is_news = state != status_.state || status_.epoch != cluster.view.epoch;
+  if (!is_news && cluster.now - published_at_ < Timeouts::status_interval) return;
+
+  if (total.slowest && total.slowest != status_.round && *total.slowest <= last_noted_round)
+    host_.note(Event::round, fmt::format("every block is past {}", total.slowest->value));
+  if (status_.full_stores.empty() && !situation.full_stores.empty())
+    host_.note(Event::no_room, "the job is paused, since no store takes its result");
+
+  const auto is_present = [&](const auto& entry) { return cluster.detector.present(entry.second); };
+  status_ = {.epoch = cluster.view.epoch,
+             .sequence = status_.sequence + 1,
+             .state = state,
+             .round = total.slowest.value_or(status_.round),
+             .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
+             .saving = situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
+             .missing = situation.missing,
+             .output_is_missing = !situation.missing.empty() && situation.is_output_missing,
+             .silent = cluster.absences.silent,
+             .reached = static_cast<std::uint32_t>(
+                 std::ranges::count_if(cluster.detector.peers(), is_present)),
+             .checkpoints = situation.checkpoints.policy().history(),
+             .full_stores = situation.full_stores,
+             .long_callbacks = describe(situation.health.long_calls(cluster), cluster.plan),
+             .no_room = std::move(no_room)};
+  published_at_ = cluster.now;
+  host_.ledger().write_status(to_bytes(status_));
+}
+
+// Members that have not reported in this generation may be no further than they were last shown.
+Progress StatusPublisher::known_progress(const ClusterSnapshot& cluster) const {
+  Progress total;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) combine(total, heartbeat.progress);
+  if (cluster.heartbeats.size() < cluster.view.count_alive()) {
+    total.recovering = true;
+    total.slowest = std::min(total.slowest.value_or(status_.round), status_.round);
+  }
+  return total;
+}
+
+JobState StatusPublisher::job_state(const ClusterSnapshot& cluster, bool is_paused,
+                                    bool is_restoring) const {
+  const Record& record = cluster.record;
+  const View& view = cluster.view;
+  if (record.outcome)
+    return record.outcome->kind == OutcomeKind::done ? JobState::done : JobState::failed;
+  if (is_paused) return JobState::paused;
+  if (!view.started()) return JobState::starting;
+  if (!cluster.absences.silent.empty()) return JobState::recovering;
+
+  // Blocks are also restored at the start and when they move, and neither is a recovery.
+  const bool follows_loss =
+      record.replayed || (record.counters.recoveries > 0 && view.rolled_back == view.epoch);
+  const bool has_recovered = status_.epoch == view.epoch && status_.state == JobState::running;
+  return is_restoring && follows_loss && !has_recovered ? JobState::recovering : JobState::running;
+}
+
+}  // namespace bw

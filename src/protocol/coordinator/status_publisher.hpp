@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/coordinator/checkpoint_driver.hpp"
+#include "protocol/coordinator/health_monitor.hpp"
+
+namespace bw {
+
+// Writes the CoordinatorStatus to the ledger. It tells `blockwork status` how the job is doing, and
+// it tells the other nodes that the coordinator is still at work.
+class StatusPublisher {
+ public:
+  // What the other policies know that the status shows.
+  struct Situation {
+    const BlockRanges& missing;
+    bool is_output_missing = false;
+    std::vector<MachineId> full_stores;
+    const CheckpointDriver& checkpoints;
+    const HealthMonitor& health;
+  };
+
+  StatusPublisher(NodeHost& host, const Record& record);
+
+  // Writes at once if the job's state or epoch has changed, and otherwise at regular intervals.
+  void publish(const ClusterSnapshot& cluster, const Situation& situation);
+
+  const CoordinatorStatus& latest() const { return status_; }
+
+ private:
+  Progress known_progress(const ClusterSnapshot& cluster) const;
+  JobState job_state(const ClusterSnapshot& cluster, bool is_paused, bool is_restoring) const;
+
+  NodeHost& host_;
+  CoordinatorStatus status_;
+  Time published_at_{};
+};
+
+}  // namespace bw

@@ -1,0 +1,89 @@
+#include "coordinator_rig.hpp"
+
+namespace bw {
+namespace {
+
+using Kind = Incident::Kind;
+constexpr CallSite site{BlockId(4), Round(6), 0};
+
+void throw_on_m1(TestCluster& c) {
+  c.heartbeats[1].progress.failure = Failure{OutcomeKind::failed, "block 4 failed: no", site};
+}
+
+void crash_on_m1(TestCluster& c) {
+  c.heartbeats[1].crashes = {{c.heartbeats[1].incarnation, site, 11}};
+  c.replace_workers(1);
+}
+
+TEST(HealthMonitor, BlamesTheMachineFirstAndTheJobOnlyOnceThatHasNotHelped) {
+  check_rows<std::string>(
+      {{"healthy", {}, ""},
+       {"a first exception", throw_on_m1, "evict m1"},
+       {"the same exception on a second machine",
+        [](TestCluster& c) {
+          c.record.health.add({Kind::threw, "m2", site});
+          throw_on_m1(c);
+        },
+        "fail"},
+       {"an exception after a replay",
+        [](TestCluster& c) {
+          c.record.replayed = true;
+          throw_on_m1(c);
+        },
+        "roll back"},
+       {"a second crash",
+        [](TestCluster& c) {
+          c.record.health.add({Kind::crashed, "m2", site});
+          crash_on_m1(c);
+        },
+        ""},
+       {"a third crash",
+        [](TestCluster& c) {
+          for (const char* name : {"m2", "m3"}) c.record.health.add({Kind::crashed, name, site});
+          crash_on_m1(c);
+        },
+        "fail"},
+       {"a long callback",
+        [](TestCluster& c) {
+          c.heartbeats[1].callbacks.running = {site, 20};
+        },
+        ""},
+       {"a hang",
+        [](TestCluster& c) {
+          c.heartbeats[1].callbacks.running = {site, 40};
+        },
+        "evict m1"}},
+      [](TestCluster& c) -> std::string {
+        const HealthMonitor monitor(c.host, c.record.health, c.context.now);
+        const ClusterSnapshot cluster = c.snapshot();
+        if (monitor.fail_job(cluster)) return "fail";
+        if (HealthMonitor::suspects_replay(cluster)) return "roll back";
+        EpochChange change(c.record);
+        monitor.evict_failing_machines(cluster, change);
+        return change.evicted[1] && change.health.of("m1").quarantined ? "evict m1" : "";
+      });
+}
+
+TEST(HealthMonitor, CountsALossAgainstItsMachineUnlessMostWereLost) {
+  for (const auto& [lost, failures] : {std::pair{1, 1}, {2, 1}, {3, 0}}) {
+    TestCluster c;
+    EpochChange change(c.record);
+    for (int machine = 1; machine <= lost; ++machine) change.evict(MachineId(machine), "died");
+    HealthMonitor::count_losses(c.snapshot(), change);
+    EXPECT_EQ(change.health.of("m1").failures, failures) << lost;
+  }
+}
+
+TEST(HealthMonitor, ReleasesAMachineWhenItsQuarantineExpires) {
+  TestCluster c;
+  c.record.health.add({Kind::threw, "m1", site});
+  const HealthMonitor monitor(c.host, c.record.health, c.context.now);
+  c.pass(Timeouts::quarantine_after_error - 1s);
+  EXPECT_FALSE(monitor.release_machines(c.snapshot()));
+  c.pass(1s);
+  EXPECT_FALSE(monitor.release_machines(c.snapshot()).value().health.of("m1").quarantined);
+  EXPECT_THAT(c.host.events, testing::ElementsAre(Event::release));
+}
+
+}  // namespace
+}  // namespace bw
