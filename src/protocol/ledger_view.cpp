@@ -18,7 +18,7 @@ void LedgerView::learn(Record record) {
     status_seen_at_.reset();
     status_stalled_for_ = {};
   }
-  unsure_ = false;
+  if (write_ == Write::unsure) write_ = Write::idle;
   changed_(std::exchange(record_, std::move(record)));
 }
 
@@ -47,7 +47,7 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
                      known, entry.version)});
   }
   read_at_ = asked_at;
-  unsure_ = false;
+  if (write_ == Write::unsure) write_ = Write::idle;
   if (entry.version > record_.version) {
     Record record;
     try {
@@ -85,16 +85,16 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
 
 void LedgerView::propose(Record next) {
   BW_REQUIRE(can_propose());
-  proposing_ = true;
+  write_ = Write::in_flight;
   next.version = record_.version + 1;
   context_.host.ledger().compare_and_swap(
       record_.version, to_bytes(next), [this, next](Ledger::CasResult result) {
-        proposing_ = false;
+        write_ = Write::idle;
         context_.advance_clock();
         if (result == Ledger::CasResult::won) return learn(next);
         context_.host.note(result == Ledger::CasResult::lost ? Event::cas_lost : Event::cas_unknown,
                            "");
-        unsure_ = record_.version < next.version;
+        if (record_.version < next.version) write_ = Write::unsure;
         refresh({});
       });
 }

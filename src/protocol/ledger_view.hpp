@@ -27,7 +27,7 @@ class LedgerView {
 
   // Tries to make `next` the record after the present one.
   void propose(Record next);
-  bool can_propose() const { return !proposing_ && !unsure_; }
+  bool can_propose() const { return write_ == Write::idle; }
 
   // The present coordinator's last coordinator status, and for how long it has been seen not to
   // change.
@@ -38,6 +38,12 @@ class LedgerView {
   const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
 
  private:
+  enum class Write : std::uint8_t {
+    idle,
+    in_flight,
+    unsure,  // A compare-and-swap did not win, and nothing has been read since.
+  };
+
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
   void on_status(const Bytes& bytes, Time asked_at);
 
@@ -48,8 +54,7 @@ class LedgerView {
   bool unreachable_ = false;
   std::optional<Time> asked_at_;
   std::optional<Time> read_at_;
-  bool proposing_ = false;
-  bool unsure_ = false;  // a swap did not win, and nothing has been read since
+  Write write_ = Write::idle;
 
   CoordinatorStatus status_;
   std::optional<Time> status_seen_at_;

@@ -4,6 +4,7 @@
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/callback_timer.hpp"
 #include "protocol/node/leader_election.hpp"
+#include "protocol/node/link_trackers.hpp"
 #include "protocol/node/output_replica.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
@@ -36,21 +37,16 @@ class Node {
   const Record& record() const { return ledger_.record(); }
 
  private:
-  struct Outage {
-    Time first;
-    Time last;
-  };
-
   void on_record(const Record& before);
   void on_reply(HeartbeatReply reply);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
-  void gauge_congestion();
+  void measure_congestion();
   void watch_workers();
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
-  void heartbeat();
+  void send_heartbeat();
 
   NodeContext context_;
   LedgerView ledger_;
@@ -59,7 +55,7 @@ class Node {
   Saver saver_;
   Restorer restorer_;
   PieceList pieces_{context_, replica_manager_};
-  OutputReplica output_{context_, replica_manager_, [this] { heartbeat(); }};
+  OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
   std::optional<Coordinator> coordinator_;
 
   std::shared_ptr<const WorkerGroup> worker_group_;
@@ -74,12 +70,11 @@ class Node {
   std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // its version and serial
   std::optional<HeartbeatReply> early_reply_;           // it has overtaken its record
   Checkpoint checkpoint_;
-  std::map<Address, Outage> outages_;  // of the bulk lane
+  OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
-  Time lag_until_{};
-  Time backed_up_until_{};
-  Heartbeat reported_;
-  Time reported_at_{};
+  CongestionTracker congestion_;
+  Heartbeat sent_;  // the last one
+  Time sent_at_{};
 };
 
 }  // namespace bw

@@ -27,7 +27,7 @@ Node::Node(const detail::Plan& plan, const Settings& settings, NodeInfo self,
     : context_{plan, settings, std::move(self), host},
       ledger_(context_, [this](const Record& before) { on_record(before); }),
       election_(context_, ledger_, is_bootstrap_node),
-      replica_manager_(context_, [this] { heartbeat(); }),
+      replica_manager_(context_, [this] { send_heartbeat(); }),
       saver_(context_, replica_manager_),
       restorer_(context_) {
   const auto list_blobs = [this](std::vector<Hash>& blobs) {
@@ -38,7 +38,7 @@ Node::Node(const detail::Plan& plan, const Settings& settings, NodeInfo self,
     pieces_.on_missing(blob);
     output_.on_missing(blob);
   };
-  replica_manager_.set_guests({list_blobs, on_missing});
+  replica_manager_.set_output_blobs({list_blobs, on_missing});
 }
 
 void Node::start() {
@@ -51,7 +51,7 @@ void Node::start() {
 void Node::tick() {
   context_.advance_clock();
   if (record().outcome) return;
-  gauge_congestion();
+  measure_congestion();
   // Most often one of them has died, and it is worth waiting to hear where.
   if (workers_split_at_ && context_.now - *workers_split_at_ >= context_.timeouts().after_break())
     on_worker_lost(std::nullopt);
@@ -60,12 +60,10 @@ void Node::tick() {
   replica_manager_.tick();
   output_.tick();
   for_each_transfer([](Transfer& transfer) { transfer.tick(); });
-  std::erase_if(outages_, [&](auto& one) {
-    return context_.now - one.second.last >
-           context_.congestion().scaled_for_congestion(context_.timeouts().outage_gap());
-  });
+  outages_.expire(context_.now,
+                  context_.congestion().scaled_for_congestion(context_.timeouts().outage_gap()));
   if (coordinator_) coordinator_->tick();
-  heartbeat();
+  send_heartbeat();
 }
 
 void Node::watch_workers() {
@@ -82,20 +80,11 @@ void Node::watch_workers() {
   }
 }
 
-// A lag is remembered for as long as the job had run, since a recovery may take that long to come
-// back to the round that congested the link.
-void Node::gauge_congestion() {
-  const Congestion measured = context_.host.take_measured_congestion();
-  Congestion& here = context_.congestion_here;
-  if (measured.backed_up) backed_up_until_ = context_.now + Timeouts::backlog_remembered;
-  here.backed_up = context_.now < backed_up_until_;
-  if (context_.now > lag_until_) here.lag_ms = 0;
-  if (measured.lag() > Timeouts::tolerable_lag && measured.lag_ms >= here.lag_ms) {
-    if (here.lag_ms == 0)
-      context_.host.note(Event::congestion, "a link is crowded, so waits are lengthened");
-    here.lag_ms = measured.lag_ms;
-    lag_until_ = context_.now + std::max(context_.now, Timeouts::min_lag_remembered);
-  }
+void Node::measure_congestion() {
+  context_.congestion_here =
+      congestion_.update(context_.host.take_measured_congestion(), context_.now);
+  if (congestion_.has_just_begun())
+    context_.host.note(Event::congestion, "a link is congested, so timeouts are lengthened");
   context_.host.allow_for(context_.congestion());
 }
 
@@ -129,7 +118,7 @@ void Node::on_broken(const Address& node, Lane lane) {
   context_.advance_clock();
   if (lane == Lane::bulk) {
     for_each_transfer([&](Transfer& transfer) { transfer.on_broken(node); });
-    outages_.try_emplace(node, Outage{context_.now, {}}).first->second.last = context_.now;
+    outages_.on_broken(node, context_.now);
   } else if (coordinator_) {
     coordinator_->on_broken(node);
   } else if (record().view && node == record().view->coordinator.address) {
@@ -178,7 +167,7 @@ void Node::on_record(const Record& before) {
   }
   if (coordinator_) coordinator_->on_record(before);
   if (early_reply_) on_reply(*std::exchange(early_reply_, std::nullopt));
-  heartbeat();
+  send_heartbeat();
 }
 
 void Node::on_reply(HeartbeatReply reply) {
@@ -195,7 +184,7 @@ void Node::on_reply(HeartbeatReply reply) {
   replica_manager_.on_replicate_requests(reply.replicate_requests);
   output_.on_assignment(reply.output);
   if (std::exchange(checkpoint_, reply.checkpoint) != reply.checkpoint) configure_workers();
-  heartbeat();
+  send_heartbeat();
 }
 
 // Its sender's store checked it against its hash, and the frame guarded it from there. Hashing a
@@ -231,7 +220,7 @@ void Node::on_worker_message(std::uint16_t slot, FromWorker message) {
       workers_split_at_ = context_.now;
     saver_.on_progress(progress_);
   }
-  heartbeat();
+  send_heartbeat();
 }
 
 void Node::on_worker_lost(std::optional<Crash> crash) {
@@ -245,12 +234,12 @@ void Node::on_worker_lost(std::optional<Crash> crash) {
     if (crashes_.size() > crashes_remembered) crashes_.erase(crashes_.begin());
   }
   begin_incarnation();
-  heartbeat();
+  send_heartbeat();
 }
 
 void Node::save_soon() {
   save_after_commits_ = record().counters.commits;
-  heartbeat();
+  send_heartbeat();
 }
 
 void Node::begin_incarnation() {
@@ -281,7 +270,7 @@ void Node::configure_workers() {
 Heartbeat Node::make_heartbeat() const {
   Heartbeat heartbeat;
   heartbeat.node = context_.self;
-  heartbeat.serial = reported_.serial + 1;
+  heartbeat.serial = sent_.serial + 1;
   heartbeat.coordinator_unreachable = !coordinator_ && election_.coordinator_unreachable();
   heartbeat.worker_group = admitted_ ? nullptr : worker_group_;
   heartbeat.incarnation = worker_group_->incarnation;
@@ -297,18 +286,12 @@ Heartbeat Node::make_heartbeat() const {
   heartbeat.holds = replica_manager_.holds();
   heartbeat.needs = restorer_.needs();
   heartbeat.unreachable = std::exchange(heartbeat.progress.unreachable, {});
-  for (const auto& [address, outage] : outages_) {
-    if (outage.last - outage.first <
-        context_.congestion().scaled_for_congestion(context_.timeouts().outage_is_partition()))
-      continue;
-    for (const Member& member : record().view->members) {
-      if (member.node.address == address)
-        heartbeat.unreachable.insert(member.worker_group.incarnation);
-    }
-  }
+  heartbeat.unreachable.merge(outages_.unreachable(
+      *record().view,
+      context_.congestion().scaled_for_congestion(context_.timeouts().outage_is_partition())));
   heartbeat.checking = replica_manager_.checking();
   heartbeat.store_failing = replica_manager_.failing();
-  heartbeat.takes_replicas = replica_manager_.writable();
+  heartbeat.takes_replicas = replica_manager_.disk().is_writable();
   heartbeat.save_soon = save_after_commits_ == record().counters.commits;
   heartbeat.crashes = crashes_;
   heartbeat.callbacks = callback_timer_.times(context_.now);
@@ -321,20 +304,19 @@ Heartbeat Node::make_heartbeat() const {
   return heartbeat;
 }
 
-void Node::heartbeat() {
+void Node::send_heartbeat() {
   if (!record().view || record().outcome) return;
   Heartbeat heartbeat = make_heartbeat();
-  const Duration age = context_.now - reported_at_;
-  const bool has_moved =
-      heartbeat.progress.slowest != reported_.progress.slowest ||
-      heartbeat.progress.load.has_value() != reported_.progress.load.has_value() ||
-      heartbeat.output.pieces_made != reported_.output.pieces_made;
-  if (!is_news(heartbeat, reported_) &&
+  const Duration age = context_.now - sent_at_;
+  const bool has_moved = heartbeat.progress.slowest != sent_.progress.slowest ||
+                         heartbeat.progress.load.has_value() != sent_.progress.load.has_value() ||
+                         heartbeat.output.pieces_made != sent_.output.pieces_made;
+  if (!is_news(heartbeat, sent_) &&
       age < (has_moved ? Timeouts::node_progress_interval : context_.timeouts().heartbeat())) {
     return;
   }
-  reported_ = heartbeat;
-  reported_at_ = context_.now;
+  sent_ = heartbeat;
+  sent_at_ = context_.now;
   context_.host.send(record().view->coordinator.address, Lane::control, std::move(heartbeat));
 }
 

@@ -168,7 +168,7 @@ void OutputReplica::sync() {
   is_waiting_for_store_ = true;
   replica_manager_.sync_store(guard_.guard([this, stored = stored_](bool /*ok*/) {
     is_waiting_for_store_ = false;
-    if (replica_manager_.failed_syncs() != failed_syncs_) return notice_failed_syncs();
+    if (replica_manager_.disk().failed_syncs() != failed_syncs_) return notice_failed_syncs();
     synced_ = stored;
     advance();
     changed_();
@@ -177,8 +177,8 @@ void OutputReplica::sync() {
 
 // A failed sync, whoever asked for it, may have taken every blob that had not been synced before.
 void OutputReplica::notice_failed_syncs() {
-  if (std::exchange(failed_syncs_, replica_manager_.failed_syncs()) ==
-      replica_manager_.failed_syncs())
+  if (std::exchange(failed_syncs_, replica_manager_.disk().failed_syncs()) ==
+      replica_manager_.disk().failed_syncs())
     return;
   const std::set<Hash> safe = blobs_of_first(synced_);
   fetcher_.mark_corrupt([&](Hash hash) { return !safe.contains(hash); });
@@ -192,7 +192,7 @@ void OutputReplica::for_each_transfer(const std::function<void(Transfer&)>& visi
 
 void OutputReplica::tick() {
   notice_failed_syncs();
-  awaits_disk_ = awaits_disk_ && !replica_manager_.writable();
+  awaits_disk_ = awaits_disk_ && !replica_manager_.disk().is_writable();
   if (stage_ == Stage::absent) return;
   fetcher_.tick();
   if (assignment_) collector_->ask();

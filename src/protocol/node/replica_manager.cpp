@@ -1,11 +1,14 @@
 #include "protocol/node/replica_manager.hpp"
 
+#include "core/require.hpp"
+
 namespace bw {
-namespace {
 
-constexpr std::size_t probe_bytes = 4096;
-
-}  // namespace
+ReplicaManager::ReplicaManager(NodeContext& context, std::function<void()> changed)
+    : context_(context),
+      store_(context),
+      disk_(context, store_, [this] { on_disk_probed(); }),
+      changed_(std::move(changed)) {}
 
 void ReplicaManager::on_record(const Record& record) {
   const bool is_new_generation = record.generation != record_.generation;
@@ -25,7 +28,7 @@ void ReplicaManager::on_record(const Record& record) {
     return !named.contains(entry.first) && (!entry.second.of_pieces || is_rollback);
   });
   for (auto& [manifest, replica] : replicas_) {
-    if (replica.origin == LocalReplica::Origin::own) replica.origin = LocalReplica::Origin::found;
+    if (replica.origin == Origin::own) replica.origin = Origin::found;
   }
   has_garbage_ = true;
 
@@ -43,7 +46,7 @@ void ReplicaManager::list_shards() {
       if (std::ranges::count(shard.holders, *self) > 0) listed_.insert(shard.manifest);
     }
   }
-  std::erase_if(gaps_, [&](const auto& entry) { return !listed_.contains(entry.first); });
+  std::erase_if(damaged_, [&](const auto& entry) { return !listed_.contains(entry.first); });
 }
 
 // Whatever an earlier process left on this disk is worth something only if the commit names it.
@@ -51,7 +54,7 @@ void ReplicaManager::look_for_replicas() {
   if (!record_.commit) return;
   for (const Shard& shard : record_.commit->shards) {
     if ((listed_.contains(shard.manifest) || !admitted_) && !replicas_.contains(shard.manifest)) {
-      begin(shard.manifest, LocalReplica::Origin::found);
+      begin(shard.manifest, Origin::found);
     }
   }
 }
@@ -63,7 +66,7 @@ void ReplicaManager::put(Hash hash, Bytes blob, std::function<void()> done) {
 
 void ReplicaManager::write(Hash hash, Bytes blob, std::function<void()> done) {
   store_.put(hash, std::move(blob), [this, hash, done = std::move(done)](bool ok) {
-    ok ? fill_gaps(hash) : on_write_failed();
+    ok ? repair_damaged_with(hash) : on_write_failed();
     done();
   });
 }
@@ -85,12 +88,12 @@ void ReplicaManager::put_until_stored(Hash hash, Bytes blob, std::function<void(
 
 // A state that has not changed is the same blob, so a later cut can make a damaged copy whole. An
 // replicate request for that copy may still be asking for the blob, of machines that lack it too.
-void ReplicaManager::fill_gaps(Hash blob) {
-  for (auto& [manifest, gap] : gaps_) {
-    if (gap.erase(blob) == 0 || !gap.empty()) continue;
+void ReplicaManager::repair_damaged_with(Hash blob) {
+  for (auto& [manifest, lacking] : damaged_) {
+    if (lacking.erase(blob) == 0 || !lacking.empty()) continue;
     const auto replica = replicas_.find(manifest);
-    if (replica == replicas_.end() || replica->second.fetching > 0) {
-      begin(manifest, LocalReplica::Origin::found);
+    if (replica == replicas_.end() || replica->second.state == State::fetching) {
+      begin(manifest, Origin::found);
     }
   }
 }
@@ -99,11 +102,11 @@ Hash ReplicaManager::hold_own(const Manifest& manifest) {
   const Bytes blob = to_bytes(manifest);
   const Hash hash = hash_of(blob);
   const auto known = replicas_.find(hash);
-  if (known != replicas_.end() && known->second.held) {
-    known->second.origin = LocalReplica::Origin::own;  // nothing in it has changed
+  if (known != replicas_.end() && known->second.is_held()) {
+    known->second.origin = Origin::own;  // nothing in it has changed
   } else {
     put(hash, blob, [] {});
-    begin(hash, LocalReplica::Origin::own).manifest = manifest;
+    begin(hash, Origin::own).manifest = manifest;
   }
   return hash;
 }
@@ -111,13 +114,13 @@ Hash ReplicaManager::hold_own(const Manifest& manifest) {
 void ReplicaManager::on_replicate_requests(
     const std::vector<ReplicateRequest>& replicate_requests) {
   std::erase_if(replicas_, [&](const auto& entry) {
-    return entry.second.transfer && !entry.second.held &&
+    return entry.second.transfer && !entry.second.is_held() &&
            std::ranges::count(replicate_requests, entry.first, &ReplicateRequest::manifest) == 0;
   });
   for (const ReplicateRequest& request : replicate_requests) {
     const Hash manifest = request.manifest;
-    if (!replicas_.contains(manifest) && writable_) {
-      begin(manifest, LocalReplica::Origin::request)
+    if (!replicas_.contains(manifest) && disk_.is_writable()) {
+      begin(manifest, Origin::request)
           .transfer.emplace(context_, [this, manifest](Hash hash, Bytes blob, const auto& done) {
             on_fetched(manifest, hash, std::move(blob), done);
           });
@@ -130,7 +133,7 @@ void ReplicaManager::on_replicate_requests(
   }
 }
 
-ReplicaManager::LocalReplica& ReplicaManager::begin(Hash manifest, LocalReplica::Origin origin) {
+ReplicaManager::LocalReplica& ReplicaManager::begin(Hash manifest, Origin origin) {
   replicas_.erase(manifest);
   LocalReplica& replica = replicas_[manifest];
   replica.origin = origin;
@@ -140,15 +143,17 @@ ReplicaManager::LocalReplica& ReplicaManager::begin(Hash manifest, LocalReplica:
 
 void ReplicaManager::read_manifest(Hash manifest) {
   LocalReplica& replica = replicas_.at(manifest);
+  replica.state = State::reading_manifest;
   store_.get(manifest, replica.guard.guard([this, manifest, &replica](std::optional<Bytes> blob) {
     if (!blob) return on_lacking(manifest, {manifest});
     replica.manifest = from_bytes<Manifest>(*blob);
-    check(manifest);
+    verify(manifest);
   }));
 }
 
-void ReplicaManager::check(Hash manifest) {
+void ReplicaManager::verify(Hash manifest) {
   LocalReplica& replica = replicas_.at(manifest);
+  replica.state = State::verifying;
   std::vector<Hash> hashes{manifest};
   for (const ManifestEntry& entry : *replica.manifest) hashes.push_back(entry.state);
   store_.lacking(std::move(hashes),
@@ -160,12 +165,14 @@ void ReplicaManager::check(Hash manifest) {
 
 void ReplicaManager::sync(Hash manifest) {
   LocalReplica& replica = replicas_.at(manifest);
+  BW_REQUIRE(replica.state == State::verifying);
+  replica.state = State::syncing;
   const auto on_synced =
-      replica.guard.guard([this, manifest, &replica, failures = failed_syncs_](bool ok) {
-        if (!ok) return give_up(manifest);
+      replica.guard.guard([this, manifest, &replica, failures = disk_.failed_syncs()](bool ok) {
+        if (!ok) return drop(manifest);
         // One that failed since the check may have taken these blobs with it.
-        if (failed_syncs_ != failures) return check(manifest);
-        replica.held = true;
+        if (disk_.failed_syncs() != failures) return verify(manifest);
+        replica.state = State::held;
         changed_();
       });
   sync_store(on_synced);
@@ -173,7 +180,7 @@ void ReplicaManager::sync(Hash manifest) {
 
 void ReplicaManager::sync_store(std::function<void(bool)> done) {
   store_.sync([this, done = std::move(done)](bool ok) {
-    failed_syncs_ += ok ? 0 : 1;
+    disk_.on_sync(ok);
     done(ok);
     if (!ok) on_write_failed();
   });
@@ -182,9 +189,10 @@ void ReplicaManager::sync_store(std::function<void(bool)> done) {
 void ReplicaManager::on_lacking(Hash manifest, const std::vector<Hash>& lacking) {
   LocalReplica& replica = replicas_.at(manifest);
   const std::set<Hash> wanted(lacking.begin(), lacking.end());
-  if (listed_.contains(manifest)) gaps_[manifest] = wanted;
-  if (!replica.transfer) return give_up(manifest);
-  replica.fetching = wanted.size();
+  if (listed_.contains(manifest)) damaged_[manifest] = wanted;
+  if (!replica.transfer) return drop(manifest);
+  replica.state = State::fetching;
+  replica.blobs_to_fetch = wanted.size();
   if (wanted.contains(manifest)) replica.transfer->want(manifest, 0);
   for (const ManifestEntry& entry : replica.manifest.value_or(Manifest())) {
     if (wanted.contains(entry.state)) replica.transfer->want(entry.state, entry.bytes);
@@ -195,29 +203,28 @@ void ReplicaManager::on_lacking(Hash manifest, const std::vector<Hash>& lacking)
 void ReplicaManager::on_fetched(Hash manifest, Hash hash, Bytes blob,
                                 const std::function<void()>& done) {
   write(hash, std::move(blob), done);
-  if (--replicas_.at(manifest).fetching == 0) read_manifest(manifest);
+  LocalReplica& replica = replicas_.at(manifest);
+  BW_REQUIRE(replica.state == State::fetching);
+  if (--replica.blobs_to_fetch == 0) read_manifest(manifest);
 }
 
-void ReplicaManager::give_up(Hash manifest) {
+void ReplicaManager::drop(Hash manifest) {
   const LocalReplica& replica = replicas_.at(manifest);
   if (replica.manifest)
     context_.host.note(Event::replica_damaged, "a copy on this disk is incomplete");
-  own_shards_failed_ = own_shards_failed_ || replica.origin == LocalReplica::Origin::own;
+  own_shards_failed_ = own_shards_failed_ || replica.origin == Origin::own;
   replicas_.erase(manifest);
   changed_();
 }
 
 // What had not been synced may be gone, and the disk is not used again until it passes a probe.
 void ReplicaManager::on_write_failed() {
-  if (std::exchange(writable_, false)) {
-    context_.host.note(Event::store_failing, "cannot write to " + context_.self.store);
-    probe_at_ = context_.host_time + Timeouts::disk_probe_interval;
-  }
+  disk_.on_write_failed();
   std::erase_if(replicas_, [&](const auto& entry) {
     const LocalReplica& replica = entry.second;
     own_shards_failed_ =
-        own_shards_failed_ || (!replica.held && replica.origin == LocalReplica::Origin::own);
-    return !replica.held && replica.origin != LocalReplica::Origin::found;
+        own_shards_failed_ || (!replica.is_held() && replica.origin == Origin::own);
+    return !replica.is_held() && replica.origin != Origin::found;
   });
   changed_();
 }
@@ -226,7 +233,7 @@ void ReplicaManager::serve(const BlobsWanted& request) {
   for (const Hash hash : request.hashes) {
     store_.get(hash, [this, hash, to = request.reply_to](std::optional<Bytes> blob) {
       if (!blob) mark_corrupt(hash);
-      if (!blob && !being_written_.contains(hash)) guests_.on_missing(hash);
+      if (!blob && !being_written_.contains(hash)) output_blobs_.on_missing(hash);
       context_.host.send(to, Lane::bulk, BlobGiven{hash, std::move(blob)});
     });
   }
@@ -236,15 +243,15 @@ void ReplicaManager::serve(const BlobsWanted& request) {
 void ReplicaManager::mark_corrupt(Hash blob) {
   std::vector<Hash> damaged;
   for (const auto& [manifest, replica] : replicas_) {
-    if (!replica.held) continue;
+    if (!replica.is_held()) continue;
     if (manifest == blob ||
         std::ranges::count(*replica.manifest, blob, &ManifestEntry::state) > 0) {
       damaged.push_back(manifest);
     }
   }
   for (const Hash manifest : damaged) {
-    if (listed_.contains(manifest)) gaps_[manifest] = {blob};
-    give_up(manifest);
+    if (listed_.contains(manifest)) damaged_[manifest] = {blob};
+    drop(manifest);
   }
 }
 
@@ -258,11 +265,12 @@ void ReplicaManager::tick() {
   store_.tick();
   share_link();
   if (has_garbage_ && admitted_) collect_garbage();
-  for (Unwritten& put : writable_ ? std::exchange(unwritten_, {}) : std::vector<Unwritten>()) {
+  for (Unwritten& put :
+       disk_.is_writable() ? std::exchange(unwritten_, {}) : std::vector<Unwritten>()) {
     being_written_.erase(being_written_.find(put.hash));
     put_until_stored(put.hash, std::move(put.blob), std::move(put.done));
   }
-  if (probe_at_ && context_.host_time >= *probe_at_) probe();
+  disk_.tick();
 }
 
 // Pieces come from many machines at once, and on a slow link each waits for the others.
@@ -275,20 +283,10 @@ void ReplicaManager::share_link() {
   for (Transfer* transfer : transfers) transfer->allow_for_others(bytes - transfer->bytes_asked());
 }
 
-// Tries a disk that has failed.
-void ReplicaManager::probe() {
-  probe_at_.reset();
-  const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
-  store_.put(hash_of(blob), blob, [this](bool written) {
-    store_.sync([this, written](bool synced) {
-      failed_syncs_ += synced ? 0 : 1;
-      writable_ = written && synced;
-      if (!writable_) probe_at_ = context_.host_time + Timeouts::disk_probe_interval;
-      // Copies that a failure made it drop may be whole after all.
-      if (writable_) look_for_replicas();
-      changed_();
-    });
-  });
+void ReplicaManager::on_disk_probed() {
+  // Replicas that were dropped when the disk failed may be intact after all.
+  if (disk_.is_writable()) look_for_replicas();
+  changed_();
 }
 
 void ReplicaManager::collect_garbage() {
@@ -298,7 +296,7 @@ void ReplicaManager::collect_garbage() {
     return;
   }
   std::vector<Hash> kept = unreferenced_blobs_;
-  if (!guests_.list_blobs(kept)) return;
+  if (!output_blobs_.list(kept)) return;
   for (const auto& [manifest, replica] : replicas_) {
     if (!replica.manifest) return;  // it is still being read or fetched: try at the next tick
     kept.push_back(manifest);
@@ -311,14 +309,14 @@ void ReplicaManager::collect_garbage() {
 std::set<Hash> ReplicaManager::holds() const {
   std::set<Hash> held;
   for (const auto& [manifest, replica] : replicas_) {
-    if (replica.held && !store_.stalled()) held.insert(manifest);
+    if (replica.is_held() && !store_.stalled()) held.insert(manifest);
   }
   return held;
 }
 
 bool ReplicaManager::checking() const {
   return !store_.stalled() && std::ranges::any_of(replicas_, [](const auto& entry) {
-    return entry.second.origin == LocalReplica::Origin::found && !entry.second.held;
+    return entry.second.origin == Origin::found && !entry.second.is_held();
   });
 }
 

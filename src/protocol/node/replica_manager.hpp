@@ -1,71 +1,85 @@
 #pragma once
 
-// Keeps this machine's copies. It says that it holds a part only once it has checked and synced
-// every blob of it, however they came to be there, and deletes only what no commit can come to
-// name.
-
+#include "protocol/node/disk_health.hpp"
 #include "protocol/node/transfer.hpp"
 #include "protocol/node/watched_store.hpp"
 
 namespace bw {
 
+// Keeps this machine's replicas of shards. It says that it holds a shard only once it has verified
+// and synced every blob of it, however the blobs came to be in the store. It deletes only what no
+// commit can come to name.
 class ReplicaManager {
  public:
-  // The output's pieces are in the same store, but are looked after by others.
-  struct Guests {
-    // Adds the blobs that must not be deleted, or returns false if none may be for now.
-    std::function<bool(std::vector<Hash>&)> list_blobs = [](std::vector<Hash>&) { return true; };
-    std::function<void(Hash)> on_missing = [](Hash) {};  // another machine asked for it in vain
+  // The pieces of the output are in the same store, but other parts of the node look after them.
+  struct OutputBlobs {
+    // Adds the blobs that must not be deleted, or returns false if none may be deleted for now.
+    std::function<bool(std::vector<Hash>&)> list = [](std::vector<Hash>&) { return true; };
+    // Another machine has asked for a blob, and the store does not have it.
+    std::function<void(Hash)> on_missing = [](Hash) {};
   };
 
-  ReplicaManager(NodeContext& context, std::function<void()> changed)
-      : context_(context), store_(context), changed_(std::move(changed)) {}
-  void set_guests(Guests guests) { guests_ = std::move(guests); }
+  // `changed` is called when the node has something new to report.
+  ReplicaManager(NodeContext& context, std::function<void()> changed);
+  void set_output_blobs(OutputBlobs blobs) { output_blobs_ = std::move(blobs); }
 
-  // Not called once the job has ended, nor is tick(), so the result is never taken for garbage.
+  // Neither this nor tick() is called once the job has ended, so the result is never deleted.
   void on_record(const Record& record);
+  void tick();
 
-  // Stores a blob that a part of this generation will name.
+  // Stores a blob that a shard of this generation will name.
   void put(Hash hash, Bytes blob, std::function<void()> done);
-  // Holds a part whose blobs have all been put.
+  // Begins to hold a shard whose blobs have all been put, and returns the hash of its manifest.
   Hash hold_own(const Manifest& manifest);
+  // Fetches these shards, and abandons the fetches that are no longer requested.
   void on_replicate_requests(const std::vector<ReplicateRequest>& replicate_requests);
+  // Sends blobs to another node.
+  void serve(const BlobsWanted& request);
+  void for_each_transfer(const std::function<void(Transfer&)>& visit);
 
-  // For the guests. A blob that cannot be written waits in memory until the disk works again.
+  // These are for the output. A blob that cannot be written waits in memory until the disk works.
   void put_until_stored(Hash hash, Bytes blob, std::function<void()> done);
   void sync_store(std::function<void(bool ok)> done);
-  std::uint64_t failed_syncs() const { return failed_syncs_; }
-  Store& store() { return store_; }  // for reading
+  Store& store() { return store_; }  // only for reading
+
+  const DiskHealth& disk() const { return disk_; }
   bool is_stalled() const { return store_.stalled(); }
   bool is_admitted() const { return admitted_; }
 
-  void serve(const BlobsWanted& request);
-  void for_each_transfer(const std::function<void(Transfer&)>& visit);
-  void tick();
-
+  // These three go into the fields of the heartbeat that have the same names.
   std::set<Hash> holds() const;
   bool checking() const;
-  bool writable() const { return writable_; }
-  bool failing() const { return own_shards_failed_ || !writable_ || store_.stalled(); }
+  bool failing() const { return own_shards_failed_ || !disk_.is_writable() || store_.stalled(); }
 
  private:
-  // One part, on its way to being held: read_manifest(), check(), and then sync(). What a replicate
-  // request lacks is fetched, and it starts again; any other that lacks something is given up.
+  // One shard, on its way to being held.
+  //
+  //   reading_manifest -> verifying -> syncing -> held
+  //          ^                |
+  //          +--- fetching <--+
+  //
+  // Only a replica that was requested has sources to fetch from. Any other is dropped if it lacks a
+  // blob, and if the commit lists this machine as its holder, `damaged_` says which blobs it lacks.
   struct LocalReplica {
     enum class Origin : std::uint8_t {
-      found,    // the commit names it, and it may be on this disk
-      own,      // this machine's workers saved it in this generation
-      request,  // it is fetched from other machines
+      found,    // The commit names it, and it may be on this disk.
+      own,      // This machine's workers saved it in this generation.
+      request,  // It is fetched from other machines.
     };
+    enum class State : std::uint8_t { reading_manifest, verifying, fetching, syncing, held };
+
+    bool is_held() const { return state == State::held; }
 
     Origin origin = Origin::found;
-    bool held = false;
-    bool of_pieces = false;  // kept until a rollback, whatever the commit names
+    State state = State::reading_manifest;
+    bool of_pieces = false;  // It is kept until a rollback, whatever the commit names.
     std::optional<Manifest> manifest;
-    std::optional<Transfer> transfer;  // of a replicate request
-    std::size_t fetching = 0;          // blobs
+    std::optional<Transfer> transfer;  // only if it was requested
+    std::size_t blobs_to_fetch = 0;
     CallbackGuard guard;
   };
+  using Origin = LocalReplica::Origin;
+  using State = LocalReplica::State;
 
   struct Unwritten {
     Hash hash;
@@ -76,39 +90,37 @@ class ReplicaManager {
   void list_shards();
   void look_for_replicas();
   void write(Hash hash, Bytes blob, std::function<void()> done);
-  void fill_gaps(Hash blob);
-  LocalReplica& begin(Hash manifest, LocalReplica::Origin origin);
+  void repair_damaged_with(Hash blob);
+  LocalReplica& begin(Hash manifest, Origin origin);
   void read_manifest(Hash manifest);
-  void check(Hash manifest);
+  void verify(Hash manifest);
   void sync(Hash manifest);
   void on_lacking(Hash manifest, const std::vector<Hash>& lacking);
   void on_fetched(Hash manifest, Hash hash, Bytes blob, const std::function<void()>& done);
-  void give_up(Hash manifest);
+  void drop(Hash manifest);
   void on_write_failed();
+  void on_disk_probed();
   void mark_corrupt(Hash blob);
   void share_link();
-  void probe();
   void collect_garbage();
 
   NodeContext& context_;
   WatchedStore store_;
+  DiskHealth disk_;
   std::function<void()> changed_;
-  Guests guests_;
-  std::vector<Unwritten> unwritten_;   // of the guests
-  std::multiset<Hash> being_written_;  // those, and the ones whose put has not returned
+  OutputBlobs output_blobs_;
+  std::vector<Unwritten> unwritten_;   // blobs of the output that wait for the disk to work again
+  std::multiset<Hash> being_written_;  // those, and the ones whose put has not returned yet
   Record record_;
   std::map<Hash, LocalReplica> replicas_;  // by manifest
-  std::set<Hash> listed_;                  // the commit's parts that name this machine as a holder
-  std::map<Hash, std::set<Hash>> gaps_;    // the blobs that such a part is known to lack
-  std::vector<Hash> unreferenced_blobs_;   // put in this generation
+  std::set<Hash> listed_;                  // the commit's shards that list this machine as a holder
+  std::map<Hash, std::set<Hash>> damaged_;  // the blobs that such a shard is known to lack
+  std::vector<Hash> unreferenced_blobs_;    // put in this generation, for shards yet to be made
   // The ledger has admitted this process. Until then, a commit that counts on what an earlier
-  // process stored here may still land, so nothing is deleted and every part is looked for.
+  // process stored here may still land, so nothing is deleted and every shard is looked for.
   bool admitted_ = false;
   bool has_garbage_ = true;
-  bool own_shards_failed_ = false;  // this generation's own parts cannot be completed
-  bool writable_ = true;
-  std::uint64_t failed_syncs_ = 0;
-  std::optional<Time> probe_at_;  // on the host's clock: a disk may be mended during a pause
+  bool own_shards_failed_ = false;  // This generation's own shards cannot be completed.
 };
 
 }  // namespace bw

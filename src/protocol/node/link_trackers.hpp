@@ -1,0 +1,76 @@
+#pragma once
+
+// What a node remembers of its own links, for its heartbeats.
+
+#include <map>
+#include <set>
+
+#include "protocol/congestion.hpp"
+#include "protocol/record.hpp"
+
+namespace bw {
+
+// Smooths the congestion that the transport measures, so that timeouts do not shrink between two
+// bursts of traffic.
+class CongestionTracker {
+ public:
+  // `now` is the time for which the node has been running. A high round-trip time is remembered for
+  // that long again, since a recovery may take as long to return to the round that caused it.
+  const Congestion& update(Congestion measured, Time now) {
+    if (measured.backed_up) backed_up_until_ = now + Timeouts::backlog_remembered;
+    congestion_.backed_up = now < backed_up_until_;
+    if (now > lag_until_) congestion_.lag_ms = 0;
+    has_just_begun_ = false;
+    if (measured.lag() > Timeouts::tolerable_lag && measured.lag_ms >= congestion_.lag_ms) {
+      has_just_begun_ = congestion_.lag_ms == 0;
+      congestion_.lag_ms = measured.lag_ms;
+      lag_until_ = now + std::max(now, Timeouts::min_lag_remembered);
+    }
+    return congestion_;
+  }
+
+  // Whether the last update found a high round-trip time where none was remembered.
+  bool has_just_begun() const { return has_just_begun_; }
+
+ private:
+  Congestion congestion_;
+  Time lag_until_{};
+  Time backed_up_until_{};
+  bool has_just_begun_ = false;
+};
+
+// Finds the nodes to which bulk connections keep breaking. A single break proves nothing, since a
+// transfer simply tries again.
+class OutageTracker {
+ public:
+  void on_broken(const Address& node, Time now) {
+    outages_.try_emplace(node, Outage{now, now}).first->second.last = now;
+  }
+  // Ends the outages whose last break was longer ago than `gap`.
+  void expire(Time now, Duration gap) {
+    std::erase_if(outages_, [&](const auto& entry) { return now - entry.second.last > gap; });
+  }
+  void clear() { outages_.clear(); }
+
+  // The members whose outages have gone on for at least `length`.
+  std::set<IncarnationId> unreachable(const View& view, Duration length) const {
+    std::set<IncarnationId> found;
+    for (const auto& [address, outage] : outages_) {
+      if (outage.last - outage.first < length) continue;
+      for (const Member& member : view.members) {
+        if (member.node.address == address) found.insert(member.worker_group.incarnation);
+      }
+    }
+    return found;
+  }
+
+ private:
+  struct Outage {
+    Time first;
+    Time last;
+  };
+
+  std::map<Address, Outage> outages_;
+};
+
+}  // namespace bw
