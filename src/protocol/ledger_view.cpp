@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/require.hpp"
+#include "protocol/invariants.hpp"
 
 namespace bw {
 
@@ -85,6 +86,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
 
 void LedgerView::propose(Record next) {
   BW_REQUIRE(can_propose());
+  require_valid_successor(record_, next, context_.block_count());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
   context_.host.ledger().compare_and_swap(

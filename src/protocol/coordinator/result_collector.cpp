@@ -1,5 +1,6 @@
 #include "protocol/coordinator/result_collector.hpp"
 
+#include "core/require.hpp"
 #include "protocol/block_order.hpp"
 
 namespace bw {
@@ -61,6 +62,7 @@ std::optional<Record> ResultCollector::finish(const ClusterSnapshot& cluster) {
   if (holders.size() == 1 && !may_end_with_one_holder(cluster, shards, holders.front(), root))
     return std::nullopt;
 
+  BW_REQUIRE(!total->recovering);
   Shard result = *of_root->result;
   if (holders.size() > 2) holders.resize(2);
   result.holders = std::move(holders);

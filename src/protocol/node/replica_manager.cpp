@@ -172,6 +172,7 @@ void ReplicaManager::sync(Hash manifest) {
         if (!ok) return drop(manifest);
         // One that failed since the check may have taken these blobs with it.
         if (disk_.failed_syncs() != failures) return verify(manifest);
+        BW_REQUIRE(replica.state == State::syncing);
         replica.state = State::held;
         changed_();
       });
@@ -302,8 +303,18 @@ void ReplicaManager::collect_garbage() {
     kept.push_back(manifest);
     for (const ManifestEntry& entry : *replica.manifest) kept.push_back(entry.state);
   }
+  BW_REQUIRE(admitted_ && keeps_listed_shards(kept));
   has_garbage_ = false;
   store_.keep_only(std::move(kept));
+}
+
+// It goes by the record itself, and not by what this class has derived from it.
+bool ReplicaManager::keeps_listed_shards(const std::vector<Hash>& kept) const {
+  const std::optional<MachineId> self = record_.view->find(context_.self.name);
+  return !record_.commit || std::ranges::all_of(record_.commit->shards, [&](const Shard& shard) {
+    return std::ranges::count(shard.holders, self) == 0 ||
+           std::ranges::count(kept, shard.manifest) > 0;
+  });
 }
 
 std::set<Hash> ReplicaManager::holds() const {

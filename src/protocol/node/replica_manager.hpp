@@ -103,6 +103,7 @@ class ReplicaManager {
   void mark_corrupt(Hash blob);
   void share_link();
   void collect_garbage();
+  bool keeps_listed_shards(const std::vector<Hash>& kept) const;
 
   NodeContext& context_;
   WatchedStore store_;

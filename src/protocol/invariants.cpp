@@ -1,0 +1,115 @@
+#include "protocol/invariants.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "core/require.hpp"
+
+namespace bw {
+namespace {
+
+bool is_new_commit(const Record& before, const Record& next) {
+  return next.commit && (!before.commit || before.commit->generation != next.commit->generation);
+}
+
+std::size_t count_holders(const Shard& shard) {
+  return std::set(shard.holders.begin(), shard.holders.end()).size();
+}
+
+bool committed_round_never_falls(const Record& before, const Record& next) {
+  if (!before.commit || before.start_over) return true;
+  return next.commit && next.commit->round >= before.commit->round;
+}
+
+// The plan state counts as one more block.
+bool covers_each_block_once(const Commit& commit, std::uint32_t block_count) {
+  std::vector<BlockRange> ranges;
+  for (const Shard& shard : commit.shards)
+    ranges.insert(ranges.end(), shard.blocks.begin(), shard.blocks.end());
+  std::ranges::sort(ranges);
+  BlockId covered;
+  for (const BlockRange& range : ranges) {
+    if (std::exchange(covered, range.end) != range.first) return false;
+  }
+  return covered == BlockId(block_count + 1);
+}
+
+bool has_enough_holders(const Commit& commit, const View& view) {
+  const std::size_t needed = view.members.size() > 1 ? 2 : 1;
+  const auto is_replicated = [&](const Shard& shard) { return count_holders(shard) >= needed; };
+  return std::ranges::all_of(commit.shards, is_replicated) &&
+         (commit.output.manifest == Hash() || is_replicated(commit.output));
+}
+
+bool counters_rise_with_each_change(const Record& before, const Record& next) {
+  const bool is_new_view = next.view != before.view;
+  if (next.view->epoch != before.view->epoch + (is_new_view ? 1 : 0)) return false;
+  if (is_new_view || is_new_commit(before, next)) return next.generation == before.generation + 1;
+  return next.generation >= before.generation;
+}
+
+bool admits_an_incarnation_once(const View& before, const View& next) {
+  const auto may_follow = [](const Member& was, const Member& is) {
+    const bool is_same = was.worker_group.incarnation == is.worker_group.incarnation;
+    return was.node.name == is.node.name && (was.alive || !is.alive || !is_same);
+  };
+  return std::ranges::mismatch(before.members, next.members, may_follow).in1 ==
+         before.members.end();
+}
+
+bool places_each_block_on_a_live_worker(const View& view, std::uint32_t block_count) {
+  BlockId covered;
+  for (const Placement::Range& range : view.placement.ranges) {
+    const Member& member = view.members.at(range.worker.machine.value);
+    if (std::exchange(covered, range.blocks.end) != range.blocks.first || !member.alive ||
+        range.worker.slot >= member.worker_group.ports.size())
+      return false;
+  }
+  return !view.started() || covered == BlockId(block_count);
+}
+
+// A block that changes its worker, or whose worker is replaced, is marked to be restored.
+bool restores_each_block_that_moves(const View& before, const View& next) {
+  return std::ranges::all_of(next.placement.ranges, [&](const Placement::Range& range) {
+    if (range.since == next.epoch) return true;
+    const MachineId machine = range.worker.machine;
+    if (!before.started() || before.member(machine).worker_group.incarnation !=
+                                 next.member(machine).worker_group.incarnation)
+      return false;
+    for (BlockId block = range.blocks.first; block < range.blocks.end;) {
+      const Placement::Range& was = before.placement.find(block);
+      if (was.worker != range.worker || was.since != range.since) return false;
+      block = was.blocks.end;
+    }
+    return true;
+  });
+}
+
+bool keeps_every_schedule(const Record& before, const Record& next) {
+  return std::ranges::all_of(before.schedules, [&](const auto& entry) {
+    const auto kept = next.schedules.find(entry.first);
+    return kept != next.schedules.end() && to_bytes(kept->second) == to_bytes(entry.second);
+  });
+}
+
+}  // namespace
+
+void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count) {
+  if (!before.view) return;
+  BW_REQUIRE(!before.outcome);
+  BW_REQUIRE(committed_round_never_falls(before, next));
+  BW_REQUIRE(counters_rise_with_each_change(before, next));
+  BW_REQUIRE(keeps_every_schedule(before, next));
+  if (is_new_commit(before, next)) {
+    BW_REQUIRE(next.commit->generation == before.generation);
+    BW_REQUIRE(covers_each_block_once(*next.commit, block_count));
+    BW_REQUIRE(has_enough_holders(*next.commit, *before.view));
+  }
+  if (next.view != before.view) {
+    BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
+    BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
+    BW_REQUIRE(restores_each_block_that_moves(*before.view, *next.view));
+  }
+}
+
+}  // namespace bw
