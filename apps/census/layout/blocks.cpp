@@ -1,0 +1,159 @@
+#include "census/layout/blocks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+
+#include "census/kernel.hpp"
+
+namespace census {
+namespace {
+
+// Runs count the cells of one snapshot of a block, with some padding, in 32 bits.
+constexpr std::int64_t max_block_cells = INT32_MAX;
+
+// A block has rows that are short enough for the processor's cache, and enough of them that its
+// ghosts are a small share.
+constexpr std::int64_t max_block_columns = 2048;
+constexpr std::int64_t usual_block_rows = 300;
+constexpr std::int64_t min_block_rows = 32;
+
+void check_blocks(const bw::Coords& cells, const bw::Coords& blocks) {
+  constexpr std::array names{"time", "depth", "y", "x"};
+  bw::Coords largest = cells;
+  for (int axis = 0; axis < bw::max_axes; ++axis) {
+    if (blocks[axis] > cells[axis]) {
+      throw bw::BadInput(fmt::format("--blocks asks for {} blocks along {}, but at most {} fit",
+                                     blocks[axis], names[axis], cells[axis]));
+    }
+    largest[axis] = divide_up(cells[axis], blocks[axis]);
+  }
+  if (per_snapshot(largest) > max_block_cells) {
+    throw bw::BadInput(fmt::format("a block may hold {} cells of a snapshot; give more --blocks",
+                                   max_block_cells));
+  }
+}
+
+class BlockChooser {
+ public:
+  BlockChooser(const Source& source, const bw::Resources& resources, const WindowLimits& window)
+      : window_(window),
+        machines_(resources.machines),
+        workers_(machines_ * resources.workers),
+        cells_(source.axes().shape()),
+        chunk_(source.chunk_shape()),
+        chunk_starts_(source.chunk_starts()) {}
+
+  // Along each axis, the first cell of every block but the first.
+  std::vector<std::vector<std::int64_t>> boundaries() const {
+    const bw::Coords shape = choose_shape();
+    std::vector<std::vector<std::int64_t>> all(bw::max_axes);
+    for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
+      for (std::int64_t cut = 0; (cut = next_boundary(axis, cut, shape[axis])) < cells_[axis];) {
+        all[axis].push_back(cut);
+      }
+    }
+    return all;
+  }
+
+ private:
+  // The workers of a machine share chunks at no cost, so a large chunk is divided along y and x,
+  // and along time too if each machine can still have whole ones.
+  bw::Coords choose_shape() const {
+    bw::Coords shape = cells_;
+    const auto limit = [&](Axis axis, std::int64_t most) {
+      const std::int64_t even = divide_up(cells_[axis], divide_up(cells_[axis], most));
+      const bool may_divide =
+          axis == time_axis ? std::ssize(chunk_starts_) + 1 >= machines_ : axis >= y_axis;
+      const bool divides_chunk = may_divide && chunk_[axis] > even;
+      shape[axis] = std::min(divides_chunk ? even : round_up(even, chunk_[axis]), cells_[axis]);
+    };
+    const auto halve_while_few = [&](Axis axis, std::int64_t least, std::int64_t wanted) {
+      for (std::int64_t most = shape[axis] / 2; most >= least; most /= 2) {
+        const bool are_few = cells_.product() / shape.product() < wanted;
+        if (shape.product() >= 2 * min_block_cells && are_few) limit(axis, most);
+      }
+    };
+    limit(x_axis, max_block_columns);
+    limit(y_axis, std::max(usual_block_rows, min_block_cells / shape[x_axis]));
+    limit(depth_axis, std::max<std::int64_t>(max_block_cells / shape[y_axis] / shape[x_axis], 1));
+    limit(time_axis, std::min(divide_up(min_block_cells, per_snapshot(shape)),
+                              window_.given.value_or(INT64_MAX)));
+    const std::int64_t columns = cells_[y_axis] * cells_[x_axis] / shape[y_axis] / shape[x_axis];
+    halve_while_few(depth_axis, 1, machines_ * std::max<std::int64_t>(columns, 1));
+    halve_while_few(y_axis, usual_block_rows / 4, blocks_per_worker * workers_);
+    halve_while_few(depth_axis, 1, blocks_per_worker * workers_);
+    halve_while_few(y_axis, min_block_rows, blocks_per_worker * workers_);
+    while (window_.short_window && shape[y_axis] * shape[x_axis] >= min_block_cells / 2 &&
+           *window_.short_window * per_snapshot(cells_) / shape.product() <
+               min_blocks_per_worker * workers_) {
+      const Axis axis = shape[x_axis] > 2 * shape[y_axis] ? x_axis : y_axis;
+      const std::int64_t before = shape[axis];
+      limit(axis, divide_up(before, 2));
+      if (shape[axis] >= before || shape[y_axis] < 2 * min_block_rows) break;
+    }
+    return shape;
+  }
+
+  // Along time, the chunks of each file start anew.
+  std::int64_t next_boundary(Axis axis, std::int64_t cut, std::int64_t length) const {
+    if (axis != time_axis || chunk_[axis] == 1) return cut + length;
+    const std::int64_t beyond = std::max<std::int64_t>(length - chunk_[axis], 0);
+    const auto next = std::ranges::upper_bound(chunk_starts_, cut + beyond);
+    const std::int64_t end = next == chunk_starts_.end() ? cells_[axis] : *next;
+    return length >= chunk_[axis] ? end : cut + divide_up(end - cut, divide_up(end - cut, length));
+  }
+
+  WindowLimits window_;
+  std::int64_t machines_;
+  std::int64_t workers_;
+  bw::Coords cells_;
+  bw::Coords chunk_;
+  std::vector<std::int64_t> chunk_starts_;
+};
+
+}  // namespace
+
+bw::Grid grid_with_blocks(const Source& source, const bw::Coords& blocks) {
+  check_blocks(source.axes().shape(), blocks);
+  bw::Grid grid{.cells = source.axes().shape(),
+                .blocks = blocks,
+                .periodic = {false, false, false, source.axes().periodic()}};
+  grid.boundaries.resize(bw::max_axes);
+  return grid;
+}
+
+bw::Grid choose_blocks(const Source& source, const bw::Resources& resources,
+                       const WindowLimits& window) {
+  std::vector<std::vector<std::int64_t>> boundaries =
+      BlockChooser(source, resources, window).boundaries();
+  bw::Coords blocks = source.axes().shape();
+  for (int axis = 0; axis < bw::max_axes; ++axis) blocks[axis] = std::ssize(boundaries[axis]) + 1;
+  bw::Grid grid = grid_with_blocks(source, blocks);
+  grid.boundaries = std::move(boundaries);
+  return grid;
+}
+
+std::vector<std::int64_t> edges_along(const bw::Grid& grid, Axis axis,
+                                      std::optional<std::int64_t> max_cells) {
+  const bw::Decomposition line({.cells = grid.cells[axis],
+                                .blocks = grid.blocks[axis],
+                                .boundaries = {grid.boundaries[axis]},
+                                .windows = {{.blocks = INT32_MAX, .max_block_cells = max_cells}}});
+  std::vector<std::int64_t> edges{0};
+  for (std::uint32_t block = 0; block < line.block_count(); ++block) {
+    edges.push_back(line.bounds(bw::BlockId(block)).upper[0]);
+  }
+  return edges;
+}
+
+std::int64_t longest_between(std::span<const std::int64_t> edges) {
+  std::int64_t longest = 0;
+  for (std::size_t i = 1; i < edges.size(); ++i) {
+    longest = std::max(longest, edges[i] - edges[i - 1]);
+  }
+  return longest;
+}
+
+}  // namespace census

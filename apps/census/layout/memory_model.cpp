@@ -1,0 +1,204 @@
+#include "census/layout/memory_model.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+#include <cmath>
+
+#include "census/input/synthetic.hpp"
+#include "census/kernel.hpp"
+#include "census/layout/blocks.hpp"
+
+namespace census {
+namespace {
+
+// Measured on the synthetic ocean, of which about a fifth is eddy cores: see journal/memory.md. An
+// ocean with more cores than these allow for makes the engine spill.
+constexpr double machine_bytes = 20 << 20;
+constexpr double worker_bytes = 3 << 20;
+constexpr double coordinate_bytes_per_column = 16;  // of a curvilinear grid
+constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
+constexpr double run_bytes_per_cell = 0.8;          // of a window
+// Uncompressed input is read in bands of rows, of which each worker has a few in hand.
+constexpr double band_bytes_per_worker = 4 << 20;
+// For each byte of the chunks in it, a cache also holds compressed bytes and gaps.
+constexpr double cache_overhead = 1.3;
+constexpr double decoding_overhead = 1.25;  // a chunk that is being decoded has all of them
+// The engine begins to spill a little above this share of the memory.
+constexpr double usable_memory = 0.8;
+
+constexpr double megabyte = 1 << 20;
+
+std::string memory_option_for(double bytes) {
+  return fmt::format("{:.0f}M", std::floor(bytes / megabyte) + 1);
+}
+
+}  // namespace
+
+MemoryModel::MemoryModel(const Source& source, bw::Grid grid, const Stages& stages,
+                         const bw::Resources& resources)
+    : source_(source),
+      grid_(std::move(grid)),
+      stages_(stages),
+      resources_(resources),
+      usable_bytes_(usable_memory * static_cast<double>(resources.memory_bytes)) {}
+
+bool MemoryModel::is_too_large(const Portion& portion) const {
+  const MemoryNeeds needs = needs_of(portion);
+  return needs.within(needs.min_cache) > usable_bytes_;
+}
+
+bool MemoryModel::splits_chunks(const Portion& portion) const {
+  return portion.snapshots() < std::min(chunk_[time_axis], cells_[time_axis]) ||
+         portion.levels * grid_.blocks[depth_axis] <
+             std::min(chunk_[depth_axis], cells_[depth_axis]);
+}
+
+double MemoryModel::batch_cells(const Portion& portion) const {
+  const std::int64_t levels =
+      std::min(portion.levels * grid_.blocks[depth_axis], cells_[depth_axis]);
+  return window_cells(portion) * static_cast<double>(levels) /
+         static_cast<double>(cells_[depth_axis]);
+}
+
+double MemoryModel::window_cells(const Portion& portion) const {
+  const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
+  return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
+}
+
+MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
+  const Components<Encoding>& encodings = source_.encodings(0);
+  const auto stored = static_cast<double>(encodings[0].cell_bytes() + encodings[1].cell_bytes());
+  const double floats = 2 * sizeof(float);
+  const double ghosts = Stages::ghost_share(cells_, grid_.blocks, stages_.ghost_width);
+  const auto columns = static_cast<double>(cells_[y_axis] * cells_[x_axis]);
+  const double workers = resources_.workers;
+  MemoryNeeds needs{
+      .fixed =
+          machine_bytes + workers * worker_bytes +
+          (source_.axes().curvilinear ? columns * (bw::CurvilinearGrid::metrics_bytes_per_cell +
+                                                   coordinate_bytes_per_column)
+                                      : 0) +
+          batch_cells(portion) * ghosts * (stages_.single ? stored : 2 * floats),
+      .states = batch_cells(portion) * (candidate_bytes_per_cell + (stages_.single ? 0 : floats)) +
+                window_cells(portion) * run_bytes_per_cell};
+  if (source_.computes_cells()) {
+    const double ground = columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
+    needs.fixed += std::min(ground / resources_.machines, workers * synthetic_cache_bytes);
+    return needs;
+  }
+  if (!is_compressed_) {
+    needs.batch_input = batch_cells(portion) * stored;
+    needs.min_cache = workers * band_bytes_per_worker;
+    return needs;
+  }
+  // Chunks are decoded whole, however little of them a batch has. Each worker keeps in hand
+  // those under one level of its block.
+  const double chunk_bytes = static_cast<double>(chunk_.product()) * stored * cache_overhead;
+  const double chunks =
+      std::max(batch_cells(portion) * overreach(portion) * machines_per_chunk(portion) /
+                   static_cast<double>(chunk_.product()),
+               1.0);
+  needs.decoding = workers * chunk_bytes / 2 * decoding_overhead;
+  needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
+  const double in_hand = workers * static_cast<double>(chunks_under_block_) * chunk_bytes;
+  if (splits_chunks(portion)) {  // the cache only decodes, and workers copy their cells
+    const double block_cells =
+        columns / static_cast<double>(grid_.blocks[y_axis] * grid_.blocks[x_axis]);
+    needs.fixed += std::min(in_hand / static_cast<double>(chunk_[time_axis] * chunk_[depth_axis]),
+                            4 * workers * block_cells * stored);
+    needs.min_cache = 2 * chunk_bytes;
+    return needs;
+  }
+  needs.batch_input = std::ceil(chunks) * chunk_bytes;
+  needs.min_cache = std::min(needs.batch_input, in_hand);
+  return needs;
+}
+
+std::int64_t MemoryModel::max_chunks_along_block(Axis axis) const {
+  const std::vector<std::int64_t> edges = edges_along(grid_, axis);
+  std::int64_t most = 0;
+  for (std::size_t i = 1; i < edges.size(); ++i) {
+    most = std::max(most, divide_up(edges[i], chunk_[axis]) - edges[i - 1] / chunk_[axis]);
+  }
+  return most;
+}
+// Machines that divide a row among them may each have to decode the chunks that they share.
+double MemoryModel::machines_per_chunk(const Portion& portion) const {
+  const std::int64_t sharers =
+      divide_up(resources_.machines, portion.rows * grid_.blocks[depth_axis]);
+  const std::int64_t chunks =
+      divide_up(cells_[y_axis], chunk_[y_axis]) * divide_up(cells_[x_axis], chunk_[x_axis]);
+  return static_cast<double>(round_up(chunks, sharers)) / static_cast<double>(chunks);
+}
+// How many cells a batch's chunks have for each of its own.
+double MemoryModel::overreach(const Portion& portion) const {
+  const auto along = [&](Axis axis, std::int64_t length) {
+    const std::int64_t whole = std::min(round_up(length, chunk_[axis]), cells_[axis]);
+    return std::max(static_cast<double>(whole) / static_cast<double>(length), 1.0);
+  };
+  return along(time_axis, portion.snapshots()) *
+         along(depth_axis, portion.levels * grid_.blocks[depth_axis]);
+}
+
+bool MemoryModel::fits(const Portion& portion) const {
+  const MemoryNeeds needs = needs_of(portion);
+  return needs.within(needs.wanted_cache()) <= usable_bytes_;
+}
+
+// Enough for every worker to have a chunk to decode, as far as the cache has room for them.
+std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
+  const MemoryNeeds needs = needs_of(portion);
+  const double cache = cache_bytes(portion);
+  constexpr double max_batches = 16;
+  if (needs.batch_input == 0) return 1;
+  const double wanted = std::min(needs.decoding / decoding_overhead, cache) / needs.batch_input;
+  return std::llround(std::clamp(wanted, 1.0, max_batches));
+}
+
+// The engine's usual share of the memory, unless two batches need more, or the rest needs it.
+double MemoryModel::cache_bytes(const Portion& portion) const {
+  const MemoryNeeds needs = needs_of(portion);
+  if (source_.computes_cells()) return usual_cache_bytes_;
+  const double wanted = std::max(needs.wanted_cache(), usual_cache_bytes_);
+  return std::max(std::min(wanted, needs.largest_cache_within(usable_bytes_)), needs.min_cache);
+}
+
+// Of the states, only the one that each worker is running cannot be spilled, nor its two copies.
+void MemoryModel::check(const Portion& portion, std::string_view other_remedies) const {
+  MemoryNeeds needs = needs_of(portion);
+  const double blocks =
+      static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
+  needs.states *= std::min(3 * resources_.workers / blocks, 1.0);
+  if (needs.within(needs.min_cache) <= static_cast<double>(resources_.memory_bytes)) return;
+  throw bw::BadInput(fmt::format(
+      "this census needs --memory {} or more on each machine, but has {:.0f}M; it needs less "
+      "with fewer --processes{}",
+      memory_option_for(needs.within(needs.min_cache)),
+      static_cast<double>(resources_.memory_bytes) / megabyte, other_remedies));
+}
+
+std::string MemoryModel::describe_spilling(const Portion& portion, const Portion& unsplit) const {
+  if (!is_compressed_) return "";
+  const bool stays = cache_bytes(portion) >= needs_of(portion).batch_input;
+  if (stays && overreach(portion) <= overreach(unsplit)) return "";
+  const MemoryNeeds once = needs_of(unsplit);
+  return fmt::format(
+      "to fit in memory, the census keeps inflated chunks on the local disk; --memory {} would "
+      "avoid that",
+      memory_option_for(once.within(once.batch_input) / usable_memory));
+}
+
+std::optional<std::uint32_t> MemoryModel::cache_megabytes(const Portion& portion) const {
+  const double cache = cache_bytes(portion);
+  if (cache == usual_cache_bytes_) return std::nullopt;
+  return static_cast<std::uint32_t>(cache / megabyte);
+}
+
+std::uint64_t MemoryModel::expected_bytes(const Portion& portion) const {
+  const MemoryNeeds needs = needs_of(portion);
+  return static_cast<std::uint64_t>(
+      needs.within(std::min(cache_bytes(portion), needs.wanted_cache())));
+}
+
+}  // namespace census
