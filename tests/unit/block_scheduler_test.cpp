@@ -53,6 +53,15 @@ TEST_F(Scheduling, ABlockMayRunAheadUnlessBlocksAreKeptInStep) {
   EXPECT_EQ(run_order(), (std::vector{1, 0}));
 }
 
+TEST_F(Scheduling, TheBlocksOfAGridWithWindowsAreAlwaysInStep) {
+  load_all();
+  advance_to(0, 5);
+  Grid grid = env.plan.decomposition.grid();
+  grid.windows = Windows{.blocks = grid.blocks[0]};
+  scheduler.on_epoch(Decomposition(grid));
+  EXPECT_EQ(run_order(), (std::vector{1, 2, 3, 0}));
+}
+
 TEST_F(Scheduling, AParkedBlockIsWokenOnce) {
   load_all();
   scheduler.park(block(2));

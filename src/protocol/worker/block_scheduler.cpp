@@ -20,7 +20,9 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   waiting_for_turn_.clear();
   has_turn_ = nullptr;
   parked_.clear();
-  in_step_until_ = Round();
+  // The blocks of a window keep little from round to round, so running one ahead would gain nothing
+  // from the cache. It would only delay the envelopes and the reads that the others wait for.
+  in_step_until_ = decomposition.grid().windows ? Round(UINT64_MAX) : Round();
   if (blocks_.size() == 0) return;
 
   std::vector<BlockId> ids;

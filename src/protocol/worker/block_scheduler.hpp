@@ -41,7 +41,7 @@ class BlockScheduler {
   }
 
   // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
-  // and queue 4 is served before it.
+  // and queue 4 is served before it. In a grid with windows that is always so.
   void keep_in_step(Round round);
 
   // Queues a block behind all other work, and by `position` among the blocks that wait in this way.
