@@ -38,12 +38,14 @@ void BufferCache::free_in_background(void* memory, std::size_t bytes) {
   }
 }
 
-void BufferCache::free_spares() {
+void BufferCache::free_spares(std::size_t min_bytes) {
   if (current_ == nullptr) return;
-  for (Spare*& top : current_->shelves_) {
-    while (top != nullptr) ::operator delete(std::exchange(top, top->below));
+  for (Size size = size_for(min_bytes); size.shelf != no_shelf; size = size_for(size.bytes + 1)) {
+    for (Spare*& top = current_->shelves_[size.shelf]; top != nullptr;) {
+      ::operator delete(std::exchange(top, top->below));
+      current_->spare_bytes_ -= size.bytes;
+    }
   }
-  current_->spare_bytes_ = 0;
 }
 
 }  // namespace bw

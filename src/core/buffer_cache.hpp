@@ -28,7 +28,7 @@ class BufferCache {
   BufferCache& operator=(const BufferCache&) = delete;
 
   // These four work on any thread.
-  static void free_spares();
+  static void free_spares(std::size_t min_bytes = 0);
 
   static Size size_for(std::size_t bytes) {
     if (current_ == nullptr || bytes > largest_bytes) return {bytes, no_shelf};

@@ -20,6 +20,9 @@ constexpr std::ptrdiff_t max_moved_bytes = 48 << 20;
 constexpr std::ptrdiff_t huge_page_bytes = 2 << 20;
 constexpr int collapse = 25;  // MADV_COLLAPSE, which Linux has from 6.1 on
 
+constexpr Clock::duration max_spare_age = std::chrono::milliseconds(20);
+constexpr std::size_t min_large_spare_bytes = 4 << 10;
+
 char* end_of_heap() { return static_cast<char*>(sbrk(0)); }
 char* end_of_use() { return end_of_heap() - free_bytes_at_end_of_heap(); }
 
@@ -50,6 +53,12 @@ void Heap::on_round(Round finished) {
     advised_ = end_of_heap();
     madvise(begin_, advised_ - begin_, MADV_HUGEPAGE);
   }
+}
+
+void Heap::on_turn(Clock::time_point now) {
+  if (now - spares_freed_at_ < max_spare_age) return;
+  spares_freed_at_ = now;
+  BufferCache::free_spares(min_large_spare_bytes);
 }
 
 void Heap::shrink() {

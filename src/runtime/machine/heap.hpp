@@ -17,6 +17,10 @@ class Heap {
   // them. For a short job or a large heap, getting huge pages takes longer than they save.
   void on_round(Round finished);
 
+  // Now and then, gives the large spare buffers back to malloc. Their sizes vary, so over a long job
+  // ever more of them would lie unused, and keep the free memory around them from being joined.
+  void on_turn(Clock::time_point now);
+
   // Gives the free pages back to the system. The heap stays in small pages from then on, since a
   // huge one takes up all its memory however little of it is in use.
   void shrink();
@@ -27,6 +31,7 @@ class Heap {
   char* begin_;
   char* advised_;  // Pages below this address have been advised to be huge.
   Clock::time_point began_at_ = Clock::now();
+  Clock::time_point spares_freed_at_ = began_at_;
   Pages pages_ = Pages::undecided;
 };
 

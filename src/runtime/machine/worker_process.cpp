@@ -74,6 +74,7 @@ class WorkerProcess final : public WorkerHost {
       const bool had_long_callback = Clock::now() - start > 2 * slice;
       if (had_long_callback) earned_spin_ = {};
       profiler_.read(worker_);
+      heap_.on_turn(start);
       heap_.on_round(worker_.slowest().value_or(Round()));
       std::optional<Time> wake = worker_.flush();
       if (const std::optional<Duration> delay = input_.step(/*is_idle=*/!more)) {
