@@ -73,6 +73,7 @@ class WorkerContext {
   virtual std::uint32_t epoch() const = 0;
   virtual std::uint16_t machine() const = 0;
   virtual std::uint16_t machine_of(BlockId block) const = 0;
+  virtual bool has_block(BlockId block) const = 0;  // on this very worker
   // The worker of that machine which this one should ask, so that connections are few.
   virtual Peer peer_on(std::uint16_t machine) const = 0;
 

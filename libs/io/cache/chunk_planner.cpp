@@ -10,6 +10,8 @@ constexpr std::size_t max_plans = 1 << 13;
 // A range of a chunk is read by itself, and never along with its neighbors.
 constexpr std::int64_t min_spared_bytes = 128 << 10;
 
+constexpr std::uint32_t max_blocks_aside = 16;
+
 }  // namespace
 
 ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
@@ -31,6 +33,19 @@ ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
   known_ = known;
   bounds_ = known_->map.bounds_meeting(*block_, box);
   if (bounds_ && known_->map.learn_margin(*bounds_, box)) known_->plans.clear();
+}
+
+std::int64_t ChunkPlanner::blocks_side_by_side() const {
+  if (!block_) return 1;
+  const Coords& blocks = worker_->decomposition().blocks();
+  const auto in_row = static_cast<std::uint32_t>(blocks[blocks.size() - 1]);
+  const std::uint32_t place = block_->value % in_row;
+  std::int64_t count = 0;
+  for (std::uint32_t i = place - std::min(place, max_blocks_aside);
+       i < std::min(place + max_blocks_aside, in_row); ++i) {
+    count += i == place || worker_->has_block(BlockId(block_->value - place + i)) ? 1 : 0;
+  }
+  return count;
 }
 
 std::int64_t ChunkPlanner::window() const {

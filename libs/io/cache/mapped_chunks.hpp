@@ -16,7 +16,8 @@ class MappedChunks {
   // `share_bytes` is this worker's part of the cache's budget, which mapped chunks keep to as well.
   explicit MappedChunks(std::int64_t share_bytes) : share_bytes_(share_bytes) {}
 
-  static bool is_wide_enough(const ChunkPart& part);  // for mapping to pay
+  // Whether mapping pays for a worker that has this many such parts side by side.
+  static bool is_wide_enough(const ChunkPart& part, std::int64_t parts);
 
   // Both return null if the chunk has to be read instead.
   Cells find(const ChunkPart& part);

@@ -142,6 +142,11 @@ std::uint16_t InputHost::machine_of(BlockId block) const {
   return view_->placement.find(block).worker.machine.value;
 }
 
+bool InputHost::has_block(BlockId block) const {
+  const WorkerId worker = view_->placement.find(block).worker;
+  return worker.machine.value == machine() && worker.slot == slot_;
+}
+
 detail::Peer InputHost::peer_on(std::uint16_t machine) const {
   const std::size_t workers = view_->member(MachineId(machine)).worker_group.ports.size();
   return {machine, static_cast<std::uint16_t>(slot_ % workers)};

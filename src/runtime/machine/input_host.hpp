@@ -78,6 +78,7 @@ class InputHost final : public detail::WorkerContext {
   std::uint32_t epoch() const override { return view_->epoch.value; }
   std::uint16_t machine() const override { return machine_.value; }
   std::uint16_t machine_of(BlockId block) const override;
+  bool has_block(BlockId block) const override;
   detail::Peer peer_on(std::uint16_t machine) const override;
   void send(detail::Peer to, Bytes header, Bytes payload) override;
   bool poll(Duration timeout) override;
