@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import baseline
+import census_speed
 import datasets
 import drill
 import eddies
@@ -35,6 +36,8 @@ BENCHMARKS = {
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
+    "census-files": census_speed.files, "census-death": census_speed.one_death,
+    "census-deaths": census_speed.many_deaths,
     "label": labelling.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
     "baseline": baseline.compare}
