@@ -31,15 +31,13 @@ def slow_down(process, _start):
 
 
 def census(layout, *variants):
-    """The seconds without a slow machine, and with one under each variant's environment. All catalogs must agree."""
+    """The seconds without a slow machine, and with one under each variant's options. All catalogs must agree."""
     seed = random.randrange(10**6)
     first, latest = SCRATCH / "slow-first.csv", SCRATCH / "slow-latest.csv"
     first.unlink(missing_ok=True)
 
-    def run(variant, meanwhile):
-        os.environ.pop("BLOCKWORK_RUN_TWICE", None)
-        os.environ.update(variant)
-        words = f"census {CENSUS} --seed {seed} --machines {MACHINES} {layout}".split()
+    def run(options, meanwhile):
+        words = f"census {CENSUS} --seed {seed} --machines {MACHINES} {layout} {options}".split()
         seconds, _ = run_job([*words, "-o", latest], meanwhile)
         if not first.exists():
             latest.rename(first)
@@ -47,12 +45,13 @@ def census(layout, *variants):
             expect(filecmp.cmp(first, latest, shallow=False), "a slow machine has changed the catalog")
         return seconds
 
-    return alternate(partial(run, {}, None), *(partial(run, variant, slow_down) for variant in variants))
+    return alternate(partial(run, "", None), *(partial(run, options, slow_down) for options in variants))
 
 
 def compare():
     for layout in ["", "--blocks 192,1,8,8"]:
-        usual, slow, twice = census(layout, {}, {"BLOCKWORK_RUN_TWICE": "1"})
+        # Without a replay log, blocks can leave a slow machine only at a commit.
+        usual, slow, by_commit = census(layout, "", "--recovery rollback")
         ratio = slow.worst / usual.median
         row(f"census {layout}, one machine of 8 slow", f"{slow}, against {usual}: {ratio:.2f} times; "
-            f"running its blocks twice, {twice}", "1.33 times", ratio <= 1.33)
+            f"moving only at commits, {by_commit}", "1.33 times", ratio <= 1.33)

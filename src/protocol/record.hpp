@@ -56,21 +56,12 @@ struct Member {
 };
 
 // Who does what in one epoch.
-// A straggler that has been evicted, but goes on with its blocks while second copies of them are
-// replayed elsewhere. Each envelope is taken from whichever copy sends it first.
-struct Race {
-  MachineId machine;
-  Epoch epoch;  // in which its workers stay
-  Placement placement;
-};
-
 struct View {
   Epoch epoch;
   Epoch rolled_back;  // the last epoch that restored every block
   NodeInfo coordinator;
   std::vector<Member> members;  // by MachineId; the dead keep their place
   Placement placement;
-  std::optional<Race> race{};
 
   const Member& member(MachineId machine) const { return members[machine.value]; }
   std::optional<MachineId> find(std::string_view name) const;

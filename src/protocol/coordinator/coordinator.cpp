@@ -88,7 +88,7 @@ std::optional<Record> Coordinator::next_record(const ClusterSnapshot& cluster) {
 
   std::optional<Record> next = health_.fail_job(cluster);
   if (!next) next = result_.finish(cluster);
-  if (!next && !cluster.view.race) next = commit(cluster);
+  if (!next) next = commit(cluster);
   if (!next) next = change_epoch(cluster);
   if (!next) next = evict_straggler(cluster);
   if (!next) next = schedules_.choose(cluster);
@@ -110,8 +110,6 @@ std::optional<Record> Coordinator::change_epoch(const ClusterSnapshot& cluster) 
                                    .slowest = status_.latest().round,
                                    .wanted_for_result = result_.wanted_machines()});
   if (!change) return std::nullopt;
-  if (cluster.view.race && cluster.total && !cluster.total->recovering)
-    change->explain("the second copies have caught up");
   return recovery_.plan(cluster, std::move(*change), moves_.slowness());
 }
 

@@ -88,8 +88,6 @@ std::optional<EpochChange> MovePlanner::evict_straggler(const ClusterSnapshot& c
   change.kind = EpochChange::Kind::move;
   change.evict(straggler->machine,
                fmt::format("is {:.1f} times as slow as others", straggler->slowness));
-  if (std::getenv("BLOCKWORK_RUN_TWICE") != nullptr)
-    change.view.race = Race{straggler->machine, cluster.view.epoch, cluster.view.placement};
   stragglers_.on_eviction(cluster.now);
   rebalancer_.on_straggler_evicted(straggler->machine, straggler->slowness, cluster.now);
   return change;

@@ -161,9 +161,6 @@ void Node::on_record(const Record& before) {
   if (view.find_alive(worker_group_->incarnation)) {
     admitted_ = true;
     configure_workers();
-  } else if (view.race && view.member(view.race->machine).worker_group.incarnation ==
-                              worker_group_->incarnation) {
-    // Its workers race the second copies of their blocks.
   } else if (admitted_ || named) {
     context_.host.note(Event::rejoin, "this machine was evicted, and starts afresh");
     begin_incarnation();
@@ -260,7 +257,7 @@ void Node::begin_incarnation() {
 }
 
 void Node::configure_workers() {
-  if (!admitted_ || !record().view->find_alive(worker_group_->incarnation)) return;
+  if (!admitted_) return;
   WorkerConfig config{nullptr, record().generation, std::nullopt, record().schedules, checkpoint_};
   if (std::exchange(workers_epoch_, record().view->epoch) != record().view->epoch) {
     config.view = record().view;

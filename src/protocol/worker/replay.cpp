@@ -57,12 +57,6 @@ void Replay::expect_again_from(const std::function<bool(BlockId)>& is_restored) 
   set_unmatched(expected_.size());
 }
 
-void Replay::expect_last_again() {
-  const Receipt& last = receipts_.back();
-  expected_.insert(std::ranges::lower_bound(expected_, last.key(), {}, &Receipt::key), last);
-  set_unmatched(unmatched_ + 1);
-}
-
 bool Replay::match(const Envelope& envelope) {
   const std::tuple key(envelope.round, envelope.from, envelope.to);
   const auto receipt = std::ranges::lower_bound(expected_, key, {}, &Receipt::key);

@@ -46,8 +46,6 @@ class Replay {
 
   // The restored blocks will send all their envelopes again, and each must match its digest.
   void expect_again_from(const std::function<bool(BlockId)>& is_restored);
-  // One more, which has just been received from the first copy of a block in a race.
-  void expect_last_again();
   // The latest round of an envelope that is expected again, or round 0 once all have come.
   Round last_expected() const { return unmatched_ > 0 ? expected_.back().round : Round(); }
 

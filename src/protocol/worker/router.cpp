@@ -8,33 +8,12 @@ namespace bw {
 
 [[gnu::flatten]] void Router::post(std::span<Envelope> envelopes) {
   for (Envelope& envelope : envelopes) {
-    if (is_raced(envelope.from)) {
-      from_second_copies_[{envelope.from, envelope.to}] = envelope.round;
-    } else if (is_raced(envelope.to)) {
-      to_first_copies_[env_.view->race->placement.find(envelope.to).worker].add(Envelope(envelope));
-    }
     LocalBlock* local = blocks_.find(envelope.to);
     if (local == nullptr) {
       add_to(outgoing_, std::move(envelope));
     } else if (!execution_->replay.is_repeat(envelope)) {
       deliver(*local, std::move(envelope));
     }
-  }
-}
-
-bool Router::is_raced(BlockId block) const {
-  const std::optional<Race>& race = env_.view->race;
-  return race && race->placement.find(block).worker.machine == race->machine;
-}
-
-void Router::on_first_copy(std::vector<Envelope> envelopes) {
-  Replay& replay = execution_->replay;
-  if (replay.log_mode() != Replay::LogMode::logging) return;
-  for (Envelope& envelope : envelopes) {
-    if (from_second_copies_[{envelope.from, envelope.to}] >= envelope.round) continue;
-    replay.on_received(envelope);
-    replay.expect_last_again();
-    deliver(*blocks_.find(envelope.to), std::move(envelope));
   }
 }
 
@@ -60,10 +39,6 @@ void Router::send_batches() {
     send(worker, std::move(batch));
   }
   outgoing_.clear();
-  for (auto& [worker, batch] : std::exchange(to_first_copies_, {})) {
-    env_.host.send(env_.view->member(worker.machine), worker.slot,
-                   {env_.view->race->epoch, env_.self, std::move(batch)});
-  }
 }
 
 bool Router::is_throttled(Round round) const {
@@ -112,11 +87,9 @@ void Router::deliver_early_messages() {
 void Router::on_envelopes(Epoch epoch, WorkerId from, std::vector<Envelope> envelopes) {
   const View& view = *env_.view;
   const auto is_restored = [&](BlockId block) { return view.placement.find(block).since > epoch; };
-  if (view.race && from.machine == view.race->machine) return on_first_copy(std::move(envelopes));
   Replay& replay = execution_->replay;
   for (Envelope& envelope : envelopes) {
     if (epoch < view.epoch && (is_restored(envelope.from) || is_restored(envelope.to))) continue;
-    if (is_raced(envelope.from)) from_second_copies_[{envelope.from, envelope.to}] = envelope.round;
     if (replay.is_repeat(envelope)) continue;
     if (from.machine != env_.self.machine) replay.on_received(envelope);
     LocalBlock* block = blocks_.find(envelope.to);
@@ -136,13 +109,10 @@ void Router::on_broken(IncarnationId peer) {
 
 void Router::disconnect_evicted(const View& next) {
   BW_REQUIRE(outgoing_.empty());
-  from_second_copies_.clear();
   if (!env_.view) return;
   for (const Member& member : env_.view->members) {
     const IncarnationId peer = member.worker_group.incarnation;
-    const bool races =
-        next.race && next.member(next.race->machine).worker_group.incarnation == peer;
-    if (!races && !next.find_alive(peer)) env_.host.hang_up(peer);
+    if (member.alive && !next.find_alive(peer)) env_.host.hang_up(peer);
   }
   // After a rollback, nothing that was sent before it is missed.
   const bool rolls_back = next.rolled_back > env_.view->epoch;

@@ -50,8 +50,6 @@ class Router {
   void deliver(LocalBlock& block, Envelope&& envelope);
   void on_envelopes(Epoch epoch, WorkerId from, std::vector<Envelope> envelopes);
   void on_value(bool is_as_before);
-  bool is_raced(BlockId block) const;
-  void on_first_copy(std::vector<Envelope> envelopes);
   bool is_throttled(Round round) const;
 
   const WorkerEnvironment& env_;
@@ -59,8 +57,6 @@ class Router {
   BlockScheduler& scheduler_;
   std::optional<Execution>& execution_;
   Batches outgoing_;
-  Batches to_first_copies_;
-  std::map<std::pair<BlockId, BlockId>, Round> from_second_copies_;  // the latest, by link
   std::vector<PeerMessage> early_messages_;
   std::set<IncarnationId> unreachable_;
 };
