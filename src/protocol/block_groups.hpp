@@ -4,8 +4,8 @@
 
 namespace bw {
 
-// The groups of a merge along axes: blocks that differ only in their position along those axes.
-// All groups are equally large, and each lists its members in the declared order.
+// The groups of a merge along axes. A group is the blocks that differ only in their position along
+// those axes. All groups are equally large, and each lists its members in the declared order.
 class BlockGroups {
  public:
   BlockGroups(const Decomposition& decomposition, std::span<const int> axes,

@@ -4,7 +4,8 @@
 
 namespace bw {
 
-// The declared order of the blocks, both ways. The plan outlives this.
+// Maps blocks to their positions in the declared order, and back. The plan must outlive this
+// object.
 class BlockOrder {
  public:
   explicit BlockOrder(const detail::Plan& plan)
@@ -23,7 +24,7 @@ class BlockOrder {
   std::uint32_t position_of(BlockId block) const {
     return blocks_.empty() ? block.value : positions_[block.value];
   }
-  // Where every merge ends up.
+  // The block at which every merge ends.
   BlockId root() const { return at(0); }
 
  private:

@@ -8,24 +8,24 @@
 
 namespace bw {
 
-// What every piece of a node shares, the coordinator included.
+// What all parts of a node share, the coordinator included.
 struct NodeContext {
   const detail::Plan& plan;
   const Settings settings;
   const NodeInfo self;
   NodeHost& host;
 
-  // Counts only the time for which this node has been awake, so that one which was paused or
-  // starved does not take its own absence for everyone else's silence.
+  // This clock counts only the time for which the node has been running. So a node that was paused
+  // or starved does not conclude, when it wakes, that all the others have timed out.
   Time now{};
   Time host_time{};
 
-  // The longest that another machine has lately taken to send a copy, and when.
+  // The longest that another machine has lately taken to send a blob, and when that was.
   Duration slowest_answer{};
   Time slowest_answer_at{};
 
   Congestion congestion_here{};      // as this machine has measured it
-  Congestion congestion_anywhere{};  // as the coordinator has gathered it
+  Congestion congestion_anywhere{};  // the worst of any machine, from the coordinator
   Congestion congestion() const { return worse(congestion_here, congestion_anywhere); }
   const Timeouts& timeouts() const { return settings.timeouts; }
   Duration scaled_failure_timeout() const {
@@ -43,7 +43,8 @@ struct NodeContext {
   BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }
 };
 
-// Lets a completion from the store find out whether the object that asked for it still exists.
+// Wraps a completion handler so that it does nothing once the guard, and so its owner, is
+// destroyed.
 class CallbackGuard {
  public:
   template <class Callback>

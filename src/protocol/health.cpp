@@ -42,7 +42,7 @@ void Health::add(Incident incident) {
   MachineHistory& history = machines[incident.machine];
   incident.detail =
       machines.size() <= max_machines_with_details ? one_short_line(incident.detail) : "";
-  // One loss may be anyone's doing, such as an operator's who restarts the machine.
+  // A single loss leads to no quarantine, since an operator may simply have restarted the machine.
   if (++history.failures > 1 || incident.kind != Kind::lost) {
     const Duration length =
         std::clamp<Duration>(2 * std::chrono::seconds(history.quarantine_seconds),

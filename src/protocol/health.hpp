@@ -12,9 +12,9 @@
 
 namespace bw {
 
-// Where a worker is in the job's own code.
+// A place in the job's own code: which callback a worker is running, and for which block.
 struct CallSite {
-  // Stand-ins for a step of the plan.
+  // Values of `step` that are not steps of the plan.
   static constexpr std::uint32_t loading = std::numeric_limits<std::uint32_t>::max();
   static constexpr std::uint32_t starting = loading - 1;  // the worker has no block yet
 
@@ -29,7 +29,7 @@ struct CallSite {
 // One failure that cost a machine its workers.
 struct Incident {
   enum class Kind : std::uint8_t {
-    lost,           // they were killed, or stopped, or the machine fell silent
+    lost,           // they were killed or stopped, or the machine timed out
     crashed,        // a callback ended its process
     threw,          // a callback threw, which includes every error in reading
     hung,           // a callback took far longer than its peers

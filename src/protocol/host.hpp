@@ -1,10 +1,11 @@
 #pragma once
 
-// The seam. The protocol has no sockets, files, threads or clock: it is told of events, and acts
-// through these interfaces, which the runtime and the simulator both implement.
+// The boundary between the protocol and the world. The protocol has no sockets, files, threads or
+// clock. It is told of events, and it acts through these interfaces, which both the runtime and the
+// simulator implement.
 //
-// No call here blocks, or calls back into the protocol before it returns. Every completion runs
-// exactly once, later, on the protocol's thread, unless the process dies first.
+// No call here blocks, or calls back into the protocol before it returns. Every completion handler
+// runs exactly once, later, on the protocol's thread, unless the process dies first.
 
 #include <functional>
 #include <stdexcept>
@@ -15,61 +16,64 @@
 
 namespace bw {
 
-// A machine's disk: blobs named by their hash. Calls take effect in the order made.
+// A machine's disk, as a set of blobs that are named by their hashes. Calls take effect in the
+// order in which they are made.
 class Store {
  public:
   virtual ~Store() = default;
 
-  // Not durable before the next sync. A blob that is already there is not written again.
+  // The blob is not durable before the next sync. One that is already there is not written again.
   virtual void put(Hash hash, Bytes blob, std::function<void(bool ok)> done) = 0;
 
-  // Nothing if the blob is absent or no longer matches its hash, after which it counts as absent.
+  // Gives nothing if the blob is absent or no longer matches its hash, after which it counts as
+  // absent.
   virtual void get(Hash hash, std::function<void(std::optional<Bytes>)> done) = 0;
 
-  // Those that are absent or damaged. It reads and checks each, except that it may trust one which
-  // it has written itself since the last sync but one.
+  // Gives the hashes of those blobs that are absent or damaged. The store reads and verifies each,
+  // except that it may trust a blob that it has written itself since the sync before last.
   virtual void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) = 0;
 
   // Makes every blob that is there durable, including those left by an earlier process. After a
   // failure, those that were not durable before count as absent.
   virtual void sync(std::function<void(bool ok)> done) = 0;
 
-  // Every other blob may be deleted, now or later. One that a later `put` or `lacking` finds
-  // present stays until the next call of this.
+  // Allows every other blob to be deleted, now or later. A blob that a later `put` or `lacking`
+  // finds present stays until the next call of this function.
   virtual void keep_only(std::vector<Hash> hashes) = 0;
 };
 
-// One versioned value, changed only by compare-and-swap, with a coordinator status beside it.
+// One versioned value that is changed only by compare-and-swap, with the coordinator's status
+// beside it.
 class Ledger {
  public:
   struct Entry {
-    std::uint64_t version = 0;  // 0 before the first swap; each swap adds 1
+    std::uint64_t version = 0;  // 0 before the first write; each write adds 1
     Bytes record;               // may be left empty if `version` is the one that the reader knows
     Bytes coordinator_status;   // empty if there is none that can be read
   };
   enum class CasResult : std::uint8_t {
     won,
     lost,
-    unknown,  // it may have taken effect, or may still
+    unknown,  // It may have taken effect, or it may yet do so.
   };
 
   virtual ~Ledger() = default;
 
-  // Sees every swap that took effect before the call, and only durable ones. Nothing if the ledger
-  // does not answer in a second or two.
+  // Sees every write that took effect before the call, and only durable ones. Gives nothing if the
+  // ledger does not answer within a second or two.
   virtual void read(std::uint64_t known_version,
                     std::function<void(std::optional<Entry>)> done) = 0;
   virtual void compare_and_swap(std::uint64_t expected_version, Bytes record,
                                 std::function<void(CasResult)> done) = 0;
 
-  // Best effort. A later one may replace one that has not been written yet.
+  // The status may be lost, and a later one may replace one that has not been written yet.
   virtual void write_status(Bytes coordinator_status) = 0;
 };
 
-// One run of a callback. After a rollback, the next may be at the very same site.
+// Identifies one call of a callback. The site alone does not, since a rollback may repeat it.
 struct CallbackMark {
   CallSite site;
-  std::uint32_t serial = 0;  // differs from that of the run before
+  std::uint32_t serial = 0;  // differs from that of the call before
 
   friend bool operator==(const CallbackMark&, const CallbackMark&) = default;
 };
@@ -99,10 +103,10 @@ class SpillHost {
  public:
   virtual ~SpillHost() = default;
 
-  // How much this worker should free before its next turn, allowing for copies of a state of that
-  // size. Called very often.
+  // How much memory this worker should free before its next turn, allowing for copies of a state of
+  // that size. It is called very often.
   virtual std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes) = 0;
-  // Gives what has been freed back to the system. Only then does it count as free.
+  // Gives freed memory back to the system. Only then does it count as free.
   virtual void return_free_memory() = 0;
 
   // These two throw SpillFailed. What is read may have been damaged.
@@ -111,18 +115,19 @@ class SpillHost {
   virtual void release(SpillExtent extent) = 0;
 };
 
-// Messages to one destination arrive in order, at most once. If any may have been lost, the sender
-// is told that the connection broke, within a few seconds, and later ones go over a new one.
-// A peer that is merely busy or stopped does not break a connection between workers.
+// What a worker needs of its process. Messages to one destination arrive in order and at most once.
+// If any may have been lost, the sender is told within a few seconds that the connection broke, and
+// later messages go over a new one. A peer that is merely busy or stopped does not break a
+// connection between workers.
 class WorkerHost : public Host {
  public:
   virtual void send(const Member& machine, std::uint16_t slot, PeerMessage message) = 0;
 
-  // Whether each connection that is sent on from now keeps only a little in flight. That changes
-  // nothing but speed: see journal/radix-k.md.
+  // While this is on, each connection that is sent on keeps only a little data in flight. That
+  // affects only speed; journal/radix-k.md has the reason.
   virtual void throttle(bool /*on*/) {}
 
-  // That incarnation is over: drop its connections, and whatever is queued on them.
+  // Drops the connections to an incarnation that has ended, with whatever is queued on them.
   virtual void hang_up(IncarnationId incarnation) = 0;
 
   virtual void tell_node(FromWorker message) = 0;
@@ -131,40 +136,40 @@ class WorkerHost : public Host {
   // before it asks for another, and keeps no copy: it may be memory that the node shares.
   virtual Bytes buffer_to_save(std::size_t bytes) { return Bytes(bytes); }
 
-  // These leave a mark that the node can see while the worker hangs, and after it has crashed.
-  // Called very often.
+  // These leave a mark that the node can read while the worker hangs, and after it has crashed.
+  // They are called very often.
   virtual void enter_callback(BlockId block, Round round) = 0;
   virtual void enter_step(std::uint32_t step) = 0;
   virtual void leave_callback() = 0;
 
-  // Whether there is memory for a replay log of this size. Called very often.
+  // Whether there is memory for a replay log of this size. It is called very often.
   virtual bool has_room_for_log(std::uint64_t bytes) = 0;
 
-  // Null if memory is no concern. It outlives the worker.
+  // Returns null if blocks are never to be spilled. The object outlives the worker.
   virtual SpillHost* spill_host() { return nullptr; }
 
   // Throws BadInput if the re-readable files are not as they were when the job began.
   virtual void check_input() = 0;
 };
 
-// Messages between nodes may be lost, but not damaged: the protocol repeats itself. Word of a
-// broken connection only makes it react sooner.
+// What a node needs of its process. Messages between nodes may be lost, since the protocol repeats
+// them, but they are never damaged. Being told of a broken connection only lets it react sooner.
 class NodeHost : public Host {
  public:
   virtual std::uint64_t random() = 0;
   virtual Store& store() = 0;
   virtual Ledger& ledger() = 0;
 
-  // Also to the node itself.
+  // The destination may be the node itself.
   virtual void send(const Address& node, Lane lane, NodeMessage message) = 0;
 
-  // The worst that this machine's connections have met since the last call.
+  // The worst congestion that this machine's connections have met since the last call.
   virtual Congestion take_measured_congestion() = 0;
-  // They are to bear this much before they break.
+  // Lengthens the connections' timeouts to suit this much congestion.
   virtual void allow_for(Congestion congestion) = 0;
 
-  // Kills any earlier workers, of which nothing more is heard. The new ones can be told and
-  // connected to at once.
+  // Kills any earlier workers, from which no more messages arrive. The new workers can be sent
+  // messages and connected to at once.
   virtual WorkerGroup start_workers(IncarnationId incarnation) = 0;
   virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
   // That worker's mark, if it is inside a callback.
@@ -178,10 +183,11 @@ class NodeHost : public Host {
   // blobs may still be on their way to the store, and the job may yet end with another log.
   virtual void output_grew(Hash /*head*/) {}
 
-  // The ledger holds an outcome. Called once; a coordinator has told the others first.
+  // The ledger holds an outcome. This is called once, and a coordinator has told the other nodes
+  // before it calls it.
   virtual void ended(const Record& record) = 0;
 
-  // This node cannot take part: another job owns the ledger, or it has gone back in time.
+  // This node cannot take part, because the ledger belongs to another job or has lost writes.
   virtual void refuse(Failure why) = 0;
 };
 

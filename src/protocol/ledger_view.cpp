@@ -34,7 +34,8 @@ void LedgerView::refresh(Duration age) {
     context_.advance_clock();
     if (entry) return on_entry(*entry, *asked_at_, known);
     context_.host.note(Event::ledger_unreachable, "the ledger does not answer");
-    status_seen_at_.reset();  // the coordinator may not be able to reach it either
+    // The coordinator may be unable to reach the ledger too, so its status proves nothing for now.
+    status_seen_at_.reset();
     status_stalled_for_ = {};
   });
 }
@@ -75,7 +76,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's pulse cannot be read");
   }
-  // One from an older epoch may be a deposed coordinator's.
+  // A status from an older epoch may have been written by a coordinator that has been replaced.
   const bool beats = coordinator_status.epoch >= record_.view->epoch &&
                      (coordinator_status.epoch != status_.epoch ||
                       coordinator_status.sequence != status_.sequence);

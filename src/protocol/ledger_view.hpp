@@ -5,8 +5,8 @@
 namespace bw {
 
 // The newest record that this node knows the ledger to hold, and the way to change it. A record
-// counts only once it is known to be there, so a swap of unknown outcome needs no special care:
-// whatever is read next is the truth.
+// counts only once it is known to be there. So a compare-and-swap whose result is unknown needs no
+// special care, since whatever is read next is the truth.
 class LedgerView {
  public:
   using Changed = std::function<void(const Record& before)>;
@@ -14,7 +14,7 @@ class LedgerView {
   LedgerView(NodeContext& context, Changed changed)
       : context_(context), changed_(std::move(changed)) {}
 
-  // Version 0, with no view, until there is one.
+  // Until the ledger has a record, this has version 0 and no view.
   const Record& record() const { return record_; }
   bool was_read() const { return read_at_.has_value(); }
   bool unreachable() const { return unreachable_; }  // the last read got no answer
@@ -25,15 +25,14 @@ class LedgerView {
   // Reads the ledger, unless a read is under way or began less than `age` ago.
   void refresh(Duration age);
 
-  // Tries to make `next` the record after the present one.
+  // Tries to make `next` the record after the present one. It must keep the rules of INVARIANTS.md.
   void propose(Record next);
   bool can_propose() const { return write_ == Write::idle; }
 
-  // The present coordinator's last coordinator status, and for how long it has been seen not to
-  // change.
+  // The present coordinator's latest status, and for how long that has been seen not to change.
   const CoordinatorStatus& coordinator_status() const { return status_; }
   Duration status_stalled_for() const { return status_stalled_for_; }
-  // From the last coordinator status that was read, whichever coordinator wrote it.
+  // This comes from the last status that was read, whichever coordinator wrote it.
   const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
   const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
 

@@ -13,16 +13,16 @@
 
 namespace bw {
 
-// One machine's part in a job: it looks after its workers and its copies, follows the coordinator,
-// and becomes the coordinator when there is none. Runs no callbacks.
+// One machine's part in a job. It supervises the machine's workers and keeps its replicas, follows
+// the coordinator, and becomes the coordinator when there is none. It runs no callbacks.
 class Node {
  public:
-  // `is_bootstrap_node` makes the first record at once; the others give it a moment to.
+  // The bootstrap node writes the job's first record at once. The others give it a moment to do so.
   Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool is_bootstrap_node,
        NodeHost& host);
 
   void start();
-  void tick();  // every Timeouts::tick
+  void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
   void on_broken(const Address& node, Lane lane);
@@ -31,7 +31,7 @@ class Node {
   // A worker died or stopped. `crash` is set if it died inside a callback.
   void on_worker_lost(std::optional<Crash> crash);
 
-  // Asks for one commit as soon as can be, because the job is about to be stopped.
+  // Asks for one commit as soon as possible, because the job is about to be stopped.
   void save_soon();
 
   const Record& record() const { return ledger_.record(); }
@@ -60,20 +60,22 @@ class Node {
 
   std::shared_ptr<const WorkerGroup> worker_group_;
   bool admitted_ = false;
-  Epoch workers_epoch_;             // the last that they were told of
+  Epoch workers_epoch_;             // the last epoch that the workers were told of
   std::vector<Progress> progress_;  // by slot
   std::vector<Crash> crashes_;
-  std::optional<Time> workers_split_at_;  // when one of them lost its connection to another
+  // When one of this machine's workers lost its connection to another of them.
+  std::optional<Time> workers_split_at_;
   CallbackTimer callback_timer_;
   WorkerWatchdog watchdog_;
 
-  std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // its version and serial
-  std::optional<HeartbeatReply> early_reply_;           // it has overtaken its record
+  std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // the version and serial of the last reply
+  // A reply that arrived before the record that it belongs to.
+  std::optional<HeartbeatReply> early_reply_;
   Checkpoint checkpoint_;
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
   CongestionTracker congestion_;
-  Heartbeat sent_;  // the last one
+  Heartbeat sent_;  // the last heartbeat
   Time sent_at_{};
 };
 

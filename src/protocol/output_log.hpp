@@ -2,12 +2,12 @@
 
 // What blocks emit for a job's output files forms one log. Each piece is a blob. The pieces of one
 // round are listed by a segment, which is a blob too and names the segment before it. So the hash
-// of the last segment, the head, names the whole log, and every machine that puts the log together
-// arrives at the same one. The empty log has the head Hash().
+// of the last segment, which is called the head, names the whole log, and every machine that puts
+// the log together arrives at the same one. The empty log has the head Hash().
 //
 // A piece stays on the machine that made it until the next commit. A few machines, the output's
 // replicas, fetch all pieces while the job runs, and a commit or an outcome names a head only once
-// two of them have synced that log. The launcher of the first replica turns it into files.
+// two of them have synced that log. The launcher of the first replica turns the log into files.
 
 #include "protocol/record.hpp"
 
@@ -48,7 +48,7 @@ struct Emitted {
   OutputPiece piece;
   Bytes contents;
 };
-// The node has stored this much more of what was emitted, which makes room for more.
+// Flow control: the node has stored this many more bytes of what the worker emitted.
 struct EmittedStored {
   std::uint64_t bytes = 0;
 };
@@ -71,7 +71,7 @@ struct PiecesGiven {
 
 // ---- Between a node and the coordinator
 
-// The log of every round up to `through` is synced on this machine.
+// Says that this machine has synced the log of every round up to `through`.
 struct SyncedLog {
   Round through;
   Hash head;
@@ -103,13 +103,13 @@ struct OutputAssignment {
   friend bool operator==(const OutputAssignment&, const OutputAssignment&) = default;
 };
 
-// The index of a log, without the contents of its pieces. It can follow the log as that grows, and
-// as its end is taken back by a recovery.
+// The index of a log, without the contents of its pieces. It can follow the log both as that grows
+// and as a recovery truncates it.
 class OutputLog {
  public:
   struct Segment {
     Hash hash;
-    std::size_t end = 0;  // of its pieces
+    std::size_t end = 0;  // the index after that of its last piece
   };
 
   // Makes this the log with that head, and returns nothing. If it needs a segment that it does not
@@ -120,7 +120,7 @@ class OutputLog {
   // Adds the pieces of a later round than any before, and returns the blob of the new head.
   Bytes append(std::vector<OutputPiece> pieces);
 
-  // How many segments the last seek that succeeded left in their places.
+  // How many leading segments the last successful seek left unchanged.
   std::size_t kept() const { return kept_; }
 
   Hash head() const { return segments_.empty() ? Hash() : segments_.back().hash; }
@@ -132,9 +132,11 @@ class OutputLog {
 
   std::vector<OutputPiece> pieces_;
   std::vector<Segment> segments_;
-  std::map<Hash, std::size_t> lengths_;     // of the log that each of `segments_` is the head of
+  // For the hash of each of `segments_`, the length of the log of which it is the head.
+  std::map<Hash, std::size_t> lengths_;
   std::map<Hash, OutputSegment> supplied_;  // for a seek that has not succeeded yet
-  std::vector<Hash> trail_;                 // of that seek: from its head, backwards
+  // The segments that this seek has passed, from its head backwards.
+  std::vector<Hash> trail_;
   std::size_t kept_ = 0;
 };
 

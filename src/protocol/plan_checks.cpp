@@ -31,7 +31,7 @@ void check_group_merge(const detail::GroupMerge& merge, int axes) {
   }
 }
 
-// A schedule is for the blocks as they were declared, or for those of one window.
+// A schedule may be given for all blocks as they were declared, or for those of one window.
 void check_schedule_for(const Schedule& schedule, const Decomposition& decomposition) {
   const auto declared = static_cast<std::uint32_t>(decomposition.grid().blocks.product());
   const bool is_for_a_window = declared < decomposition.block_count() ||

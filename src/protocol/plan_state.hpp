@@ -15,7 +15,8 @@ struct Cursor {
 
   std::int64_t iteration() const { return iterations.empty() ? 0 : iterations.back(); }
 
-  // For Block::seed. It leaves out the round, which depends on the schedules of merges.
+  // Identifies this place for Block::seed. It leaves out the round, since that depends on the
+  // schedules of merges.
   std::uint64_t place() const {
     std::uint64_t hash = detail::mix(0, step);
     for (const std::int64_t iteration : iterations) hash = detail::mix(hash, iteration);
@@ -23,7 +24,7 @@ struct Cursor {
   }
 };
 
-// The place between two rounds: all that a commit needs besides the blocks.
+// The state of the plan between two rounds, which is all that a commit needs besides the blocks.
 struct PlanState {
   Cursor cursor;
   MergedValues values;

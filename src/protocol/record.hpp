@@ -1,7 +1,7 @@
 #pragma once
 
-// What the ledger holds: the one record on which safety rests, and a coordinator status that is
-// only advice.
+// What the ledger holds: the one record on which safety rests, and the coordinator's status, which
+// is only advisory.
 
 #include <blockwork/serialize.hpp>
 #include <map>
@@ -17,14 +17,15 @@
 
 namespace bw {
 
-// Names one node process. Random.
+// A random number that identifies one node process.
 using NodeInstanceId = Id<struct NodeInstanceTag, std::uint64_t>;
 
-// Names one set of a node's worker processes, which live and die together. Random. An incarnation
-// is admitted to the job at most once: whatever happened to a machine, it returns as a newcomer.
+// A random number that identifies one set of a node's worker processes, which live and die
+// together. An incarnation is admitted to the job at most once. Whatever has happened to a machine,
+// it returns with a new one.
 using IncarnationId = Id<struct IncarnationTag, std::uint64_t>;
 
-// Rises with every epoch, commit and dropped cut. A generation has at most one cut.
+// Rises with every epoch, commit and dropped checkpoint. A generation has at most one checkpoint.
 using Generation = Id<struct GenerationTag, std::uint64_t>;
 
 struct Address {
@@ -55,12 +56,12 @@ struct Member {
   bool alive = true;
 };
 
-// Who does what in one epoch.
+// The members, the coordinator and the placement of one epoch.
 struct View {
   Epoch epoch;
   Epoch rolled_back;  // the last epoch that restored every block
   NodeInfo coordinator;
-  std::vector<Member> members;  // by MachineId; the dead keep their place
+  std::vector<Member> members;  // by MachineId; evicted members keep their entries
   Placement placement;
 
   const Member& member(MachineId machine) const { return members[machine.value]; }
@@ -70,7 +71,8 @@ struct View {
   bool started() const { return !placement.ranges.empty(); }
 };
 
-// The saved states of some blocks, by rising id. Stored as a blob, like the states themselves.
+// A manifest lists the saved states of some blocks, by rising id. It is stored as a blob, like the
+// states themselves.
 struct ManifestEntry {
   BlockId block;
   Hash state;
@@ -78,7 +80,7 @@ struct ManifestEntry {
 };
 using Manifest = std::vector<ManifestEntry>;
 
-// A manifest, and the machines that have synced it along with all that it names.
+// A manifest, and the machines that have synced it along with every blob that it names.
 struct Shard {
   Hash manifest;
   BlockRanges blocks;
@@ -88,7 +90,7 @@ struct Shard {
 // Every block's state after one round. The place in the plan and the merged values are saved as
 // one more block, the plan state, whose id is the block count.
 struct Commit {
-  Generation generation;  // in which it was cut
+  Generation generation;  // in which its checkpoint was taken
   Round round;
   bool replicated = false;  // false only in a job of one machine
   std::vector<Shard> shards;
@@ -105,9 +107,10 @@ struct Outcome {
   Shard result{};        // if done: the last plan state
   double read_seconds = 0;
   MergeTimes merge_times{};
-  std::vector<Hash> pieces{};  // manifests of a gathered list; each holder of `result` has them all
-  Round round{};               // if done: the last
-  Hash output{};               // the head of the output's log, which each holder of `result` has
+  // The manifests of a gathered list's chunks. Each holder of `result` has them all.
+  std::vector<Hash> pieces{};
+  Round round{};  // if done: the last round
+  Hash output{};  // the head of the output's log, which each holder of `result` has
 };
 
 // A worker process that died inside a callback, or was killed for lack of memory.
@@ -142,7 +145,7 @@ struct Record {
   std::string delivered_by;  // the machine that has written the output
 };
 
-// Throws Malformed unless the ids in it refer to things that it has.
+// Throws Malformed if an id in the record refers to a machine, worker or block that it lacks.
 void validate(const Record& record);
 Record decode_record(const Bytes& bytes);  // and validates it
 
@@ -153,9 +156,10 @@ enum class JobState : std::uint8_t { starting, running, recovering, paused, done
 struct CheckpointHistory {
   Seconds run_time{};
   Seconds since_commit{};
-  Seconds unsaved{};              // the work that a rollback would throw away
+  // The work that a rollback would throw away.
+  Seconds unsaved{};
   Seconds latency{};              // the longest lately, from asking for a checkpoint to its commit
-  std::vector<Seconds> failures;  // the run time at each of the last few
+  std::vector<Seconds> failures;  // the run time at each of the last few failures
   std::uint32_t failures_since_commit = 0;
   std::vector<double> seconds_per_byte;  // of the last two checkpoints that were timed
 };
@@ -170,18 +174,19 @@ struct LongCallback {
   bool is_outlier = false;  // it has taken far longer than its peers
 };
 
-// Written by the coordinator a few times a second, without syncing or comparing.
+// The coordinator writes this a few times a second, with neither a sync nor a compare-and-swap.
 struct CoordinatorStatus {
   Epoch epoch;
   std::uint64_t sequence = 0;
   JobState state = JobState::starting;
-  Round round;                     // the slowest block's
-  float progress = 0;              // a guess, from 0 to 1
-  bool saving = true;              // false while no commit can be made
-  BlockRanges missing;             // blocks with no live copy
-  bool output_is_missing = false;  // then all blocks are, since none can go on without it
-  std::vector<MachineId> silent;   // members not heard from, and not evicted yet
-  std::uint32_t reached = 0;       // machines that the coordinator hears
+  Round round;          // the slowest block's
+  float progress = 0;   // an estimate, from 0 to 1
+  bool saving = true;   // false while no commit can be made
+  BlockRanges missing;  // blocks with no live replica
+  // If so, all blocks are listed as missing, since none can go on without the output.
+  bool output_is_missing = false;
+  std::vector<MachineId> silent;  // members that have timed out, and are not evicted yet
+  std::uint32_t reached = 0;      // machines that the coordinator hears
   CheckpointHistory checkpoints;
   std::vector<MachineId> full_stores;        // the job is paused until these can store its result
   std::vector<LongCallback> long_callbacks;  // the longest few

@@ -6,10 +6,10 @@
 
 namespace bw {
 
-// All of these blobs in turn, or nothing if any cannot be had.
+// Reads all of these blobs in turn, or returns nothing if any of them is unavailable.
 using ReadBlobs = std::function<std::optional<std::vector<Bytes>>(const std::vector<Hash>&)>;
 
-// Of a job that is done. Nothing if `read` lacks some of it.
+// The result of a job that is done, or nothing if `read` cannot give all of it.
 std::optional<Result> result_of(const detail::Plan& plan, const Record& record,
                                 const ReadBlobs& read);
 

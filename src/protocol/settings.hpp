@@ -6,8 +6,9 @@
 
 namespace bw {
 
-// Taken to be the same on every machine of a job, though only the fingerprint is compared. A
-// machine with another `commit_every` can hold the job up until the coordinator's next cut.
+// These are assumed to be the same on every machine of a job, though only the fingerprint is
+// compared. A machine with another `commit_every` can hold the job up until the coordinator's next
+// checkpoint.
 struct Settings {
   Hash fingerprint;
   std::uint32_t machines = 1;      // how many to wait for before starting
@@ -15,21 +16,22 @@ struct Settings {
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
 
-  // The most that a worker spends on keeping envelopes for replay. Beyond it, recovery is by
-  // rollback.
+  // The most memory that a worker spends on keeping envelopes for replay. Beyond that, recovery is
+  // by rollback.
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
   std::uint64_t chunk_bytes = broadcast_chunk_bytes;
-  // A node fetches no more saved states for a worker that has this much still to take.
+  // A node fetches no more saved states for a worker that has not yet taken this many bytes of
+  // them.
   std::uint64_t restore_window_bytes = std::uint64_t{64} << 20;
-  // Blocks wait at a checkpoint while their node has this much of a worker's still to write.
+  // A worker's blocks wait at a checkpoint while its node has this many of their bytes to write.
   std::uint64_t max_unwritten_bytes = std::uint64_t{8} << 20;
-  // A smaller state stays in memory, since it would cost a system call and free next to nothing.
+  // A smaller state is never spilled, since that would cost a system call and free next to nothing.
   std::uint64_t min_spill_bytes = 2048;
   // The end of a round that took a worker this long is reported before the next callback begins.
   Duration slow_round = Timeouts::worker_progress_interval;
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
-  // How many nodes each passes a new record on to.
+  // The number of nodes to which each node passes on a new record.
   std::uint32_t relay_width = 16;
   Timeouts timeouts{};
 };

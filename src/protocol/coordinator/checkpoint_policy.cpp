@@ -5,19 +5,20 @@
 namespace bw {
 namespace {
 
-// Checkpoints are taken as often as the first share of the run pays for. To take one every minute,
-// they may have the second.
+// Checkpoints normally take no more than the first of these shares of the run time. They may take
+// up to the second if that is what it costs to have one every minute.
 constexpr double usual_share_of_run = 0.02;
 constexpr double max_share_of_run = 0.1;
 
-// A smaller checkpoint spends its time waiting for disks and round trips, while the blocks run on.
+// A smaller checkpoint says nothing about the cost of a byte. It spends its time waiting for disks
+// and round trips, while the blocks run on.
 constexpr std::uint64_t min_bytes_to_time = 4 << 20;
 constexpr double best_bytes_per_second = 200e6;
 
 // Latency varies with how far apart the blocks happen to be, so a long one is forgotten slowly.
 constexpr double latency_decay = 0.9;
 
-// The mean time between failures is taken over this many, so that old ones cease to count.
+// The mean time between failures is taken over the last this many, so that old ones cease to count.
 constexpr std::size_t failures_remembered = 4;
 
 Seconds cost_at(CheckpointPolicy::Size size, double seconds_per_byte) {
@@ -43,7 +44,7 @@ void CheckpointPolicy::on_failure() {
   ++history_.failures_since_commit;
 }
 
-// `since_commit` runs on, so the work that was thrown away counts toward the next checkpoint.
+// `since_commit` is not reset, so the work that was thrown away counts toward the next checkpoint.
 void CheckpointPolicy::on_rollback() { history_.unsaved = {}; }
 
 void CheckpointPolicy::on_commit(const Timing& timing) {
@@ -53,8 +54,8 @@ void CheckpointPolicy::on_commit(const Timing& timing) {
   history_.failures_since_commit = 0;
   if (timing.bytes < min_bytes_to_time) return;
 
-  // Until the last block was saved the job was also running, so only the second replica is timed.
-  // Writing the first took about as long.
+  // The job was still running until the last block was saved, so only the making of the second
+  // replica is timed. Writing the first is assumed to have taken as long.
   std::vector<double>& timings = history_.seconds_per_byte;
   timings.push_back(2 * timing.replication.count() / static_cast<double>(timing.bytes));
   if (timings.size() > 2) timings.erase(timings.begin());
@@ -65,7 +66,7 @@ bool CheckpointPolicy::is_due(Size size, std::uint64_t unsaved_rounds) const {
   if (under_failures && history_.unsaved >= *under_failures) return true;
   const Seconds round_time = history_.unsaved / std::max<std::uint64_t>(unsaved_rounds, 1);
   const Seconds interval = routine_interval(size, round_time);
-  // Just after a rollback there is too little to save, whatever time has passed.
+  // Just after a rollback there is too little work to save, however much time has passed.
   return history_.since_commit >= interval &&
          history_.unsaved >= std::min(cost_at_best(size), interval);
 }
@@ -80,24 +81,25 @@ bool CheckpointPolicy::may_await_window() const {
          history_.failures_since_commit < 3;
 }
 
-// The better of the last two timings counts, so that one stall does not put off the next for long.
+// The better of the last two timings counts, so that one stall does not delay the next checkpoint
+// for long.
 Seconds CheckpointPolicy::cost(Size size) const {
   const std::vector<double>& timings = history_.seconds_per_byte;
   return cost_at(size, timings.empty() ? guessed_seconds_per_byte_ : std::ranges::min(timings));
 }
 
-// A cautious guess must not keep the job from the one checkpoint that would show the real price.
+// A pessimistic guess must not keep the job from the one checkpoint that would show the real cost.
 Seconds CheckpointPolicy::cost_at_best(Size size) const {
   if (!history_.seconds_per_byte.empty() || size.bytes < min_bytes_to_time) return cost(size);
   return std::min(cost(size), cost_at(size, 1 / best_bytes_per_second));
 }
 
-// From one commit to asking for the next checkpoint.
+// The time from one commit to asking for the next checkpoint.
 Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const {
   const Seconds cheap = cost(size) / usual_share_of_run;
   const Seconds affordable = cost_at_best(size) * (1 / max_share_of_run - 1);
-  // It is asked for early enough to be committed within the minute. The slowest block has to finish
-  // its round and catch up with the furthest, and only then does the saving begin.
+  // A checkpoint is asked for early enough to be committed within the minute. The slowest block has
+  // to finish its round and catch up with the furthest, and only then does the saving begin.
   const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
   const Seconds lead = Timeouts::checkpoint_lead + latency;
   const Seconds timely = std::max<Seconds>(Timeouts::checkpoint_interval - lead, affordable);
@@ -106,7 +108,8 @@ Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const 
   return std::min(timely, otherwise - std::min(round_time, otherwise / 20));
 }
 
-// Young's optimum for the rate of failures that has been seen. One failure gives no rate.
+// Young's optimal interval for the rate of failures that has been seen. A single failure gives no
+// rate.
 std::optional<Seconds> CheckpointPolicy::interval_under_failures(Size size) const {
   const std::vector<Seconds>& failures = history_.failures;
   if (failures.size() < 2) return std::nullopt;
@@ -116,7 +119,8 @@ std::optional<Seconds> CheckpointPolicy::interval_under_failures(Size size) cons
   const Seconds optimum(std::sqrt(2 * cost_at_best(size).count() * between_failures.count()));
   if (history_.failures_since_commit < 3) return optimum;
 
-  // Failures keep coming first, so each halves the wait, until a checkpoint fits between two.
+  // Each failure since the last commit halves the wait, until a checkpoint fits between two
+  // failures.
   return std::min(optimum, between_failures) / std::exp2(history_.failures_since_commit - 2);
 }
 

@@ -27,16 +27,17 @@ class CheckpointPolicy {
   // `guessed_bytes_per_second` until a checkpoint has been timed.
   CheckpointPolicy(CheckpointHistory history, double guessed_bytes_per_second);
 
-  void on_running(Seconds elapsed);  // not called for time in which the job was paused
+  void on_running(Seconds elapsed);  // Time in which the job was paused is left out.
   void on_failure();                 // a machine's blocks were lost
   void on_rollback();                // every block went back to the last commit
   void on_commit(const Timing& timing);
 
   // `unsaved_rounds` is how far the slowest block is beyond the last commit.
   bool is_due(Size size, std::uint64_t unsaved_rounds) const;
-  // Little is saved between windows, and the blocks do not wait for it, so it is done more often.
+  // A checkpoint between windows saves little, and blocks do not wait for it, so it is due more
+  // often.
   bool is_due_between_windows(Size size) const;
-  // False if windows are too long to be waited for, or failures too frequent for one to finish.
+  // Returns false if windows are too long to wait for, or failures too frequent for one to finish.
   bool may_await_window() const;
   Seconds cost(Size size) const;
   const CheckpointHistory& history() const { return history_; }

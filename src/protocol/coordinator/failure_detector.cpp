@@ -34,10 +34,11 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
   if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
     if (heartbeat.serial <= peer.heartbeat->serial) return;
   } else if (present(peer) && peer.node.address != heartbeat.node.address) {
-    return;  // two nodes go by one name, and the first keeps it
+    return;  // Two nodes use the same name, and the first keeps it.
   } else {
     ++peer.processes;
-    // Not after a restart, or a node that keeps restarting could put off the start for ever.
+    // A restart is not counted as an arrival, or a node that keeps restarting could delay the start
+    // for ever.
     if (!peer.heartbeat) last_arrival_ = peer.arrived_at = context_.now;
   }
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
@@ -61,7 +62,7 @@ void FailureDetector::on_broken(const Address& node) {
   for (auto& [name, peer] : peers_) {
     if (peer.node.address != node || peer.broken) continue;
     peer.broken = true;
-    // A node that is alive is heard again within a heartbeat.
+    // This shortens the timeout. A node that is alive will be heard again before it ends.
     peer.heard_at = std::min(peer.heard_at, context_.now - context_.timeouts().failure +
                                                 context_.timeouts().after_break());
   }
@@ -100,11 +101,13 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
       absences.silent.emplace_back(i);
       quietly_silent += !peer.broken && left > -context_.timeouts().grace_for_majority() ? 1 : 0;
     } else if (!peer.heartbeat || left < context_.timeouts().heartbeat()) {
-      absences.settled = false;  // a rack goes in one epoch, not in sixteen
+      // Its timeout is about to end, and waiting for that lets a whole rack be evicted in one
+      // epoch.
+      absences.settled = false;
     }
   }
   if (2 * quietly_silent > view.count_alive()) absences.settled = false;
-  // Everything had stopped, and machines come back one by one.
+  // The whole job had stopped, and its machines are coming back one by one.
   if (unheard > 0 && !any_survivor &&
       context_.now - began_at_ < context_.timeouts().wait_for_members()) {
     absences.settled = false;
@@ -118,12 +121,13 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
   return absences;
 }
 
-// After a takeover, every member must open a path to this machine. They are awaited while most are
-// missing, or while others still arrive. A few are replayed sooner than they could be waited for.
+// After a takeover, every member must open a connection to this machine. The coordinator waits
+// while most of them are missing, or while more keep arriving. If only a few are missing, replaying
+// their blocks is quicker than waiting for them.
 bool FailureDetector::are_still_connecting(std::size_t unheard, std::size_t members) const {
   const Duration waited = context_.now - began_at_;
   if (unheard < 2 || waited >= context_.timeouts().first_contact()) return false;
-  // One of the unheard is the last coordinator.
+  // One of those that have not been heard is the previous coordinator.
   return 2 * (unheard - 1) > members || waited < 2 * (last_arrival_ - began_at_);
 }
 

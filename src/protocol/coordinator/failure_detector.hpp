@@ -1,6 +1,6 @@
 #pragma once
 
-// The coordinator's roll call: what each node last said, and which are to be taken for dead.
+// Keeps the latest heartbeat of each node, and decides which members have timed out.
 
 #include "protocol/context.hpp"
 #include "protocol/coordinator/link_monitor.hpp"
@@ -10,22 +10,25 @@ namespace bw {
 struct PeerState {
   NodeInfo node;
   std::optional<MachineId> machine;    // once it has been admitted
-  std::optional<Heartbeat> heartbeat;  // none from a member that only the ledger tells of
-  Time heard_at{};                     // or when the wait for it began
-  Time spoke_at{};              // its last report; one that says it is deaf does not count as heard
+  std::optional<Heartbeat> heartbeat;  // empty for a member that is known only from the record
+  // When it was last heard, or else when the wait for it began. A heartbeat from a node that does
+  // not hear the replies does not count here, but does in `spoke_at`.
+  Time heard_at{};
+  Time spoke_at{};              // when its last heartbeat came
   Time incarnation_began_at{};  // when its present workers were first heard of
-  Time arrived_at{};            // its first heartbeat
+  Time arrived_at{};            // when its first heartbeat came
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
-  bool broken = false;          // the connection to it, since it was last heard
+  bool broken = false;          // The connection to it has broken since it was last heard.
   std::uint32_t processes = 0;  // how many node processes have been heard under this name
 };
 
-// The last coordinator, if there was one. It is not given the whole wait again.
+// The previous coordinator, if there was one. The time for which it has already been silent counts
+// toward its timeout.
 struct PreviousCoordinator {
   NodeInstanceId instance;
   Duration silent_for{};
-  std::vector<MachineId> did_not_hear{};  // by its last status
+  std::vector<MachineId> did_not_hear{};  // the silent members in its last status
 };
 
 class FailureDetector {
@@ -49,12 +52,13 @@ class FailureDetector {
   Time last_arrival() const { return last_arrival_; }
   Congestion worst_congestion() const;
 
-  // It has reported, and lately.
+  // Whether the node has sent a heartbeat, and has not timed out since.
   bool present(const PeerState& peer) const;
 
   struct Absences {
     std::vector<MachineId> silent;
-    bool settled = true;  // false while it pays to wait: more may fall silent, or come back
+    // False while it pays to wait before a new epoch, since more members may time out or come back.
+    bool settled = true;
   };
   Absences absences(const View& view) const;
 
@@ -73,8 +77,8 @@ class FailureDetector {
   Time began_at_;
   Time last_arrival_;
   Epoch epoch_;
-  std::optional<Time> first_return_;  // in that epoch
-  Generation rolled_back_in_;         // older reports of broken links no longer matter
+  std::optional<Time> first_return_;  // the earliest `returned_at` of that epoch
+  Generation rolled_back_in_;         // Reports of broken links from before this no longer matter.
 };
 
 }  // namespace bw

@@ -3,7 +3,7 @@
 namespace bw {
 namespace {
 
-// Each of these costs computing the result once more.
+// Each such eviction costs computing the result once more.
 constexpr std::size_t max_evictions_of_working_stores = 2;
 
 }  // namespace
@@ -19,7 +19,8 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
   count_working_stores(machines);
 
   std::vector<MachineId> failing;
-  std::map<IncarnationId, MachineId> refusing;  // the rest may only have lost a blob, or be slow
+  // The other failing machines may only have lost a blob, or be slow.
+  std::map<IncarnationId, MachineId> refusing;
   for (const Machine& machine : machines) {
     if (!machine.is_failing || !machine.has_blocks) continue;
     failing.push_back(machine.id);
@@ -46,7 +47,9 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
   return {};
 }
 
-// A disk that is simply full fails the probe too, and says nothing about the others.
+// Counts the evicted machines whose disks have passed a probe since, which suggests that the result
+// is too large for any. A disk that is simply full fails the probe too, and says nothing about the
+// others.
 void FullStores::count_working_stores(std::span<const Machine> machines) {
   working_stores_evicted_ += std::erase_if(evicted_, [&](const auto& entry) {
     const auto machine = std::ranges::find(machines, entry.second, &Machine::id);

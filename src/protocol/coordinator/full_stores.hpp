@@ -1,9 +1,9 @@
 #pragma once
 
-// Decides what to do about machines whose stores refuse writes. As a rule their blocks go to
-// others. But if the result or the output fits in no store, that would have it computed again for
-// ever. So once the evidence points to its size, the blocks stay, and the job pauses until there is
-// room.
+// Decides what to do about machines whose stores refuse writes. As a rule their blocks go to other
+// machines. But if the result or the output fits in no store, that would compute it again and
+// again. So once the evidence points to its size, the blocks stay where they are, and the job
+// pauses until there is room.
 
 #include "protocol/messages/node.hpp"
 
@@ -20,7 +20,7 @@ class FullStores {
     bool is_writable = true;  // it has passed a small probe since it last failed
   };
 
-  // How far the job is. Only with a result or an output to store can it be held up.
+  // How far the job is. Full stores can hold it up only if it has a result or an output to store.
   struct Job {
     bool is_finished = false;
     bool has_outputs = false;
@@ -29,10 +29,10 @@ class FullStores {
 
   // Returns the machines to evict. Call it before each decision on a new epoch.
   std::vector<MachineId> review(std::span<const Machine> machines, const Job& job, Time now);
-  // The stores have taken something, so earlier refusals prove nothing.
+  // A commit shows that the stores take writes, so earlier refusals no longer prove anything.
   void on_commit();
 
-  // The machines that the job is paused for. Empty if it is not.
+  // The machines for which the job is paused, if it is.
   std::vector<MachineId> paused_for() const;
   // How long to wait before the result is written again.
   Duration retry_interval(Time now) const;
@@ -46,8 +46,9 @@ class FullStores {
 
   void count_working_stores(std::span<const Machine> machines);
 
-  std::map<IncarnationId, MachineId> evicted_;  // for refusing the result, and yet to pass a probe
-  std::size_t working_stores_evicted_ = 0;      // those that have passed one since
+  // Those that were evicted for refusing the result, and have not passed a probe yet.
+  std::map<IncarnationId, MachineId> evicted_;
+  std::size_t working_stores_evicted_ = 0;  // those that have passed one since
   Round slowest_;
   Time advanced_at_{};
   std::optional<Pause> pause_;

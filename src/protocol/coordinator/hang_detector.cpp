@@ -14,8 +14,8 @@ bool is_same_hang_elsewhere(const Incident& incident, const LongCall& call) {
          incident.machine != call.name;
 }
 
-// Those of the same block. Or else one, if the call began after a machine was evicted for a hang
-// in the same round.
+// Counts how often the same block has hung on other machines. If it never has, this is still 1 for
+// a call that began after a machine was evicted for a hang in the same round.
 std::ptrdiff_t count_earlier_hangs(const LongCall& call, const Health& health,
                                    const QuarantineTimer& timer, Time now) {
   const auto is_same = [&](const Incident& one) { return is_same_hang_elsewhere(one, call); };
@@ -29,8 +29,8 @@ std::ptrdiff_t count_earlier_hangs(const LongCall& call, const Health& health,
                                   std::ranges::any_of(health.machines, is_followed) ? 1 : 0);
 }
 
-// How long the callbacks of most machines with blocks are taking just now. This is what speaks for
-// a step that is slow everywhere, before any block has finished it.
+// How long the callbacks of most machines with blocks are taking just now. Before any block has
+// finished a step, this is the only evidence that the step is slow everywhere.
 float typical_running_seconds(std::span<const CallbackSample> samples) {
   std::vector<float> seconds;
   for (const CallbackSample& sample : samples) {
@@ -39,7 +39,7 @@ float typical_running_seconds(std::span<const CallbackSample> samples) {
     seconds.push_back(std::max(times.running ? times.running->seconds : 0, times.recent_seconds));
   }
   if (seconds.size() < 2) return 0;
-  // The median of all but the longest, which is the one in question.
+  // This is the median of all but the longest, since the longest is the one under suspicion.
   const auto median = seconds.begin() + (std::ssize(seconds) - 2) / 2;
   std::ranges::nth_element(seconds, median);
   return *median;

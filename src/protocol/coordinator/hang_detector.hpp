@@ -2,7 +2,8 @@
 
 // Tells a callback that hangs from one that is merely slow. Nothing bounds the time of a callback,
 // so the only evidence is that the same step took far less time elsewhere. The workers of one
-// machine may wait for each other, so those that are still running are no evidence for each other.
+// machine may be waiting for each other, so a callback is not compared with others that are still
+// running on its own machine.
 
 #include "protocol/coordinator/quarantine.hpp"
 #include "protocol/messages/node.hpp"
@@ -23,14 +24,14 @@ struct LongCall {
   bool is_hung = false;     // and for long enough that its block should be run elsewhere
 };
 
-// The longest callback of each machine, if that is long; the longest first. A block that has hung
-// on another machine may well be slow everywhere, and so may the blocks that were moved with it.
-// They are given much longer.
+// Returns the longest callback of each machine, if that is long, with the longest of all first. A
+// block that has hung on another machine may well be slow everywhere, and so may the blocks that
+// were moved with it. Those are given much longer before they count as hung.
 std::vector<LongCall> find_long_calls(std::span<const CallbackSample> samples, const Health& health,
                                       const QuarantineTimer& timer, Time now);
 
 // Clears each machine that was quarantined for a hang of a block which has now proved as slow on
-// another. Nothing if there is none.
+// another machine. Returns nothing if there is no such machine.
 std::optional<Health> acquit_of_hangs(std::span<const LongCall> calls, const Health& health);
 
 }  // namespace bw

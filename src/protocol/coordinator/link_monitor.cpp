@@ -37,9 +37,10 @@ bool LinkMonitor::was_away(const Sample& machine, const BrokenLink& link) const 
   return machine.returned_at && link.reported_at < *machine.returned_at + max_report_delay_;
 }
 
-// One end of every link. Whoever has been cut off from the most machines goes first: one with a bad
-// link meets new peers in each epoch, and must not have each of them evicted in turn. Of two, one
-// with blocks goes before one that only has replicas to give, and the coordinator's machine last.
+// Chooses one end of every link. The machine that has been partitioned from the most others is
+// chosen first, because one with a bad network meets new peers in each epoch, and must not get each
+// of them evicted in turn. In a tie, a machine with blocks is chosen before one that only holds
+// replicas, and the coordinator's machine is chosen last.
 std::vector<MachineId> LinkMonitor::choose_ends(std::vector<BrokenLink> links,
                                                 bool only_those_away) const {
   std::vector<MachineId> chosen;

@@ -1,8 +1,8 @@
 #pragma once
 
 // Finds pairs of machines that cannot reach each other although the coordinator hears both, and
-// chooses who must go. What it remembers is true of one side of a partition, and so, unlike a
-// quarantine, it ends with the coordinator.
+// chooses which of them to evict. What it remembers may be true of only one side of a partition.
+// So, unlike a quarantine, it is not kept in the record, and a new coordinator begins without it.
 
 #include <set>
 #include <span>
@@ -27,29 +27,31 @@ class LinkMonitor {
 
   // Messages on a broken link may have been lost, so the blocks at one end must be restored.
   struct Findings {
-    // These must go so that all the rest can reach each other.
+    // These must be evicted so that all the rest can reach each other.
     std::vector<MachineId> cut_off;
     // These have been away, in a partition that has healed, while the job was paused and could not
     // evict them. Nothing is wrong with them now, nor with the other ends of their links.
     std::vector<MachineId> returned;
-    // In place of `returned`, if those are so many that the rest would be slow to replay them.
+    // This is set in place of `returned` if those are so many that the rest would be slow to replay
+    // them.
     bool must_roll_back = false;
   };
 
-  // A report counts once both ends have been heard this long after it: otherwise one has just died.
-  // A link that is reported within `max_report_delay` of a machine's return broke while it was
-  // away.
+  // A report of a broken link counts only once both ends have been heard `confirm_delay` after it,
+  // since otherwise one of them may just have died. A link that is reported within
+  // `max_report_delay` of a machine's return is taken to have broken while that was away.
   LinkMonitor(Duration confirm_delay, Duration max_report_delay)
       : confirm_delay_(confirm_delay), max_report_delay_(max_report_delay) {}
 
   Findings review(std::span<const Sample> members, Time now);
 
-  // The machine is to get no blocks or replicas for a while, if others can; for longer each time.
+  // The machine is to get no blocks or replicas for a while, if others can take them. That while
+  // doubles each time.
   void avoid(MachineId machine, Time now);
   bool is_avoided(MachineId machine, Time now) const { return now < of(machine).avoided_until; }
   bool keeps_failing(MachineId machine, Time now) const;
 
-  // Now or ever.
+  // The machines that it has ever been unable to reach, or that could not reach it.
   const std::set<MachineId>& partitioned_from(MachineId machine) const {
     return of(machine).partitioned_from;
   }
@@ -74,7 +76,8 @@ class LinkMonitor {
   Duration confirm_delay_;
   Duration max_report_delay_;
   std::map<MachineId, History> histories_;
-  std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;  // who, and about whom
+  // The key is the reporter, and the incarnation that it cannot reach.
+  std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;
 };
 
 }  // namespace bw

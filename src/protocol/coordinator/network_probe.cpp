@@ -27,7 +27,8 @@ void NetworkProbe::advance(const View& view) {
   missing_ = std::min(batch->nodes, nodes.size());
   ++serial_;
   sent_at_ = context_.host.now();
-  // Large echoes come from the same few nodes, whose connections have grown their windows.
+  // Large pongs are always asked of the same few nodes, whose connections have opened their TCP
+  // windows.
   const Lane lane = batch->bytes > 0 ? Lane::bulk : Lane::control;
   const std::size_t first = lane == Lane::control ? serial_ - context_.self.instance.value - 1 : 0;
   for (std::size_t i = 0; i < missing_; ++i) {

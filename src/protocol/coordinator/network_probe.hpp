@@ -1,7 +1,7 @@
 #pragma once
 
-// Measures the network for the cost model, by asking other nodes for echoes: one node, and several
-// at once. Empty echoes are timed as the job starts, and large ones only once a merge needs them.
+// Measures the network for the cost model by pinging other nodes, both singly and several at once.
+// Empty pongs are timed as the job starts, and large ones only once a merge needs them.
 
 #include "layout/network_estimator.hpp"
 #include "protocol/context.hpp"
@@ -12,13 +12,14 @@ class NetworkProbe {
  public:
   explicit NetworkProbe(NodeContext& context);
 
-  // Sends the next probe batch, if the last has been answered or is given up.
+  // Sends the next batch of pings, if the last has been answered or has timed out.
   void advance(const View& view);
-  // Returns whether that ends a probe batch.
+  // Returns whether this pong completes its batch.
   bool on_pong(const Pong& pong);
   static Pong answer(const Ping& wanted);
 
-  // Nothing until enough is known to price values of this size. A lost echo only delays that.
+  // Returns nothing until enough is known to price values of this size. A lost pong only delays
+  // that.
   std::optional<NetworkSpeed> network_for(double value_bytes, const View& view);
 
  private:

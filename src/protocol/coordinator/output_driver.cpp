@@ -9,8 +9,8 @@ namespace {
 // job waiting while another fetches the whole output.
 constexpr std::size_t min_machines_for_a_spare = 16;
 
-// The last round whose pieces have all been counted in the reports. It never passes an announced
-// cut, since a commit needs the log up to exactly there.
+// The last round whose pieces have all been counted in the heartbeats. It never passes an announced
+// checkpoint, since a commit needs the log up to exactly that round.
 Round complete_through(const ClusterSnapshot& cluster, const Checkpoint& checkpoint) {
   const Record& record = cluster.record;
   const std::optional<Progress>& total = cluster.total;
@@ -52,8 +52,9 @@ void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& lin
   }
 }
 
-// A replica stays one for as long as it is in good standing, since another would begin with
-// nothing. New ones are far apart in the order of names, and leave the coordinator's link free.
+// A machine remains a replica for as long as it is in good standing, since another would begin with
+// nothing. New replicas have ids that are far apart, and avoid the coordinator's machine so that
+// its link stays free.
 void OutputDriver::choose_replicas(const ClusterSnapshot& cluster, const LinkMonitor& links,
                                    bool last_try) {
   const View& view = cluster.view;

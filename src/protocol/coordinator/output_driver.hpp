@@ -1,6 +1,6 @@
 #pragma once
 
-// The coordinator's share of the output's log (output_log.hpp): it chooses the replicas, tells them
+// The coordinator's part in the output's log (output_log.hpp). It chooses the replicas, tells them
 // how far the log is complete and where its pieces are, and finds those that have synced it.
 
 #include "protocol/coordinator/cluster_snapshot.hpp"
@@ -9,7 +9,7 @@ namespace bw {
 
 class OutputDriver {
  public:
-  // Makers count their pieces anew in each generation.
+  // The machines count their pieces anew in each generation.
   void on_generation() { assignment_ = {}; }
   // Call it before each decision. On the `last_try` for a second holder of the result, flapping
   // machines may become replicas too.
@@ -20,8 +20,8 @@ class OutputDriver {
   bool is_committed_log_missing() const { return is_missing_; }  // no live machine has it whole
   std::optional<OutputAssignment> assignment_of(MachineId machine) const;
 
-  // The log through exactly this round, with the machines that have synced it: first the replicas,
-  // by rank. It has no holders if none has.
+  // Returns the log through exactly this round, with the machines that have synced it, if any have.
+  // The replicas come first among them, by rank.
   Shard synced_through(Round round, std::span<const MemberHeartbeat> heartbeats) const;
 
   // Those holders of the whole `log` that also have the rest of the result. There are none until
@@ -34,9 +34,10 @@ class OutputDriver {
   std::size_t rank_of(MachineId machine) const;  // past the last if it is no replica
 
   std::vector<MachineId> replicas_;
-  OutputAssignment assignment_;             // but for its rank
-  std::map<MachineId, Address> holders_;    // of the commit's log, or of what is left of it
-  std::vector<MachineId> damaged_holders_;  // if there is no whole one: they complete each other
+  OutputAssignment assignment_;           // what every replica is told, apart from its rank
+  std::map<MachineId, Address> holders_;  // of the commit's log, or of what is left of it
+  // If no holder has the whole log, these fetch what they lack from each other.
+  std::vector<MachineId> damaged_holders_;
   bool is_missing_ = false;
 };
 

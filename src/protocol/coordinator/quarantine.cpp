@@ -7,14 +7,15 @@ namespace {
 
 using Kind = Incident::Kind;
 
-// A process may die by chance, so it takes this many deaths to fail a job. An exception is a
-// statement of the job's own, and two are enough.
+// A process may die by chance, so it takes this many deaths to fail a job. An exception comes from
+// the job's own code, so two of those are enough.
 constexpr std::ptrdiff_t fatal_deaths = 3;
 constexpr std::uint32_t failures_before_probation = 4;
-// A job must end even if its failures wander from block to block, or its other machines only flap.
+// A job must end even if it fails at a different block each time, or its other machines only flap.
 constexpr std::uint32_t max_tries_on_each_machine = 4;
 
-// Being killed may be anyone's doing, unless it keeps happening at the same block.
+// A worker may be killed for reasons outside the job, so kills are alike only at the very same
+// block.
 bool are_alike(const Incident& one, const Incident& other) {
   if (!one.site || !other.site || one.kind == Kind::hung || other.kind == Kind::hung) return false;
   const bool is_either_killed = one.is_kill() || other.is_kill();
@@ -50,7 +51,8 @@ bool fails_on_every_machine(const Incident& incident, const Health& health,
   });
 }
 
-// Each such kill lowers that machine's limit, so that it spills more. Here that has not helped.
+// Each such kill lowers that machine's memory limit, so that it spills more. This tells whether
+// that has failed to help on every machine.
 bool runs_out_of_memory_everywhere(const Health& health, std::span<const std::string> candidates) {
   return std::ranges::all_of(candidates, [&](const std::string& machine) {
     const MachineHistory& history = health.of(machine);
@@ -73,7 +75,8 @@ std::optional<Health> QuarantineTimer::expire(const Health& health, Time now) co
   BW_REQUIRE(since_.size() == health.machines.size());
   std::optional<Health> next;
   for (const auto& [machine, history] : health.machines) {
-    if (history.last.kind == Kind::not_started) continue;  // until it joins
+    // That quarantine lasts until the machine joins.
+    if (history.last.kind == Kind::not_started) continue;
     const Duration length = history.quarantined ? std::chrono::seconds(history.quarantine_seconds)
                                                 : Timeouts::failures_remembered;
     if (now - since_.at(machine).time < length) continue;

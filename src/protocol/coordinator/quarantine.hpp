@@ -1,7 +1,7 @@
 #pragma once
 
-// When a quarantine ends, and whether a failure is the machine's or the job's own. Health::add
-// says when a quarantine begins.
+// Decides when a quarantine ends, and whether a failure is the machine's or the job's own.
+// Health::add decides when a quarantine begins.
 
 #include <span>
 
@@ -17,8 +17,8 @@ class QuarantineTimer {
   // Call with every new record.
   void on_health(const Health& health, Time now);
 
-  // Releases the machines whose time is up, and forgets those that have long behaved since.
-  // Nothing if there is neither.
+  // Releases the machines whose time is up, and forgets the failures of those that have long worked
+  // well since. Returns nothing if there are neither.
   std::optional<Health> expire(const Health& health, Time now) const;
 
   // When the history of that machine last changed. It must have one.

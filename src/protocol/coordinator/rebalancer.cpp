@@ -20,12 +20,12 @@ constexpr double min_slowness = 2;
 // A move off a slow machine has failed if an iteration then takes this much longer than it should.
 constexpr double max_shortfall = 1.7;
 
-// The job stands still for the commit, and then for the restoring. Asking for more than that leaves
-// room for the envelopes that a move sends across more machines.
+// The job stands still for the commit, and then again while blocks are restored. The gain must be
+// larger than those two, since after a move more envelopes cross between machines.
 constexpr double commits_to_repay = 3;
 constexpr int max_doublings = 10;
 
-// Nothing unless there are two machines to compare.
+// Returns nothing unless there are two machines to compare.
 std::optional<double> usual_seconds_per_weight(std::span<const Rebalancer::Sample> machines) {
   std::vector<double> figures;
   for (const Rebalancer::Sample& machine : machines) {
@@ -42,7 +42,8 @@ std::optional<double> usual_seconds_per_weight(std::span<const Rebalancer::Sampl
 
 void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   BW_REQUIRE(!machines.empty());
-  // If the cost has followed the blocks, they were hot, and their machine was not slow.
+  // If the last move took blocks off a slow machine and their cost has followed them, then the
+  // blocks were hot and the machine was not slow.
   const auto busiest = std::ranges::max_element(
       machines, {}, [](const Sample& one) { return one.load.busiest_seconds; });
   if (const auto promised = std::exchange(promised_iteration_seconds_, std::nullopt);
@@ -109,7 +110,8 @@ double Rebalancer::slowness_of(MachineId machine) const {
   return found == slowness_.end() ? 1 : found->second;
 }
 
-// Each try raises the bar, so that a cause which moving cannot cure costs little.
+// Each move doubles the gain that the next one needs, so a cause that moving cannot cure costs
+// little.
 bool Rebalancer::move_pays(Seconds commit_cost, Time now) const {
   return prospect_ && now - even_at_ >= prospect_->must_last &&
          prospect_->gain >

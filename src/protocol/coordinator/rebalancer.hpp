@@ -26,7 +26,8 @@ class Rebalancer {
 
   bool move_pays(Seconds commit_cost, Time now) const;
 
-  // To place blocks by. A machine stays slow for a while after it has shed its last block.
+  // Blocks are placed by this. A machine still counts as slow for a while after its last block has
+  // left.
   const Slowness& slowness() const { return slowness_; }
   void on_move();
   void on_straggler_evicted(MachineId machine, double slowness, Time now);
@@ -36,7 +37,7 @@ class Rebalancer {
   struct Prospect {
     Seconds gain{};
     Duration must_last{};
-    double iteration_seconds = 0;  // after it
+    double iteration_seconds = 0;  // after the move
   };
 
   void estimate_slowness(std::span<const Sample> machines, Time now);

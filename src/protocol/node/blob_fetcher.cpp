@@ -3,13 +3,14 @@
 namespace bw {
 namespace {
 
-// Enough to hide the round trips, and no flood for the link.
+// This much in flight hides the round trips without flooding the link.
 constexpr std::uint64_t window_bytes = std::uint64_t{32} << 20;
-constexpr std::uint64_t overhead_bytes = 32 << 10;  // so that the window bounds the count as well
+// Each blob counts as this much larger, so that the window also bounds the number of blobs.
+constexpr std::uint64_t overhead_bytes = 32 << 10;
 
 }  // namespace
 
-// False if it is stored or on its way already.
+// Returns false if the blob is already stored or on its way.
 bool BlobFetcher::make_pending(Hash hash, Round round) {
   Blob& blob = blobs_[hash];
   blob.round = std::max(blob.round, round);
@@ -131,7 +132,8 @@ void BlobFetcher::for_each_transfer(const std::function<void(Transfer&)>& visit)
   for (auto& [source, transfer] : transfers_) visit(transfer);
 }
 
-// Blobs come from many machines at once, and on a slow link each waits for the others.
+// Blobs come from many machines at once, and on a slow link each transfer waits for the others. So
+// each one's timeout must allow for the bytes that the others have asked for.
 void BlobFetcher::tick() {
   std::erase_if(transfers_, [](const auto& entry) { return entry.second.is_idle(); });
   std::uint64_t bytes = 0;

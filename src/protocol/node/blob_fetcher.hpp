@@ -1,8 +1,9 @@
 #pragma once
 
-// Sees that blobs of the output's log come to be in this machine's store: it looks for each there,
-// and fetches it if need be. It goes in the order of the log and a bounded amount at a time, so
-// that the launcher can write the files as they arrive and a thousand makers do not flood one link.
+// Brings the blobs of the output's log into this machine's store. It looks for each one there, and
+// fetches it if it is absent. It goes in the order of the log, so that the launcher can write the
+// files as the blobs arrive, and it fetches a bounded amount at a time, so that a thousand senders
+// do not flood one link.
 
 #include "protocol/node/replica_manager.hpp"
 
@@ -10,7 +11,7 @@ namespace bw {
 
 class BlobFetcher {
  public:
-  // A machine that made the blob, or nothing for those that have the last commit's log.
+  // The machine that made a blob, or nothing to mean the holders of the last commit's log.
   using Source = std::optional<Address>;
 
   // `on_progress` is called whenever a blob has been stored, or found to be absent.
@@ -21,18 +22,18 @@ class BlobFetcher {
         on_progress_(std::move(on_progress)) {}
 
   void want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source);
-  void put(Hash hash, Bytes blob, Round round);  // one that was made here
+  void put(Hash hash, Bytes blob, Round round);  // for a blob that was made on this machine
   void set_committed_sources(std::vector<Address> sources);
-  void start();  // call after want()
+  void start();  // Call it after want().
 
   bool has(Hash hash) const;
-  bool is_fetching_committed() const;  // so the store does not have all of the commit's log
+  bool is_fetching_committed() const;  // If so, the store lacks some of the commit's log.
 
   // Drops all that is wanted and has not been stored.
   void cancel();
   // The blobs for which `is_suspect` holds no longer count as stored.
   void mark_corrupt(const std::function<bool(Hash)>& is_suspect);
-  // Lets the store delete the blobs that were last wanted for a round up to `round`, except these.
+  // Lets the store delete the blobs that were last wanted for a round up to `round`, except `kept`.
   void release(Round round, const std::set<Hash>& kept);
   void list_blobs(std::vector<Hash>& blobs) const;
 

@@ -4,11 +4,12 @@
 
 namespace bw {
 
-// Times the callbacks of a machine's workers, by looking at each worker once a tick. A worker that
-// hangs can report nothing itself, and this way it need not read a clock for each callback.
+// Times the callbacks of a machine's workers, by looking at each worker once a tick. The node does
+// this because a worker that hangs can report nothing, and so that a worker need not read a clock
+// for each callback.
 class CallbackTimer {
  public:
-  // For new workers. The callbacks of the old ones did not finish, and so do not count.
+  // Begins to time new workers. The callbacks of the old ones did not finish, and so do not count.
   void restart(std::size_t workers) { running_.assign(workers, std::nullopt); }
 
   // `mark` is empty if the worker is in no callback.

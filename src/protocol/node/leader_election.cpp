@@ -38,8 +38,8 @@ void LeaderElection::on_vote(const TakeoverVote& vote) {
 }
 
 // This node hears both the coordinator and a holder that the coordinator cannot reach, so it takes
-// over to end the pause. It may be cut off from other holders, so it does that only once for each
-// coordinator and commit.
+// over to end the pause. It may itself be partitioned from other holders, so it does that only once
+// for each coordinator and commit.
 void LeaderElection::take_over_to_unpause() {
   const Record& record = ledger_.record();
   if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
@@ -67,19 +67,19 @@ void LeaderElection::tick() {
   const auto& view = ledger_.record().view;
   if (!view) return found();
   if (view->coordinator.instance == context_.self.instance) return;
-  // A node that keeps restarting must let the role go. While the job is paused, no epoch records
-  // that it does, and there is no hurry either.
+  // A restarted coordinator takes its role back at once, unless it keeps restarting. While the job
+  // is paused no epoch records its restarts, and there is no hurry either.
   const bool may_be_flapping = ledger_.record().health.of(context_.self.name).is_flapping() ||
                                ledger_.coordinator_status().state == JobState::paused;
   if (view->coordinator.name == context_.self.name &&
       view->coordinator.address == context_.self.address && !may_be_flapping) {
     return take_over("it was this machine, before it restarted");
   }
-  // One that is cut off from the ledger can decide nothing, however well it is heard.
+  // A coordinator that cannot reach the ledger can decide nothing, however well it is heard.
   const Duration absence = context_.now - effective_at_;
   if (!broken_ && absence < uneasy_after_heartbeats * context_.timeouts().heartbeat()) return;
 
-  // Thousands may be watching, so those far down the line look less often.
+  // Thousands of nodes may be watching, so those with a high rank read the ledger less often.
   const Duration wait = Timeouts::election_turn * std::bit_width(rank());
   ledger_.refresh(Timeouts::status_interval / 2 + wait / 4);
   if (time_since_heard() >
@@ -101,7 +101,8 @@ void LeaderElection::tick() {
   }
 }
 
-// Its place in line: live members that do not flap, by their order, and then everyone else.
+// This node's place among the candidates. Live members that do not flap come first, in the order of
+// their ids, and then all other nodes.
 std::size_t LeaderElection::rank() const {
   const View& view = *ledger_.record().view;
   // Even before there are members, a node that flaps lets the others go first.
@@ -115,12 +116,13 @@ std::size_t LeaderElection::rank() const {
   return ahead;
 }
 
-// Makes the job's first record, if there is none.
+// Writes the job's first record, if there is none.
 void LeaderElection::found() {
   ledger_.refresh(std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;
-  // Even a swap that loses is a write to etcd, and hundreds at once stall it for seconds.
+  // Even a compare-and-swap that loses is a write to etcd, and hundreds at once stall it for
+  // seconds.
   if (!ledger_.was_read() &&
       (!is_bootstrap_node_ || context_.settings.machines > max_machines_to_bootstrap_unread))
     return;
@@ -137,7 +139,8 @@ void LeaderElection::take_over(std::string_view why) {
   Record next = ledger_.record();
   context_.host.note(voters_.empty() ? Event::takeover : Event::takeover_with_votes,
                      "from " + next.view->coordinator.name + ": " + std::string(why));
-  // An eviction counts a restart of this node, unless it lasted too briefly even to be admitted.
+  // A restart of this node is normally counted against it when it is evicted. If the last process
+  // was never even admitted, there is no eviction, so the restart is counted here.
   const NodeInfo& last = next.view->coordinator;
   const auto is_last = [&](const Member& member) { return member.node.instance == last.instance; };
   if (last.name == context_.self.name && std::ranges::none_of(next.view->members, is_last)) {
@@ -151,7 +154,8 @@ void LeaderElection::take_over(std::string_view why) {
   ledger_.propose(std::move(next));
 }
 
-// To a few machines spread over the roster, so that a cut is unlikely to leave out all of them.
+// The vote goes to a few machines that are spread over the members, so that a partition is unlikely
+// to separate this node from all of them.
 void LeaderElection::send_vote() {
   if (context_.now - voted_at_ < context_.timeouts().heartbeat()) return;
   voted_at_ = context_.now;

@@ -1,7 +1,8 @@
 #pragma once
 
-// Watches the coordinator, and takes its place when it is gone. Taking over is always safe, being a
-// swap in the ledger; the care here is to do it soon, once, and not back and forth across a cut.
+// Watches the coordinator, and takes its place when it is gone. Taking over is always safe, because
+// it is a compare-and-swap in the ledger. The rules here are for doing it soon, only once, and not
+// back and forth across a partition.
 
 #include <set>
 
@@ -36,7 +37,7 @@ class LeaderElection {
   LedgerView& ledger_;
   bool is_bootstrap_node_;
   Time heard_at_{};
-  Time effective_at_{};  // when it was last heard, and could reach the ledger
+  Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
   Time voted_at_{};
   std::map<NodeInstanceId, Time> voters_;
@@ -46,7 +47,7 @@ class LeaderElection {
     Time last;
   };
   std::optional<Span> holders_votes_;
-  // The coordinators that it has stepped in for, and the commit at which it did.
+  // The coordinators that this node has replaced to end a pause, and the commit at which it did so.
   std::set<NodeInstanceId> stepped_in_for_;
   Generation stepped_in_at_;
 };

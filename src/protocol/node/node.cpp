@@ -52,7 +52,8 @@ void Node::tick() {
   context_.advance_clock();
   if (record().outcome) return;
   measure_congestion();
-  // Most often one of them has died, and it is worth waiting to hear where.
+  // When two workers of this machine lose their connection, most often one of them has died. It is
+  // worth waiting a little to learn in which callback that happened.
   if (workers_split_at_ && context_.now - *workers_split_at_ >= context_.timeouts().after_break())
     on_worker_lost(std::nullopt);
   watch_workers();
@@ -187,8 +188,8 @@ void Node::on_reply(HeartbeatReply reply) {
   send_heartbeat();
 }
 
-// Its sender's store checked it against its hash, and the frame guarded it from there. Hashing a
-// large blob again here would hold up the heartbeat.
+// The host has already verified the blob against its hash, away from this thread, where hashing a
+// large blob would hold up the heartbeat.
 void Node::on_blob(const BlobGiven& given) {
   for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
 }

@@ -9,7 +9,7 @@ OutputReplica::OutputReplica(NodeContext& context, ReplicaManager& replica_manag
       changed_(std::move(changed)),
       fetcher_(context, replica_manager, [this] { advance(); }) {}
 
-// A replica is dropped only here, since until the generation is over a commit may come to name it.
+// The replica is dropped only here, since a commit may come to name it until the generation ends.
 void OutputReplica::on_record(const Record& record) {
   const bool is_new_generation = record.generation != record_.generation;
   const bool held = holds_committed();
@@ -21,7 +21,7 @@ void OutputReplica::on_record(const Record& record) {
     assignment_->through = committed_round();
     assignment_->makers.clear();
   }
-  // Whatever an earlier process left on this disk is worth something only if the commit names it.
+  // What an earlier process left on this disk is of use only if the commit names it.
   const bool may_have_it =
       !replica_manager_.is_admitted() || (held && committed_head() == head_before);
   if (assignment_ || is_listed() || (may_have_it && committed_head() != Hash())) return restart();
@@ -86,8 +86,8 @@ void OutputReplica::on_missing(Hash blob) {
   changed_();
 }
 
-// Goes back to the commit's log. The blobs of later rounds stay in the store, so what a recovery
-// leaves as it was is not fetched again.
+// Goes back to the commit's log. The blobs of later rounds stay in the store, so those that a
+// recovery does not change are not fetched again.
 void OutputReplica::restart() {
   stage_ = Stage::indexing;
   guard_ = {};
@@ -175,7 +175,7 @@ void OutputReplica::sync() {
   }));
 }
 
-// A failed sync, whoever asked for it, may have taken every blob that had not been synced before.
+// A failed sync, whoever asked for it, may have lost every blob that had not been synced before.
 void OutputReplica::notice_failed_syncs() {
   if (std::exchange(failed_syncs_, replica_manager_.disk().failed_syncs()) ==
       replica_manager_.disk().failed_syncs())
@@ -221,7 +221,7 @@ void OutputReplica::add_to(Heartbeat& heartbeat) const {
 
 bool OutputReplica::list_blobs(std::vector<Hash>& blobs) const {
   fetcher_.list_blobs(blobs);
-  // What is left of a damaged replica may be all there is of some pieces.
+  // What is left of a damaged replica may be the only copy of some pieces.
   return stage_ != Stage::indexing || (fetcher_.is_fetching_committed() && !is_listed());
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-// This machine's replica of the output's log (output_log.hpp), if it has one: the log of the last
-// commit, and after it the rounds that all blocks have finished since. It claims to have a log only
-// once it has checked and synced every blob of it, however they came to be in the store.
+// This machine's replica of the output's log (output_log.hpp), if it has one. That is the log of
+// the last commit, followed by the rounds that all blocks have finished since. It claims to have a
+// log only once it has verified and synced every blob of it, however they came to be in the store.
 
 #include "protocol/node/blob_fetcher.hpp"
 #include "protocol/node/piece_collector.hpp"
@@ -15,7 +15,7 @@ class OutputReplica {
   OutputReplica(NodeContext& context, ReplicaManager& replica_manager,
                 std::function<void()> changed);
 
-  // Call it before the Keeper hears of the record.
+  // Call it before the ReplicaManager hears of the record.
   void on_record(const Record& record);
   void on_assignment(const std::optional<OutputAssignment>& assignment);
   void on_pieces(const PiecesGiven& given);
@@ -25,7 +25,8 @@ class OutputReplica {
   void tick();
 
   void add_to(Heartbeat& heartbeat) const;
-  // False if it does not know yet which blobs it needs, so that none may be deleted.
+  // Adds the blobs that it needs. Returns false if it does not know those yet, so none may be
+  // deleted.
   bool list_blobs(std::vector<Hash>& blobs) const;
 
  private:
@@ -59,7 +60,8 @@ class OutputReplica {
   std::optional<PieceCollector> collector_;  // unless absent
 
   OutputLog log_;
-  // How far the log is committed, in the store, and synced. All but one count segments.
+  // How much of the log is committed, stored and synced. All count segments, except
+  // `stored_pieces_`.
   std::size_t committed_ = 0;
   std::size_t stored_ = 0;
   std::size_t stored_pieces_ = 0;
@@ -68,8 +70,8 @@ class OutputReplica {
   bool is_waiting_for_store_ = false;  // to read a segment, or to sync
   std::uint64_t failed_syncs_ = 0;     // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
-  Hash announced_;                     // to the launcher
-  CallbackGuard guard_;                // ends with each restart
+  Hash announced_;                     // the head that the launcher was last told of
+  CallbackGuard guard_;                // replaced at each restart, to cancel old completions
 };
 
 }  // namespace bw

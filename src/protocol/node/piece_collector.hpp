@@ -1,7 +1,8 @@
 #pragma once
 
-// For a replica of the output, within one generation: learns from the machines that made them which
-// pieces there are, and gives them out round by round once no earlier piece can be missing.
+// Finds out, for a replica of the output and within one generation, which pieces there are. It asks
+// the machines that made them for their lists, and gives the pieces out round by round, once no
+// earlier piece can be missing.
 
 #include "protocol/context.hpp"
 
@@ -13,9 +14,10 @@ class PieceCollector {
       : context_(context), generation_(generation), through_(committed) {}
 
   void on_assignment(const OutputAssignment& assignment);
-  // False if they are known already, or are of another generation.
+  // Returns false if the pieces are already known, or belong to another generation.
   bool on_pieces(const PiecesGiven& given);
-  void ask();  // for the lists that are behind. Call it at each tick too
+  // Asks for the lists of which it does not know all. Call it at each tick too.
+  void ask();
 
   // The pieces of the rounds that have become complete since the last call: a list for each round
   // that has any, in order.
@@ -36,7 +38,7 @@ class PieceCollector {
   Round through_;
   std::map<Address, List> lists_;
   std::multimap<PiecePlace, OutputPiece> waiting_;  // those of rounds after `through_`
-  // Lists may grow faster than they can be asked for, so it finishes with one assignment before it
+  // Lists may grow faster than they can be fetched, so it finishes with one assignment before it
   // turns to the latest.
   std::optional<OutputAssignment> current_;
   std::optional<OutputAssignment> latest_;

@@ -14,7 +14,7 @@ void PieceList::on_new_workers(IncarnationId incarnation) {
   lost_count_ = 0;
 }
 
-// Like an envelope, a piece outlives its epoch but not the restoring of its block.
+// Like an envelope, a piece stays valid in a new epoch unless its block has been restored.
 bool PieceList::is_current(const Entry& entry) const {
   return record_.view->placement.find(entry.block).since <= entry.epoch &&
          (!record_.commit || entry.piece.place.round > record_.commit->round);

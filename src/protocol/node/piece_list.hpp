@@ -1,8 +1,8 @@
 #pragma once
 
 // The pieces of output that this machine's workers have emitted since the last commit. They are in
-// its store, unsynced, for the output's replicas to fetch. If the machine dies, so do the blocks
-// that made them, and those make them again.
+// its store, unsynced, for the output's replicas to fetch. If the machine dies, the blocks that
+// made them are restored elsewhere and make them again.
 
 #include "protocol/node/replica_manager.hpp"
 
@@ -22,7 +22,7 @@ class PieceList {
 
   // The store has been found not to have this blob.
   void on_missing(Hash blob);
-  // Then only a rollback can make the piece again, since its block has moved on.
+  // If it has, only a rollback can make the piece again, since its block has moved on.
   bool has_lost_a_piece() const;
 
   std::uint64_t size() const { return entries_.size(); }

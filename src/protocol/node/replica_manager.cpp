@@ -19,7 +19,7 @@ void ReplicaManager::on_record(const Record& record) {
   unreferenced_blobs_.clear();
   own_shards_failed_ = false;
 
-  // The ledger has moved on, so a cut of an earlier generation is the commit or never will be.
+  // The generation has ended, so its checkpoint is either the commit now or never will be.
   std::set<Hash> named;
   if (record.commit) {
     for (const Shard& shard : record.commit->shards) named.insert(shard.manifest);
@@ -49,7 +49,7 @@ void ReplicaManager::list_shards() {
   std::erase_if(damaged_, [&](const auto& entry) { return !listed_.contains(entry.first); });
 }
 
-// Whatever an earlier process left on this disk is worth something only if the commit names it.
+// What an earlier process left on this disk is of use only if the commit names it.
 void ReplicaManager::look_for_replicas() {
   if (!record_.commit) return;
   for (const Shard& shard : record_.commit->shards) {
@@ -73,7 +73,8 @@ void ReplicaManager::write(Hash hash, Bytes blob, std::function<void()> done) {
 
 void ReplicaManager::put_until_stored(Hash hash, Bytes blob, std::function<void()> done) {
   being_written_.insert(hash);
-  // A put leaves a blob that is there as it is, and an earlier process may have left it damaged.
+  // A put does not overwrite a blob that is there, but an earlier process may have left it damaged.
+  // Verifying it first makes the store forget it in that case.
   store_.lacking({hash}, [](const std::vector<Hash>& /*absent*/) {});
   Unwritten put{hash, blob, std::move(done)};
   store_.put(hash, std::move(blob), [this, put = std::move(put)](bool ok) {
@@ -86,8 +87,9 @@ void ReplicaManager::put_until_stored(Hash hash, Bytes blob, std::function<void(
   });
 }
 
-// A state that has not changed is the same blob, so a later cut can make a damaged copy whole. An
-// replicate request for that copy may still be asking for the blob, of machines that lack it too.
+// A state that has not changed is the same blob, so a later checkpoint can complete a damaged
+// replica. A fetch for that replica may still be asking machines that lack the blob too, so the
+// replica is verified again from the start.
 void ReplicaManager::repair_damaged_with(Hash blob) {
   for (auto& [manifest, lacking] : damaged_) {
     if (lacking.erase(blob) == 0 || !lacking.empty()) continue;
@@ -103,7 +105,7 @@ Hash ReplicaManager::hold_own(const Manifest& manifest) {
   const Hash hash = hash_of(blob);
   const auto known = replicas_.find(hash);
   if (known != replicas_.end() && known->second.is_held()) {
-    known->second.origin = Origin::own;  // nothing in it has changed
+    known->second.origin = Origin::own;  // Nothing in it has changed.
   } else {
     put(hash, blob, [] {});
     begin(hash, Origin::own).manifest = manifest;
@@ -170,7 +172,7 @@ void ReplicaManager::sync(Hash manifest) {
   const auto on_synced =
       replica.guard.guard([this, manifest, &replica, failures = disk_.failed_syncs()](bool ok) {
         if (!ok) return drop(manifest);
-        // One that failed since the check may have taken these blobs with it.
+        // Another sync may have failed since these blobs were verified, and lost them.
         if (disk_.failed_syncs() != failures) return verify(manifest);
         BW_REQUIRE(replica.state == State::syncing);
         replica.state = State::held;
@@ -218,7 +220,7 @@ void ReplicaManager::drop(Hash manifest) {
   changed_();
 }
 
-// What had not been synced may be gone, and the disk is not used again until it passes a probe.
+// What had not been synced may be gone, so the shards that are still being written are dropped.
 void ReplicaManager::on_write_failed() {
   disk_.on_write_failed();
   std::erase_if(replicas_, [&](const auto& entry) {
@@ -240,7 +242,7 @@ void ReplicaManager::serve(const BlobsWanted& request) {
   }
 }
 
-// A blob has turned out to be missing, so no part that names it is held any more.
+// A blob has turned out to be missing, so no shard that names it is held any more.
 void ReplicaManager::mark_corrupt(Hash blob) {
   std::vector<Hash> damaged;
   for (const auto& [manifest, replica] : replicas_) {
@@ -274,7 +276,8 @@ void ReplicaManager::tick() {
   disk_.tick();
 }
 
-// Pieces come from many machines at once, and on a slow link each waits for the others.
+// The chunks of a result come from many machines at once, and on a slow link each transfer waits
+// for the others. So each one's timeout must allow for the bytes that the others have asked for.
 void ReplicaManager::share_link() {
   std::vector<Transfer*> transfers;
   std::uint64_t bytes = 0;
@@ -291,15 +294,16 @@ void ReplicaManager::on_disk_probed() {
 }
 
 void ReplicaManager::collect_garbage() {
-  // What is left of a damaged copy may be all there is of some blocks. It stays until the copy has
-  // been made whole or the commit replaced.
+  // What is left of a damaged replica may be the only copy of some blocks. So nothing is deleted
+  // until the replica has been completed or the commit replaced.
   if (std::ranges::any_of(listed_, [&](Hash manifest) { return !replicas_.contains(manifest); })) {
     return;
   }
   std::vector<Hash> kept = unreferenced_blobs_;
   if (!output_blobs_.list(kept)) return;
   for (const auto& [manifest, replica] : replicas_) {
-    if (!replica.manifest) return;  // it is still being read or fetched: try at the next tick
+    // Its manifest is still being read or fetched, so try again at the next tick.
+    if (!replica.manifest) return;
     kept.push_back(manifest);
     for (const ManifestEntry& entry : *replica.manifest) kept.push_back(entry.state);
   }

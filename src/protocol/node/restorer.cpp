@@ -6,12 +6,12 @@
 namespace bw {
 namespace {
 
-// The addresses of `machines`: this node's first, and then those of the living.
+// Returns the addresses of `machines`, with this node's first and then those of live members.
 std::vector<Address> sources_among(const std::vector<MachineId>& machines, const View& view,
                                    const NodeInfo& self) {
   std::vector<const Member*> members;
   for (const MachineId machine : machines) members.push_back(&view.member(machine));
-  // Each node starts at another of them, to share out the reading.
+  // Each node begins with a different holder, to spread the reading.
   if (!members.empty()) {
     std::ranges::rotate(members, members.begin() + self.instance.value % members.size());
   }
@@ -72,7 +72,7 @@ void Restorer::forget_workers() {
   windows_.clear();
 }
 
-// Also brings its sources up to date.
+// Finds or begins the restore of this shard, and brings its sources up to date.
 Restorer::Restore& Restorer::restore_of(const Shard& shard) {
   Restore& restore = restores_[shard.manifest];
   if (!restore.transfer) {
@@ -105,7 +105,8 @@ void Restorer::ask(Restore& restore) {
   const BlockId plan_state = plan_state_id(context_.plan);
   for (auto claim = restore.waiting.begin(); restore.manifest && claim != restore.waiting.end();) {
     const auto [slot, block] = *claim;
-    if (block != plan_state && !has_room(slot)) {  // without the plan state, no block can begin
+    // The plan state is fetched even if the window is full, since no block can begin without it.
+    if (block != plan_state && !has_room(slot)) {
       claim = restore.waiting.lower_bound({slot, plan_state});
       continue;
     }

@@ -4,8 +4,9 @@
 
 namespace bw {
 
-// Brings this machine's workers the saved states that they ask for, from whoever holds them. It
-// fetches only a window ahead of each, so that states do not pile up before one that is busy.
+// Fetches the saved states that this machine's workers ask for, from whichever machines hold them.
+// It fetches only a limited number of bytes ahead of each worker, so that states do not pile up in
+// memory while that worker is busy.
 class Restorer {
  public:
   explicit Restorer(NodeContext& context) : context_(context) {}
@@ -28,7 +29,7 @@ class Restorer {
     std::optional<Transfer> transfer;
   };
 
-  // What is on its way to one worker.
+  // The bytes that are on their way to one worker.
   struct Window {
     std::uint64_t fetching_bytes = 0;
     std::uint64_t sent_bytes = 0;

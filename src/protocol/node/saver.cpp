@@ -5,12 +5,13 @@
 namespace bw {
 namespace {
 
-// Each part's second copy goes to another machine. More parts make recovery quicker, and more
-// pairs of failures fatal, so only a large job has several.
+// Each shard's second replica goes to a different machine. More shards make a recovery quicker, but
+// they also make more pairs of failures fatal, so only a large job has several for each machine.
 constexpr std::size_t machines_per_shard = 8;
 constexpr std::size_t max_shards = 3;
 
-// Well below what a worker may have unwritten.
+// Writes are acknowledged in batches of this size, which is well below what a worker may have
+// unwritten.
 constexpr std::uint64_t min_acknowledged_bytes = 1 << 20;
 
 }  // namespace
@@ -54,7 +55,7 @@ void Saver::on_saved(std::uint16_t slot, Saved saved) {
   }
 }
 
-// A worker saves all of its pieces before it says that it has finished.
+// A worker saves all its chunks of a gathered list before it says that it has finished.
 void Saver::on_progress(std::span<const Progress> workers) {
   const auto has_finished = [&](const Progress& worker) {
     return worker.generation == generation_ && worker.finished;

@@ -4,7 +4,7 @@
 
 namespace bw {
 
-// Gathers what this machine's workers save in one generation into parts.
+// Stores what this machine's workers save in one generation, and groups it into shards.
 class Saver {
  public:
   Saver(NodeContext& context, ReplicaManager& replica_manager)

@@ -4,7 +4,8 @@ namespace bw {
 namespace {
 
 constexpr std::uint64_t window_bytes = std::uint64_t{8} << 20;
-constexpr std::uint64_t overhead_bytes = 2048;  // so that the window bounds the count as well
+// Each blob counts as this much larger, so that the window also bounds the number of blobs.
+constexpr std::uint64_t overhead_bytes = 2048;
 constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
 
 }  // namespace
@@ -80,13 +81,13 @@ void Transfer::tick() {
   ask();
 }
 
-// Grows with each failure, so that a very slow source is not asked for the same thing for ever.
-// The lag is added once: failures from before it was known are no sign of a still longer one.
+// The timeout grows with each failure, so that a very slow source is not asked for the same blobs
+// for ever. The allowance for congestion does not grow with them, since it may explain them.
 Duration Transfer::timeout() const {
   const Duration once =
       Timeouts::min_transfer_timeout +
       std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
-  // With nobody else to turn to, asking again only adds to the work of a disk that is behind.
+  // If there is no other source, asking again only adds to the work of a disk that is behind.
   const Duration learned =
       sources_.size() == 1 ? std::min(3 * slowest_answer(), Timeouts::max_learned_transfer_timeout)
                            : 0s;

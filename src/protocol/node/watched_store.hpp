@@ -1,7 +1,7 @@
 #pragma once
 
-// The machine's store, watched for a disk that stops answering while its node lives on. Every
-// commit would wait for it.
+// Wraps the machine's store, to notice a disk that stops answering while its node lives on.
+// Otherwise every commit would wait for that disk.
 
 #include "protocol/context.hpp"
 
@@ -42,7 +42,8 @@ class WatchedStore final : public Store {
     return [this, done = std::move(done)](Answer answer) {
       --unanswered_;
       heard_at_ = context_.now;
-      if (std::exchange(stalled_, false)) timeout_ *= 2;  // it was only slow, or had much to do
+      // A disk that answers after all was only slow or busy, and is given longer next time.
+      if (std::exchange(stalled_, false)) timeout_ *= 2;
       done(std::move(answer));
     };
   }
