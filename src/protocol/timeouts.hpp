@@ -290,6 +290,4 @@ struct Timeouts {
 static_assert(Timeouts{Timeouts::min_failure}.are_ordered() && Timeouts().are_ordered() &&
               Timeouts{Timeouts::max_failure}.are_ordered());
 
-using pace = Timeouts;  // the former name, until all work in progress has left it
-
 }  // namespace bw
