@@ -17,8 +17,8 @@ class Heap {
   // them. For a short job or a large heap, getting huge pages takes longer than they save.
   void on_round(Round finished);
 
-  // Now and then, gives the large spare buffers back to malloc. Their sizes vary, so over a long job
-  // ever more of them would lie unused, and keep the free memory around them from being joined.
+  // Now and then, gives the large spare buffers back to malloc. Their sizes vary, so over a long
+  // job ever more of them would lie unused, and keep the free memory around them from being joined.
   void on_turn(Clock::time_point now);
 
   // Gives the free pages back to the system. The heap stays in small pages from then on, since a
