@@ -5,6 +5,9 @@
 namespace bw::components {
 namespace {
 
+// Lists for a border start with this much room, since growing them would show in small blocks.
+constexpr std::size_t usual_count = 16;
+
 DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, int connectivity) {
   DisjointSets sets(runs.size());
   const auto join = [&](std::size_t i, std::size_t j) { sets.join(i, j); };
@@ -13,7 +16,7 @@ DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, int connecti
     if (runs[i].begin < runs[i - 1].end) throw std::logic_error("runs must rise, and not overlap");
     if (runs[i].kind == runs[i - 1].kind) join(i - 1, i);
   }
-  for (const RowShift& shift : row_shifts(layout, connectivity)) {
+  for (const RowShift& shift : RowShifts(layout, connectivity)) {
     if (shift.offset > 0) for_each_neighbor(runs, shift, runs, join);
   }
   return std::move(sets).number();
@@ -27,6 +30,7 @@ class SideFinder {
  public:
   SideFinder(const RunLayout& layout, BlockId block, const Settings& settings) : layout_(layout) {
     const Coords position = settings.decomposition.position(block);
+    targets_.reserve(2 * settings.directions.size());
     for (std::uint32_t direction = 0; direction < settings.directions.size(); ++direction) {
       const Step& step = settings.directions[direction];
       for (const int sign : {1, -1}) {
@@ -63,9 +67,12 @@ class SideFinder {
   // Numbers the ports. `component_of` takes the runs' present numbers to their final ones.
   void finish(std::span<const std::uint32_t> component_of, LocalComponents& result) {
     std::vector<std::uint32_t> port_of(result.part.components.size(), none);
+    result.exit_sides.reserve(targets_.size() / 2);
+    result.entry_sides.reserve(targets_.size() / 2);
     for (Target& target : targets_) {
       Side& side = target.side;
       if (side.runs.empty()) continue;
+      side.components.reserve(usual_count);
       for (LabelRun& run : side.runs) {
         const std::uint32_t component = component_of[run.component];
         if (port_of[component] == none) {
@@ -99,6 +106,7 @@ class SideFinder {
     if (!runs.empty() && runs.back().end == begin && runs.back().component == run.component) {
       runs.back().end += cells;
     } else {
+      if (runs.empty()) runs.reserve(usual_count);
       runs.push_back({begin, begin + cells, run.kind, run.component});
     }
   }
@@ -151,8 +159,9 @@ std::vector<Entry::Contact> find_contacts(Runs theirs, std::uint32_t their_ports
   const Step& step = settings.directions[ours.border.direction];
   const RunLayout layout(border_box(snapshot_box, step, -1));
   std::vector<Entry::Contact> contacts;
+  contacts.reserve(usual_count);
   DisjointSets ports(their_ports + ours.components.size());
-  for (const RowShift& shift : row_shifts(layout, settings.options.connectivity - step.axes)) {
+  for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
     for_each_neighbor(theirs, shift, ours.runs, [&](std::size_t i, std::size_t j) {
       const std::uint32_t their_port = theirs[i].component;
       const std::uint32_t our_port = ours.runs[j].component;

@@ -44,35 +44,18 @@ Coords RunLayout::cell_at(std::uint32_t offset) const {
 
 namespace components {
 
-std::vector<Step> steps_along(const std::vector<bool>& may_change, int max_changes) {
-  std::vector<Step> steps{{Coords(std::vector<std::int64_t>(may_change.size()))}};
-  for (int axis = 0; axis < std::ssize(may_change); ++axis) {
-    if (!may_change[axis]) continue;
-    for (std::size_t i = 0, count = steps.size(); i < count; ++i) {
-      if (steps[i].axes == max_changes) continue;
-      for (const int sign : {1, -1}) {
-        Step step = steps[i];
-        step.along[axis] = sign;
-        if (step.axes++ == 0) step.forward = sign > 0;
-        steps.push_back(step);
-      }
+RowShifts::RowShifts(const RunLayout& layout, int reach) {
+  shifts_[count_++] = {0, reach};
+  const Box& box = layout.box();
+  for (int axis = 0; axis < layout.row_axis(); ++axis) {
+    if (box.upper[axis] - box.lower[axis] == 1) continue;
+    for (std::size_t i = 0, count = count_; i < count; ++i) {
+      const auto [offset, spare_axes] = shifts_[i];
+      if (spare_axes == 0) continue;
+      shifts_[count_++] = {offset + layout.stride(axis), spare_axes - 1};
+      shifts_[count_++] = {offset - layout.stride(axis), spare_axes - 1};
     }
   }
-  return steps;
-}
-
-std::vector<RowShift> row_shifts(const RunLayout& layout, int reach) {
-  const Coords shape = layout.box().shape();
-  std::vector<bool> may_change(shape.size());
-  for (int axis = 0; axis < layout.row_axis(); ++axis) may_change[axis] = shape[axis] > 1;
-  std::vector<RowShift> shifts;
-  for (const Step& step : steps_along(may_change, reach)) {
-    RowShift& shift = shifts.emplace_back(RowShift{.diagonal = step.axes < reach});
-    for (int axis = 0; axis < shape.size(); ++axis) {
-      shift.offset += step.along[axis] * layout.stride(axis);
-    }
-  }
-  return shifts;
 }
 
 // Each number is relative to the run before. The lowest bit of the length says that a kind follows.

@@ -36,30 +36,31 @@ void for_each_touch(Runs a, std::int64_t shift, Runs b, const auto& visit) {
   }
 }
 
-// A step to a neighboring cell or block: -1, 0 or 1 along each axis.
-struct Step {
-  Coords along;
-  int axes = 0;          // how many of those are not 0
-  bool forward = false;  // the first of them is 1, so it leads to a later cell in C order
-};
-
-// All steps that change at most `max_changes` of the axes that `may_change`, the empty one
-// included.
-std::vector<Step> steps_along(const std::vector<bool>& may_change, int max_changes);
-
 // How far away a row lies whose cells may be neighbors of those of another.
 struct RowShift {
   std::int64_t offset = 0;
-  bool diagonal = false;  // its cells are also neighbors of those one column to either side
+  // Along how many more axes the cells may differ. If any, they may be in adjacent columns too.
+  int spare_axes = 0;
 };
 
 // The rows to compare in a box, for cells that may differ along `reach` axes. The row itself has
 // offset 0.
-std::vector<RowShift> row_shifts(const RunLayout& layout, int reach);
+class RowShifts {
+ public:
+  RowShifts(const RunLayout& layout, int reach);
+
+  const RowShift* begin() const { return shifts_.data(); }
+  const RowShift* end() const { return shifts_.data() + count_; }
+
+ private:
+  static_assert(max_axes == 4);
+  std::array<RowShift, 3 * 3 * 3> shifts_;  // not a vector, whose cost would show in small blocks
+  std::size_t count_ = 0;
+};
 
 // Calls `visit(i, j)` wherever a[i] has a neighbor in b[j], in the row that `shift` leads to.
 void for_each_neighbor(Runs a, const RowShift& shift, Runs b, const auto& visit) {
-  if (shift.diagonal) return for_each_touch(a, shift.offset, b, visit);
+  if (shift.spare_axes > 0) return for_each_touch(a, shift.offset, b, visit);
   for_each_overlap(a, shift.offset, b,
                    [&](std::size_t i, std::size_t j, std::int64_t /*cells*/) { visit(i, j); });
 }

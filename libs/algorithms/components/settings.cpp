@@ -26,6 +26,25 @@ void check(const Decomposition& decomposition, const ComponentOptions& options) 
   }
 }
 
+// All steps that change at most `max_changes` of the axes that `may_change`, the empty one
+// included.
+std::vector<Step> steps_along(const std::vector<bool>& may_change, int max_changes) {
+  std::vector<Step> steps{{Coords(std::vector<std::int64_t>(may_change.size()))}};
+  for (int axis = 0; axis < std::ssize(may_change); ++axis) {
+    if (!may_change[axis]) continue;
+    for (std::size_t i = 0, count = steps.size(); i < count; ++i) {
+      if (steps[i].axes == max_changes) continue;
+      for (const int sign : {1, -1}) {
+        Step step = steps[i];
+        step.along[axis] = sign;
+        if (step.axes++ == 0) step.forward = sign > 0;
+        steps.push_back(step);
+      }
+    }
+  }
+  return steps;
+}
+
 }  // namespace
 
 Settings::Settings(Decomposition decomposition_, const ComponentOptions& options_, Regroup regroup_)

@@ -3,17 +3,24 @@
 // How a labelling works, in the order of its steps:
 //
 // 1. local.hpp     Each block finds the components of its own runs, and the runs on its borders.
-// 2. borders.hpp   One exchange tells each block which of its components touch a neighbor's.
+// 2. borders.cpp   One exchange tells each block which of its components touch a neighbor's.
 // 3. join.hpp      A collector joins the components of several blocks. Without tracks there is a
-//                  tree of collectors (tree.hpp), and a region stays where it becomes complete.
+//                  tree of collectors (tree.cpp), and a region stays where it becomes complete.
 //                  With tracks, each snapshot has one collector (collectors.hpp).
-// 4. tracks.hpp    The collectors of consecutive snapshots link their regions.
+// 4. tracks.hpp    The collectors of consecutive snapshots link their regions (tracking.cpp).
 
 #include <blockwork/algorithms/connected_components.hpp>
 
 #include "algorithms/components/runs.hpp"
 
 namespace bw::components {
+
+// A step to a neighboring block: -1, 0 or 1 along each axis.
+struct Step {
+  Coords along;
+  int axes = 0;          // how many of those are not 0
+  bool forward = false;  // the first of them is 1, so it leads to a later block in C order
+};
 
 // What is the same for every block, and is known before the job runs.
 struct Settings {

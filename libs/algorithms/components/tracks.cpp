@@ -32,6 +32,7 @@ void sum_overlaps(std::vector<Overlap>& overlaps, std::size_t later_count) {
 std::vector<Overlap> overlaps_between(Runs earlier, Runs later, std::size_t later_components) {
   // A component mostly meets the same one row after row, so there is little left to sort.
   std::vector<Overlap> overlaps;
+  overlaps.reserve(2 * later_components);
   std::vector<std::size_t> latest(later_components, SIZE_MAX);
   for_each_overlap(earlier, 0, later, [&](std::size_t i, std::size_t j, std::int64_t cells) {
     std::size_t& entry = latest[later[j].component];
