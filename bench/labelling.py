@@ -1,4 +1,7 @@
-"""bw.label beside connected-components-3d and dask-image. The contenders are in labelling_jobs.py."""
+"""bw.label beside connected-components-3d and dask-image. The contenders are in labelling_jobs.py.
+
+The targets are judged by whole processes. Standard error gets each run's seconds with Python's start-up and without.
+"""
 import functools
 import json
 import math
@@ -17,7 +20,7 @@ DASK_SNAPSHOTS = SNAPSHOTS // 8  # so that it finishes in a minute or less
 
 def compare():
     subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", "connected-components-3d", "dask-image",
-                    "distributed"], check=True)
+                    "dask[distributed]"], check=True)
     for storage in "nc", "zarr":
         with tempfile.TemporaryDirectory(dir=SCRATCH.absolute()) as folder:
             timed([PYTHON, JOBS, "write", folder, storage, SNAPSHOTS])
@@ -29,8 +32,8 @@ def compare_on(folder, storage):
 
     def run(contender, snapshots):
         seconds, out = timed([PYTHON, JOBS, contender, folder, storage, snapshots])
-        print(f"{storage},{contender},{snapshots},{seconds:.2f}", file=sys.stderr)
         answer = json.loads(out)
+        print(f"{storage},{contender},{snapshots},{seconds:.2f},{answer.pop('seconds'):.2f}", file=sys.stderr)
         first = answers.setdefault(snapshots, answer)
         expect(all(math.isclose(first[name], answer[name], rel_tol=1e-12) for name in answer),
                f"{contender} finds {answer}, and bw.label {first}")

@@ -1,10 +1,12 @@
 """The programs that labelling.py times: labelling_jobs.py CONTENDER FOLDER nc|zarr SNAPSHOTS.
 
-Each finds the warm regions of a field in time and space, and prints totals that must agree.
+Each finds the warm regions of a field in time and space, on 16 cores at most. It prints totals that must agree, and the
+seconds since its imports were done and its cluster, if it has one, had started.
 """
 import json
 import os
 import sys
+import time
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
@@ -62,16 +64,19 @@ def opened(folder, storage, snapshots):
     return data.sst[:snapshots]
 
 
-def totals(cells, **others):
-    return dict(regions=len(cells), squares=float((np.asarray(cells, "f8") ** 2).sum()),
+def totals(start, cells, **others):
+    return dict(seconds=time.monotonic() - start, regions=len(cells),
+                squares=float((np.asarray(cells, "f8") ** 2).sum()),
                 **{name: float(values.sum()) for name, values in others.items()})
 
 
 def blockwork(*source):
     import blockwork as bw
+    import dask.array  # noqa: F401 (xarray imports it as it opens the files)
 
+    start = time.monotonic()
     regions = bw.label(opened(*source), above=ABOVE)
-    return totals(regions.cells, first=regions.first_lon, sum=regions["sum"], max=regions["max"])
+    return totals(start, regions.cells, first=regions.first_lon, sum=regions["sum"], max=regions["max"])
 
 
 def cc3d(folder, storage, snapshots):
@@ -79,13 +84,14 @@ def cc3d(folder, storage, snapshots):
     os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
     import cc3d
 
+    start = time.monotonic()
     warm = np.empty((snapshots, ROWS, COLUMNS), bool)
     for first, path in zip(range(0, snapshots, SNAPSHOTS_IN_FILE), paths(folder, snapshots)):
         part = slice(first, first + SNAPSHOTS_IN_FILE)
         data = xr.open_dataset(path) if storage == "nc" else xr.open_zarr(f"{folder}/sst.zarr", chunks=None)
         np.greater((data.sst if storage == "nc" else data.sst[part]).values, ABOVE, out=warm[part])
     statistics = cc3d.statistics(cc3d.connected_components(warm, connectivity=6), no_slice_conversion=True)
-    return totals(statistics["voxel_counts"][1:], first=statistics["bounding_boxes"][1:, 4].astype("i8"))
+    return totals(start, statistics["voxel_counts"][1:], first=statistics["bounding_boxes"][1:, 4].astype("i8"))
 
 
 def dask_image(*source):
@@ -100,13 +106,16 @@ def dask_image(*source):
         return pd.Series(values[labels > 0], dtype="f8").groupby(labels[labels > 0]).agg(["size", "sum", "min", "max"])
 
     with distributed.Client(silence_logs=50, dashboard_address=None):
+        start = time.monotonic()
         sst = opened(*source).data.rechunk((SNAPSHOTS_IN_FILE, *CHUNKS[1:]))
         labels, _ = ndmeasure.label(sst > ABOVE)
         parts = dask.compute(*map(measure, labels.to_delayed().ravel(), sst.to_delayed().ravel()))
     regions = pd.concat(parts).groupby(level=0).agg({"size": "sum", "sum": "sum", "min": "min", "max": "max"})
-    return totals(regions["size"], sum=regions["sum"], max=regions["max"])
+    return totals(start, regions["size"], sum=regions["sum"], max=regions["max"])
 
 
 if __name__ == "__main__":
+    if sys.argv[1] != "write":
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:16])
     os.chdir(sys.argv[2])  # for the job's directory
     print(json.dumps(globals()[sys.argv[1]](sys.argv[2], sys.argv[3], int(sys.argv[4]))))

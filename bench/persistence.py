@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""The merge tree of a noisy 512^3 field, from deflated NetCDF and from Zarr, beside GUDHI.
+"""The merge tree of a noisy 512^3 field on 16 cores, from deflated NetCDF and from Zarr, beside GUDHI.
 
 Run it with the Python of `make venv`. GUDHI takes minutes and tens of gigabytes at that size, so it is
 timed on the cube of side BENCH_GUDHI_SIDE (256), where the two diagrams are also compared.
 """
 import os
 import statistics
+import sys
+import tempfile
 import time
 
 import blockwork as bw
@@ -31,11 +33,11 @@ def timed(call):
 
 
 def pairs_of(field):
-    return bw.persistence(field, of="minima", processes=16, dir=SCRATCH / f"persistence-{time.time_ns()}")
+    with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
+        return bw.persistence(field, of="minima", dir=folder)
 
 
-def main():
-    SCRATCH.mkdir(parents=True, exist_ok=True)
+def from_files():
     for noise in 0.05, 10:
         field = noisy_field(SIDE, noise)
         field.to_netcdf(SCRATCH / "noisy.nc", encoding={"h": {"zlib": True, "complevel": 1}})
@@ -47,10 +49,13 @@ def main():
                 pairs, took = timed(lambda: pairs_of(xr.open_dataarray(SCRATCH / name, **how)))
                 assert pairs.equals(expected)
                 seconds.append(took)
+                print(f"{name},{noise},{len(pairs)},{took:.2f}", file=sys.stderr)
             verdict = "met" if max(seconds) <= TARGET_SECONDS else "MISSED"
             print(f"| persistence of {name}, {len(pairs):,} pairs | {statistics.median(seconds):.2f} s, worst "
                   f"{max(seconds):.2f} | {TARGET_SECONDS} s | {verdict} |", flush=True)
 
+
+def beside_gudhi():
     side = int(os.environ.get("BENCH_GUDHI_SIDE", 256))
     field = noisy_field(side, 0.05)
     pairs, ours = timed(lambda: pairs_of(field))
@@ -62,4 +67,7 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:16])
+    from_files()
+    beside_gudhi()
