@@ -110,7 +110,7 @@ def run(name, machines, digests):
     shutil.rmtree(FOLDER)
     FOLDER.mkdir()
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
-    result = Run(events["pieces"] - start, events["delivered"] - events["pieces"], end - events["delivered"],
+    result = Run(events["result-made"] - start, events["delivered"] - events["result-made"], end - events["delivered"],
                  disk_floor(FOLDER / "floor", size))
     shutil.rmtree(FOLDER)
     print(f"{name}, {machines} machines, {rows} rows, {size} bytes: {result}", file=sys.stderr)

@@ -80,7 +80,7 @@ class Faults:
 
     def is_machine(self, name):
         """Whether it has that name, or has been given that role at some time."""
-        events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-with-support"]}
+        events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-with-votes"]}
         if name not in events:
             return name == f"m{self.options.index}"
         return any(f'"event":"{event}"' in self.log.read_text() for event in events[name])

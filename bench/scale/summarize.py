@@ -9,9 +9,9 @@ import sys
 from pathlib import Path
 
 # Counted in the column "events". A run in which nothing goes wrong has none of them.
-WARNINGS = ["takeover", "takeover-with-support", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
-            "transfer-timeout", "ledger-silent", "swap-unknown", "log-over-budget", "quarantine", "piece-lost",
-            "output-damaged", "store-stalled", "move", "move-by-replay", "lag", "connection-broke", "died"]
+WARNINGS = ["takeover", "takeover-with-votes", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
+            "transfer-timeout", "ledger-unreachable", "cas-unknown", "log-over-budget", "quarantine", "piece-lost",
+            "output-damaged", "store-stalled", "move", "move-by-replay", "congestion", "connection-broke", "died"]
 
 
 def read_jobs(folder, pattern):
@@ -47,7 +47,7 @@ def row_of(job, events):
         "machines": named(events, "command-started")[0]["machines"],
         "seconds": seconds_to("delivered"),
         "to_start": seconds_to("start"),
-        "to_pieces": seconds_to("pieces"),
+        "to_pieces": seconds_to("result-made"),
         "to_result": seconds_to("ended"),
         "median_processor_seconds": round(statistics.median(sum(end["processor_seconds"][:2]) for end in ends), 2),
         "most_processor_seconds": round(max(sum(end["processor_seconds"][:2]) for end in ends), 2),
@@ -73,7 +73,7 @@ def print_timeline(job, events):
     shown = set()
     for event in events:
         name, span = event["event"], ""
-        if counts[name] > 12 and name not in ("round", "cut", "commit"):
+        if counts[name] > 12 and name not in ("round", "checkpoint", "commit"):
             if name in shown:
                 continue
             shown.add(name)

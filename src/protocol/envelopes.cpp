@@ -17,7 +17,7 @@ static_assert(sizeof(Header) % detail::alignment == 0);
 std::size_t padded(std::size_t bytes) { return bytes + detail::padding_after(bytes); }
 
 void check(bool is_whole) {
-  if (!is_whole) throw Malformed("a batch of letters is cut short");
+  if (!is_whole) throw Malformed("a batch of envelopes is truncated");
 }
 
 }  // namespace

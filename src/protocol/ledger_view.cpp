@@ -74,7 +74,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
       silent_machines_ = coordinator_status.silent;
     }
   } catch (const Malformed&) {
-    context_.host.note(Event::status_malformed, "the coordinator's pulse cannot be read");
+    context_.host.note(Event::status_malformed, "the coordinator's status cannot be read");
   }
   // A status from an older epoch may have been written by a coordinator that has been replaced.
   const bool beats = coordinator_status.epoch >= record_.view->epoch &&

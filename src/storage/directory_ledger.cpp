@@ -36,7 +36,7 @@ class DirectoryLedger final : public BlockingLedger {
       const auto record = wanted ? read_file(path_of(*version), *version) : Bytes();
       if (record) {
         if (!make_durable(*version)) break;
-        const auto coordinator_status = read_file(dir_ / "pulse", status_version);
+        const auto coordinator_status = read_file(dir_ / "coordinator-status", status_version);
         return Ledger::Entry{*version, *record, coordinator_status.value_or(Bytes())};
       }
       // Either it was emptied while we looked, or the newest record is damaged.
@@ -63,7 +63,7 @@ class DirectoryLedger final : public BlockingLedger {
 
   void write_status(const Bytes& coordinator_status) override {
     if (durable_version_ == 0) make_private_directory(dir_);
-    try_replace_file(dir_ / "pulse", wrap_checked(status_version, coordinator_status).text(),
+    try_replace_file(dir_ / "coordinator-status", wrap_checked(status_version, coordinator_status).text(),
                      Durable::no, Readers::as_directory);
   }
 

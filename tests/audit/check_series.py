@@ -17,8 +17,8 @@ from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS, longest_stall  # noqa: E402
 
-EPOCHS = ["replay", "rollback", "move", "move-by-replay", "takeover", "takeover-with-support"]
-ROUTINE = ["round", "cut", "connection-broke", "launched", "node-started", "swap-lost", "ended"]
+EPOCHS = ["replay", "rollback", "move", "move-by-replay", "takeover", "takeover-with-votes"]
+ROUTINE = ["round", "checkpoint", "connection-broke", "launched", "node-started", "cas-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
 LONGEST_STATUS_SECONDS = 2
 LEAST = {"faults": 100, "struck while: blocks were moving": 10, "paths: replay": 1, "paths: rollback": 1}

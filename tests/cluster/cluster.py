@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from etcd_members import EtcdMembers
-from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, send_signal, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, event_names, send_signal, wait_until, words
 from namespaces import NODE_PORT, Network
 from shim import FOR_EVER, Shim
 
@@ -202,6 +202,7 @@ class Cluster:
         return givers
 
     def events(self, *names):
+        assert set(names) <= event_names(), "no process notes such an event, so its absence would prove nothing"
         return [note for machine in self if machine.runs for note in machine.node.events()
                 if note["event"] in names]
 

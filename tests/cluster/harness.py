@@ -16,6 +16,11 @@ BLOCKWORK = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).reso
 TIMEOUT_SECONDS = 120  # only a hang should reach it, even on two busy cores
 
 
+@functools.cache
+def event_names():
+    return set(re.findall(r'case Event::\w+: return "(.*)";', (ROOT / "src/protocol/events.cpp").read_text()))
+
+
 def words(*arguments):
     """Strings are split at spaces; paths and numbers stay whole."""
     return [w for a in arguments for w in (a.split() if isinstance(a, str) else [str(a)])]

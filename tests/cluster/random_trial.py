@@ -10,8 +10,8 @@ from loads import Census, Drill
 from outputs import Writing
 
 MOST_FAULTS_AT_ONCE = 3
-PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-support", "rejoin",
-         "copy-damaged", "store-failing", "swap-unknown", "commit"]
+PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-votes", "rejoin",
+         "replica-damaged", "store-failing", "cas-unknown", "commit"]
 
 
 class RandomTrial:

@@ -39,6 +39,6 @@ def test_a_machine_whose_link_is_full_is_waited_for(cluster, queue_bytes):
 
 def test_a_death_is_noticed_while_a_link_is_full(cluster):
     receiver, *_ = start_crowded(cluster, 100_000)
-    wait_until(lambda: cluster.events("lag"), "the link to fill")
+    wait_until(lambda: cluster.events("congestion"), "the link to fill")
     receiver.lose_power()
     assert cluster.finish(without=[receiver])["recoveries"] >= 1

@@ -37,7 +37,7 @@ def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
     for name in stalled:
         cluster.machines[name].shim.slow_syncs(FOR_EVER, "pack-")
     cluster.release()
-    wait_until(lambda: cluster.events("pieces"), "the pieces")
+    wait_until(lambda: cluster.events("result-made"), "the pieces")
     wait_until(lambda: any(machine.shim.syncs_delayed for machine in cluster), "a sync")
     assert cluster.wait_for(lambda status: True)["state"] != "done"
     assert not any((machine.home / "catalog.csv").exists() for machine in cluster)

@@ -121,7 +121,7 @@ def test_a_callback_that_is_not_deterministic_makes_recovery_roll_back(jobs, com
     words_held = map(int, job.outcome()["answer"].split(";")[:-1])
     assert sum(words_held) % 2**64 == sum(range(BLOCKS))
     events = [note["event"] for note in job.events()]
-    assert "rollback" in events[events.index("letter-differs"):]
+    assert "rollback" in events[events.index("envelope-differs"):]
 
 
 def test_status_takes_no_commit_back_when_etcd_dies_with_the_launcher(jobs, drill):

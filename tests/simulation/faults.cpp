@@ -20,7 +20,7 @@ std::vector<const FaultKind*> draw_urn(Random& random) {
 
 // Recoveries and commits are brief, and a fault at a random time would seldom land inside one.
 void draw_trigger(Random& random, Fault& fault) {
-  fault.trigger = random.pick<const char*>({"", "", "ledger:", "ledger:swap-sent", "disk:synced",
+  fault.trigger = random.pick<const char*>({"", "", "ledger:", "ledger:cas-sent", "disk:synced",
                                             "call:restore", "call:again", "record:epoch", "move"});
   if (random.one_in(5)) fault.round = Round(random.between(1, 15));
   fault.skip = random.pick({0, 0, 1, 2, 4, 9});

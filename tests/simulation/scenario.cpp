@@ -74,8 +74,8 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
 void aim_at_the_gathering(Random& random, FaultPlan& faults) {
   const std::size_t count = std::min<std::size_t>(faults.size(), random.pick({0, 1, 1, 2}));
   for (Fault& fault : std::span(faults).last(count)) {
-    fault.trigger = random.pick<const char*>({"call:gather", "pieces"});
-    fault.skip = *fault.trigger == "pieces" ? 0 : random.pick({0, 1, 2, 4});
+    fault.trigger = random.pick<const char*>({"call:gather", "result-made"});
+    fault.skip = *fault.trigger == "result-made" ? 0 : random.pick({0, 1, 2, 4});
     fault.round.reset();
     fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
     fault.wait += 10s;
@@ -97,8 +97,8 @@ void add_bad_machine(Random& random, Scenario& scenario) {
 // As a piece is on its way, or just before the end.
 void aim_at_the_output(Random& random, FaultPlan& faults) {
   for (Fault& fault : faults) {
-    fault.trigger = random.pick<const char*>({"output:grew", "output:grew", "pieces"});
-    fault.skip = *fault.trigger == "pieces" ? 0 : random.pick({0, 1, 2, 4});
+    fault.trigger = random.pick<const char*>({"output:grew", "output:grew", "result-made"});
+    fault.skip = *fault.trigger == "result-made" ? 0 : random.pick({0, 1, 2, 4});
     fault.round.reset();
     fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
     fault.wait += 10s;

@@ -142,7 +142,7 @@ TEST_F(DirectoryLedger, GivesNoAnswerWhileItsNewestRecordIsDamaged) {
 
 TEST_F(DirectoryLedger, LooksPastAMissingRecordAndADamagedStatus) {
   fs::remove(place.dir / "record-00000001");
-  overwrite(place.dir / "pulse", "noise");
+  overwrite(place.dir / "coordinator-status", "noise");
   const Entry entry = OpenLedger(place).newest();
   EXPECT_EQ(entry.version, 2);
   EXPECT_TRUE(entry.coordinator_status.empty());

@@ -11,7 +11,7 @@ const ROWS = [
   {name: "recoveries", color: "#c0322b", events: ["replay", "rollback"]},
   {name: "pauses, ends", color: "#a86500", events: ["pause", "unpause", "stopped", "resumed", "ended"]},
 ];
-const ROUTINE = ["node-started", "round", "cut", "commit", "connection-broke"];
+const ROUTINE = ["node-started", "round", "checkpoint", "commit", "connection-broke"];
 const RAMP = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253, 231, 37]];
 const UNKNOWN = "#d5d9df";
 

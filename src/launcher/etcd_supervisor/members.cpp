@@ -29,20 +29,20 @@ Members::Members(const Path& dir) : dir_(dir) {
 void Members::load(std::string_view text) {
   const json root = json::parse(text);
   root.at("formed").get_to(formed);
-  // In a copy of the whole directory every birthmark has changed, which then says nothing.
-  const bool copied = root.at("birthmark") != identity_of(dir_);
+  // In a copy of the whole directory every file's identity has changed, which then says nothing.
+  const bool copied = root.at("file_identity") != identity_of(dir_);
   for (std::size_t i = 0; i < seats.size(); ++i) {
     const json& member = root.at("members").at(i);
     Seat& seat = seats[i];
     member.at("client_port").get_to(seat.client_port);
     member.at("peer_port").get_to(seat.peer_port);
     member.at("launched").get_to(seat.launched);
-    if (!copied) member.at("birthmark").get_to(seat.disk.file_identity);
+    if (!copied) member.at("file_identity").get_to(seat.disk.file_identity);
   }
 }
 
 bool Members::save() {
-  json root = {{"formed", formed}, {"birthmark", identity_of(dir_)}};
+  json root = {{"formed", formed}, {"file_identity", identity_of(dir_)}};
   for (const Seat& seat : seats) {
     root["members"].push_back({{"name", seat.name},
                                {"pid", seat.process.running() ? json(seat.process.pid()) : json()},
@@ -51,7 +51,7 @@ bool Members::save() {
                                {"client_port", seat.client_port},
                                {"peer_port", seat.peer_port},
                                {"launched", seat.launched},
-                               {"birthmark", seat.disk.file_identity}});
+                               {"file_identity", seat.disk.file_identity}});
   }
   std::string text = root.dump(2, ' ', false, json::error_handler_t::replace) + "\n";
   if (text != saved_ && !try_replace_file(dir_ / "members.json", text, Durable::yes)) {

@@ -48,7 +48,7 @@ void LeaderElection::take_over_to_unpause() {
     stepped_in_for_.clear();
   }
   if (stepped_in_for_.insert(record.view->coordinator.instance).second) {
-    take_over("it cannot reach copies that this machine can");
+    take_over("it cannot reach replicas that this machine can");
   }
 }
 
@@ -94,10 +94,10 @@ void LeaderElection::tick() {
     return context_.now - one.second > vote_lasts_heartbeats * context_.timeouts().heartbeat();
   });
   if (ledger_.status_stalled_for() >= Timeouts::status_stalled + wait) {
-    take_over("its pulse has stopped");
+    take_over("it has stopped writing its status");
   } else if (ledger_.coordinator_status().reached > 0 &&
              voters_.size() + 1 > ledger_.coordinator_status().reached) {
-    take_over("this side of a cut is the larger");
+    take_over("this side of a partition is the larger");
   }
 }
 

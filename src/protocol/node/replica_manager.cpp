@@ -214,7 +214,7 @@ void ReplicaManager::on_fetched(Hash manifest, Hash hash, Bytes blob,
 void ReplicaManager::drop(Hash manifest) {
   const LocalReplica& replica = replicas_.at(manifest);
   if (replica.manifest)
-    context_.host.note(Event::replica_damaged, "a copy on this disk is incomplete");
+    context_.host.note(Event::replica_damaged, "a replica on this disk is incomplete");
   own_shards_failed_ = own_shards_failed_ || replica.origin == Origin::own;
   replicas_.erase(manifest);
   changed_();

@@ -75,7 +75,7 @@ void Transfer::on_broken(const Address& node) {
 
 void Transfer::tick() {
   if (!asked_.empty() && context_.now - heard_at_ > timeout()) {
-    context_.host.note(Event::transfer_timeout, "a machine did not send the copies asked of it");
+    context_.host.note(Event::transfer_timeout, "a machine did not send the blobs asked of it");
     try_next_source();
   }
   ask();

@@ -16,7 +16,7 @@ inline constexpr std::string_view transaction_path = "/v3/kv/txn";
 // A job's two keys.
 struct EtcdKeys {
   explicit EtcdKeys(const std::string& prefix)
-      : record(prefix + "/record"), coordinator_status(prefix + "/pulse") {}
+      : record(prefix + "/record"), coordinator_status(prefix + "/coordinator-status") {}
   std::string record;
   std::string coordinator_status;
 };

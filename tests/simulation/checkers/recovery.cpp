@@ -39,7 +39,7 @@ class Recoveries : public Checker {
 
   void on_event(std::string_view event, Machine* machine) override {
     if (event == "call:throw") throwers_.insert(machine->index);
-    if (event != "letter-differs" && event != "letter-unexpected" && event != "value-differs")
+    if (event != "envelope-differs" && event != "envelope-unexpected" && event != "value-differs")
       return;
     expect(!truth_.deterministic(), "{}, though every callback is deterministic", event);
   }

@@ -8,7 +8,7 @@ namespace {
 
 class Replicas : public Checker {
  public:
-  explicit Replicas(const Truth& truth) : Checker(truth, "copies") {}
+  explicit Replicas(const Truth& truth) : Checker(truth, "replicas") {}
 
  private:
   // A swap cannot be called back and may land late, so its exemption is decided when it is sent.
@@ -104,7 +104,7 @@ class Replicas : public Checker {
       return;
     if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)
       return;
-    world_.event("check:copies-after-calm", nullptr);
+    world_.event("check:replicas-after-calm", nullptr);
     for (const Shard& shard : truth_.shards_of(*world_.ledger.record()->commit)) {
       const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
         const auto kept = [&](Hash blob) {

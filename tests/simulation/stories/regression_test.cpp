@@ -54,7 +54,7 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
   scenario.job_time = 200s;
   scenario.faults = {{.kind = "slow-disk", .wait = 2s, .machine = 1}};
   scenario.settings.commit_every = 3;
-  EXPECT_EQ(run_seeds(scenario, 20)["copy-damaged"], 0);
+  EXPECT_EQ(run_seeds(scenario, 20)["replica-damaged"], 0);
 }
 
 // journal/blocked-worker.md
@@ -82,7 +82,7 @@ TEST(Story, DamageToAnOldCopyDoesNotEvictItsMachine) {
   scenario.faults = {{.kind = "disk-rot", .wait = 1s, .machine = 1, .lasts = 0s},
                      {.kind = "worker-crash", .machine = 0, .lasts = 0s}};
   EventCounts reached = run_seeds(scenario, 100);
-  EXPECT_GT(reached["copy-damaged"], 0);
+  EXPECT_GT(reached["replica-damaged"], 0);
   EXPECT_EQ(reached["rejoin"], 0);
 }
 
@@ -90,7 +90,7 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
   Scenario scenario = plain_job(3, 6);
   scenario.faults = {{.kind = "ledger-partition", .wait = 100ms, .aim = Aim::coordinator}};
   EventCounts reached = run_seeds(scenario, 20);
-  EXPECT_GE(reached["takeover"] + reached["takeover-with-support"], 20);
+  EXPECT_GE(reached["takeover"] + reached["takeover-with-votes"], 20);
 }
 
 // The first eviction may come before any packet has shown how slow the link is.
@@ -220,7 +220,7 @@ TEST(Story, AnOutcomeLandsLate) {
 TEST(Story, ALaterCheckpointRepairsADamagedCopy) {
   const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
   EXPECT_FALSE(outcome.violation);
-  EXPECT_TRUE(outcome.events.contains("copy-damaged"));
+  EXPECT_TRUE(outcome.events.contains("replica-damaged"));
 }
 
 // Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
@@ -228,7 +228,7 @@ TEST(Story, ALaterCheckpointRepairsADamagedCopy) {
 TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
   const RunResult outcome = sim::Run(draw_scenario(618537), false).finish();
   EXPECT_FALSE(outcome.violation);
-  EXPECT_TRUE(outcome.events.contains("lag"));
+  EXPECT_TRUE(outcome.events.contains("congestion"));
   EXPECT_TRUE(outcome.events.contains("transfer-timeout"));
 }
 
@@ -311,7 +311,7 @@ TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
   scenario.declare = job_with_one_piece;
   for (std::size_t machine = 2; machine < 6; ++machine) {
     scenario.faults = {
-        {.kind = "silent-death", .wait = 1h, .trigger = "pieces", .machine = machine}};
+        {.kind = "silent-death", .wait = 1h, .trigger = "result-made", .machine = machine}};
     EventCounts reached = run_seeds(scenario, 10);
     EXPECT_EQ(reached["fault:silent-death"], 10);
     EXPECT_EQ(reached["replay"], 0) << "m" << machine;
@@ -336,7 +336,7 @@ TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
     std::set<std::pair<std::size_t, Hash>> fetched;
   } watcher;
   Scenario scenario = job_that_gathers(4, 32);
-  scenario.faults = {{.kind = "silent-death", .wait = 1h, .trigger = "pieces", .machine = 2}};
+  scenario.faults = {{.kind = "silent-death", .wait = 1h, .trigger = "result-made", .machine = 2}};
   std::size_t fetched = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     sim::Run run(scenario, false);
@@ -353,11 +353,11 @@ TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
 TEST(Story, ALargeListIsGatheredAFewPiecesAtATime) {
   Scenario many = job_that_gathers(48, 192);
   many.faults = {
-      {.kind = "silent-death", .wait = 1h, .trigger = "pieces", .aim = Aim::coordinator}};
+      {.kind = "silent-death", .wait = 1h, .trigger = "result-made", .aim = Aim::coordinator}};
   EXPECT_EQ(run_seeds(many, 3)["fault:silent-death"], 3);
   Scenario large = job_that_gathers(6, 24);
   large.job.ballast_bytes = 3 << 20;
-  EXPECT_EQ(run_seeds(large, 1)["pieces"], 1);
+  EXPECT_EQ(run_seeds(large, 1)["result-made"], 1);
 }
 
 // More than a worker may have unwritten, and more than a transfer may have under way.

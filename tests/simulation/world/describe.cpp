@@ -92,7 +92,7 @@ std::string show(const Heartbeat& heartbeat) {
                 show(heartbeat.progress)) +
          (heartbeat.shards ? " saved" + list("", *heartbeat.shards, shards) : "") +
          flag(heartbeat.result.has_value(), "result") +
-         flag(heartbeat.pieces.has_value(), "pieces") + show(heartbeat.output) +
+         flag(heartbeat.pieces.has_value(), "result-chunks") + show(heartbeat.output) +
          list("holds", heartbeat.holds) + list("needs", heartbeat.needs) +
          list("unreachable", heartbeat.unreachable) +
          flag(heartbeat.coordinator_unreachable, "coordinator-unreachable") +

@@ -54,10 +54,10 @@ void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record
                                     std::function<void(CasResult)> done) {
   world_.tell(&Observer::on_proposal, from_bytes<Record>(record));
   ++node_.traffic.ledger_calls;
-  world_.event("ledger:swap-sent", &node_.machine);
+  world_.event("ledger:cas-sent", &node_.machine);
   const auto land = [=, this, sent_at = world_.now()](std::string_view event) {
     const bool won = world_.ledger.compare_and_swap(expected_version, record, sent_at);
-    world_.event(won ? event : "ledger:swap-lost", &node_.machine);
+    world_.event(won ? event : "ledger:cas-lost", &node_.machine);
     return won ? CasResult::won : CasResult::lost;
   };
   world_.timeline.after(one_way(), [=, this] {
@@ -66,7 +66,7 @@ void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record
         world_.timeline.after(world_.random.between(0s, 6s), [=] { land("ledger:landed-late"); });
       }
     } else if (gets_through()) {
-      const CasResult outcome = land("ledger:swap-won");
+      const CasResult outcome = land("ledger:cas-won");
       return world_.timeline.after(one_way(), node_, [=] { done(outcome); });
     } else {
       land("ledger:landed-unanswered");
