@@ -18,7 +18,7 @@ import census  # noqa: E402
 REFERENCE = [sys.executable, ROOT / "reference/census.py"]
 SMALL, STANDARD = "4,8,1024,2048", "16,16,1024,2048"
 STANDARD_OPTIONS = "--smooth 8 --blocks 16,1,8,8 --machines 4 --processes 4"
-LEAST_SECONDS_FOR_A_DEATH = 15
+MIN_SECONDS_FOR_A_DEATH = 15
 SEED = random.randrange(10**6)  # new data for each run of the benchmarks
 
 
@@ -117,8 +117,8 @@ def death():
 
     # A host's speed drifts, so the length has a margin, and no single run decides when machines stop.
     smooth = 8
-    while (seconds := run(smooth)) < 1.1 * LEAST_SECONDS_FOR_A_DEATH:
-        smooth = round(smooth * min(2.5, 1.2 * LEAST_SECONDS_FOR_A_DEATH / seconds))
+    while (seconds := run(smooth)) < 1.1 * MIN_SECONDS_FOR_A_DEATH:
+        smooth = round(smooth * min(2.5, 1.2 * MIN_SECONDS_FOR_A_DEATH / seconds))
     calm_seconds = [seconds]
     cases = [(0.4, 5, "replay"), (0.6, 0, "replay"), (0.8, 3, "replay"), (0.8, 3, "rollback")]
     calm, *runs = alternate(undisturbed, *(functools.partial(struck, *case) for case in cases))

@@ -85,7 +85,8 @@ int main(int argc, char** argv) {
   job.run([&](bw::Result& result) {
     const float error = error_of(result.get(picture));
     if (error > 1e-5F) throw std::runtime_error("the picture differs from a serial fold");
-    bw::write_by_rename(path, [&](const auto& draft) { write_png(draft, result.get(picture)); });
+    bw::write_by_rename(path,
+                        [&](const auto& temporary) { write_png(temporary, result.get(picture)); });
     std::fprintf(stderr, "wrote %s, within %.1g of a serial fold\n", path.c_str(), error);
   });
 }

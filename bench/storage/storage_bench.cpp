@@ -115,8 +115,8 @@ void time_etcd(const Path& dir) {
       cluster->supervise();
       advance(*ledger, version);
     }
-    const auto roster = File(dir / "members.json", O_RDONLY).read_whole(1 << 20);
-    ::kill(nlohmann::json::parse(roster->text())["members"][seat++ % 3]["pid"], SIGKILL);
+    const auto members_file = File(dir / "members.json", O_RDONLY).read_whole(1 << 20);
+    ::kill(nlohmann::json::parse(members_file->text())["members"][seat++ % 3]["pid"], SIGKILL);
   };
   time(
       "swap after a member is killed", 12, [&] { advance(*ledger, version); }, kill_next);

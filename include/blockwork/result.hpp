@@ -19,7 +19,7 @@ struct Gathered {
 struct Result {
   MergedValues values;
   // Of each block that gave anything, in the declared order: a serialized list for each gather.
-  std::vector<Bytes> pieces;
+  std::vector<Bytes> chunks;
   double read_seconds = 0;                            // the longest that any worker spent loading
   std::vector<std::vector<std::uint32_t>> schedules;  // for each merge in the plan that ran
   std::vector<MergeStats> merges;                     // the same ones, at more length
@@ -48,8 +48,8 @@ struct Result {
   template <class T>
   std::vector<T> get(Gathered<T> gathered) const {
     std::vector<T> all;
-    for (const Bytes& piece : pieces) {
-      const Bytes list = from_bytes<std::vector<Bytes>>(piece).at(gathered.index);
+    for (const Bytes& chunk : chunks) {
+      const Bytes list = from_bytes<std::vector<Bytes>>(chunk).at(gathered.index);
       if (list.empty()) continue;
       for (T& item : from_bytes<std::vector<T>>(list)) all.push_back(std::move(item));
     }

@@ -37,7 +37,7 @@ std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) 
   return std::clamp(std::min(even, affordable), min_block_cells, max_block_cells);
 }
 
-// The cuts along one axis, which get finer step by step.
+// The boundaries along one axis, which get finer step by step.
 class AxisBoundaries {
  public:
   AxisBoundaries(std::int64_t cells, const std::vector<std::int64_t>* chunk_boundaries)
@@ -50,8 +50,8 @@ class AxisBoundaries {
   std::int64_t longest() const {
     std::int64_t longest = 0;
     std::int64_t first = 0;
-    for (const std::int64_t cut : boundaries_)
-      longest = std::max(longest, cut - std::exchange(first, cut));
+    for (const std::int64_t boundary : boundaries_)
+      longest = std::max(longest, boundary - std::exchange(first, boundary));
     return std::max(longest, cells_ - first);
   }
 
@@ -88,7 +88,7 @@ class AxisBoundaries {
   std::vector<std::int64_t> boundaries_;
 };
 
-// Roughly the share of extra work that these cuts cause.
+// Roughly the share of extra work that these boundaries cause.
 double cost_of(const AxisBoundaries& boundaries, std::int64_t ghost, bool is_last_axis) {
   constexpr double cost_of_sharing_chunks = 0.25;
   constexpr double cells_of_overhead_for_each_row = 32;
@@ -174,7 +174,7 @@ Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
     throw std::invalid_argument("grid_like needs a name and a list of boundaries for each axis");
   }
   if (rank == 0 || shape.product() == 0)
-    throw BadInput("the input has no cells to cut into blocks");
+    throw BadInput("the input has no cells to divide into blocks");
   const auto axis_of = [&](const std::string& name) {
     const auto found = std::ranges::find(dimensions, name);
     if (found != dimensions.end()) return static_cast<int>(found - dimensions.begin());

@@ -8,33 +8,33 @@
 
 namespace bw::io {
 
-// The pieces of chunk indexes that this process read last. It is bounded for the whole process, so
+// The pages of chunk indexes that this process read last. It is bounded for the whole process, so
 // that memory does not grow with the number of files. Any thread may use it.
-template <class Piece>
+template <class Page>
 class IndexCache {
  public:
-  explicit IndexCache(std::size_t max_pieces) : max_pieces_(max_pieces) {}
+  explicit IndexCache(std::size_t max_pages) : max_pages_(max_pages) {}
 
-  // `read` makes the piece at this place of this array, unless it is known.
-  std::shared_ptr<const Piece> get(std::uint64_t array, std::uint64_t place, auto read) {
+  // `read` makes the page at this place of this array, unless it is known.
+  std::shared_ptr<const Page> get(std::uint64_t array, std::uint64_t place, auto read) {
     std::shared_ptr<Entry> entry;
     {
       const std::lock_guard lock(mutex_);
       entry = entries_.insert({array, place}, std::make_shared<Entry>());
-      entries_.trim(max_pieces_);
+      entries_.trim(max_pages_);
     }
     const std::lock_guard lock(entry->mutex);
-    if (!entry->piece) entry->piece = std::make_shared<const Piece>(read());
-    return entry->piece;
+    if (!entry->page) entry->page = std::make_shared<const Page>(read());
+    return entry->page;
   }
 
  private:
   struct Entry {
     std::mutex mutex;
-    std::shared_ptr<const Piece> piece;
+    std::shared_ptr<const Page> page;
   };
 
-  std::size_t max_pieces_;
+  std::size_t max_pages_;
   std::mutex mutex_;
   LruMap<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<Entry>> entries_;
 };

@@ -7,7 +7,7 @@
 
 #include "io/formats/formats.hpp"
 #include "io/input_file.hpp"
-#include "io/output/netcdf_draft.hpp"
+#include "io/output/netcdf_writer.hpp"
 
 namespace bw::io {
 namespace {
@@ -29,7 +29,8 @@ FileIndex inspect_netcdf4(const InputFile& file) {
 
 void check_netcdf_writable(const std::string& path) { refuse_to_write(path); }
 
-std::unique_ptr<ArrayDraft> open_netcdf_draft(const Destination& destination, DatasetDescription) {
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+                                                DatasetDescription) {
   refuse_to_write(destination.path());
 }
 

@@ -162,7 +162,7 @@ class Translator:
         self._array, self._graph = array, array.dask
         self._view_of, self._computed = view_of, computed
         self._translate = functools.cache(self._translate)
-        self._most_bytes_under = functools.cache(self._most_bytes_under)
+        self._max_bytes_under = functools.cache(self._max_bytes_under)
 
     def lazy_array(self) -> LazyArray:
         self._compute_small_results()
@@ -216,13 +216,13 @@ class Translator:
         if not inputs and name.startswith(("array-", "xarray-")):
             return _bytes_of(layer) <= _MAX_COPIED_BYTES
         return _bytes_of(layer) <= min(_MAX_REDUCED_BYTES, max(
-            _MAX_TINY_BYTES, self._most_bytes_under(name) / _MIN_REDUCTION_FACTOR))
+            _MAX_TINY_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR))
 
-    def _most_bytes_under(self, name: str) -> float:
+    def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
         own = np.nan_to_num(_bytes_of(self._graph.layers[name]))
         inputs = () if _kind(name) == "getitem" else self._graph.dependencies[name]
-        return max([own, *map(self._most_bytes_under, inputs)])
+        return max([own, *map(self._max_bytes_under, inputs)])
 
     def _translate(self, name: str) -> Translation:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]

@@ -47,7 +47,7 @@ class Windows:
 
 
 class Grid:
-    """Cells along up to four axes, cut into blocks. Blocks are numbered from 0, in C order.
+    """Cells along up to four axes, divided into blocks. Blocks are numbered from 0, in C order.
 
     Args:
         cells: how many along each axis; by default, one for each block. A mapping such as

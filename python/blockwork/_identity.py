@@ -16,7 +16,7 @@ from ._errors import BadInput
 
 # Every worker looks at each of these. A rewritten Zarr store shows in its topmost entries.
 _MAX_ENTRIES_OF_A_STORE = 256
-_CHECKSUM_PIECE_BYTES = 16 << 20
+_CHECKSUM_PART_BYTES = 16 << 20
 
 
 def _code_files() -> Iterator[Path]:
@@ -120,8 +120,8 @@ def checksum_in_memory(source: Any) -> int | None:
     if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or paths_of(source):
         return None
     array = np.ma.filled(array)
-    pieces = np.array_split(array.reshape(-1) if array.flags.c_contiguous else array,
-                            array.nbytes // _CHECKSUM_PIECE_BYTES + 1)
+    parts = np.array_split(array.reshape(-1) if array.flags.c_contiguous else array,
+                           array.nbytes // _CHECKSUM_PART_BYTES + 1)
     with concurrent.futures.ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 8)) as pool:
-        checksums = pool.map(lambda piece: zlib.crc32(np.ascontiguousarray(piece).view(np.uint8)), pieces)
+        checksums = pool.map(lambda part: zlib.crc32(np.ascontiguousarray(part).view(np.uint8)), parts)
         return zlib.crc32(repr(list(checksums)).encode())

@@ -1,4 +1,4 @@
-"""What a job reads: how it is cut into blocks, how a block gets its part, and what is watched."""
+"""What a job reads: how it is divided into blocks, how a block gets its part, and what is watched."""
 
 import itertools
 import math
@@ -49,7 +49,7 @@ class Input:
             paths, [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]])
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
-        """Nothing if it can be cut anywhere at no cost."""
+        """Nothing if it can be divided anywhere at no cost."""
         self._files.add([variable])
         if view := View(variable._raw, ()) if isinstance(variable, Variable) else self._files.view_of(variable):
             return view.chunk_boundaries()[:len(variable.shape)]

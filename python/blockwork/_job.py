@@ -110,7 +110,7 @@ class Job(StatisticsSteps):
         self._plan.order([operator.index(block) for block in ids])
 
     def placement_hints(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
-        """For placement: the relative cost of each block, and the length of runs to deal out."""
+        """For placement: the relative cost of each block, and the length of the ranges that go to workers in turn."""
         self._plan.placement_hints([float(weight) for weight in weights], stripe)
 
     def block_memory(self, nbytes: int) -> None:
@@ -208,7 +208,7 @@ class Job(StatisticsSteps):
 
     def redistribute(self, send: Callable[..., None], receive: Callable[..., Any],
                      ways: int = 8) -> None:
-        """An exchange in which any block may send to any other: `send(state, postbox)`.
+        """An exchange in which any block may send to any other: `send(state, outbox)`.
 
         Messages are routed, so that in each round a block writes to fewer than `ways` others.
         """
@@ -266,7 +266,7 @@ class Job(StatisticsSteps):
         """A merge of large arrays, such as maps or histograms, which goes radix-k where that pays.
 
         `value_of(state)` has the given shape. `combine` works element by element, as `np.add` does,
-        since it is given flat pieces. Masked elements count as NaN. The result is
+        since it is given flat slices. Masked elements count as NaN. The result is
         `finish(merged array)`. `split` forces radix-k on or off.
         """
         self._variables.check(finish)
@@ -285,10 +285,10 @@ class Job(StatisticsSteps):
         """
         elements, call = _merging.Elements(shape, dtype), self._callback(keep, 3)
 
-        def keeper(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
-            return _new_or(state, call(lent, state, first, elements.piece(memory)))
+        def keep_slice(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
+            return _new_or(state, call(lent, state, first, elements.flat(memory)))
 
-        self._merge_arrays(elements, value_of, combine, keeper, True,
+        self._merge_arrays(elements, value_of, combine, keep_slice, True,
                            _merging.hints(schedule, split))
 
     def gather(self, list_of: Callable[..., Any]) -> Answer:
@@ -554,7 +554,7 @@ class Job(StatisticsSteps):
         call = self._callback(value_of, 1)
         self._variables.check(combine)
         return self._plan.merge_arrays(
-            elements.count, elements.dtype.itemsize, elements.piece,
+            elements.count, elements.dtype.itemsize, elements.flat,
             lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
             end, spread, hints)
 

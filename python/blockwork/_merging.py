@@ -111,11 +111,11 @@ class Elements:
         if self.dtype.hasobject or self.dtype.itemsize == 0:
             raise BadInput(f"arrays of {self.dtype} cannot be split; use merge")
 
-    def piece(self, memory: Any) -> np.ndarray:
+    def flat(self, memory: Any) -> np.ndarray:
         return np.frombuffer(memory, self.dtype)
 
     def whole(self, memory: Any) -> np.ndarray:
-        return self.piece(memory).reshape(self.shape + self.dtype.shape)
+        return self.flat(memory).reshape(self.shape + self.dtype.shape)
 
     def checked(self, array: Any, shape: tuple[int, ...] | None = None) -> np.ndarray:
         shape = self.shape + self.dtype.shape if shape is None else shape
@@ -132,7 +132,7 @@ class Elements:
         watched = _Watched(combine)
 
         def both(earlier: Any, later: Any) -> np.ndarray:
-            piece = self.piece(earlier)
-            return self.checked(watched(piece, self.piece(later)), piece.shape)
+            flat = self.flat(earlier)
+            return self.checked(watched(flat, self.flat(later)), flat.shape)
 
         return both

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-_MOST_ARRAYS_COMPARED = 16
+_MAX_ARRAYS_COMPARED = 16
 
 
 def _masked(data: np.ndarray, mask: Any, fill: Any, is_hard: bool) -> np.ma.MaskedArray:
@@ -138,7 +138,7 @@ def _overlapping(arrays: list[np.ndarray]) -> Iterator[tuple[list[int], int, int
         runs[-1][2] = max(runs[-1][2], high)
     for members, low, high in runs:
         pairs = itertools.combinations((arrays[index] for index in members), 2)
-        if len(members) > _MOST_ARRAYS_COMPARED or any(np.shares_memory(*pair) for pair in pairs):
+        if len(members) > _MAX_ARRAYS_COMPARED or any(np.shares_memory(*pair) for pair in pairs):
             yield members, low, high
 
 
@@ -148,28 +148,28 @@ def _code_of(dtype: np.dtype) -> str | bytes:
 
 
 def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], list[Any]]:
-    """The pieces of memory to save, and for each array how to find it in one of them."""
+    """The buffers to save, and for each array how to find it in one of them."""
     spans = {}
     if keep_views and len(arrays) > 1:
         spans = {index: (low, high) for members, low, high in _overlapping(arrays)
                  for index in members}
     table: list[tuple] = []
-    pieces: list[Any] = []
-    piece_of_span: dict[int, int] = {}
+    buffers: list[Any] = []
+    buffer_of_span: dict[int, int] = {}
     for index, array in enumerate(arrays):
         if index in spans:
             low, high = spans[index]
-            if low not in piece_of_span:
-                piece_of_span[low] = len(pieces)
+            if low not in buffer_of_span:
+                buffer_of_span[low] = len(buffers)
                 span: Any = (ctypes.c_char * (high - low)).from_address(low)
                 span.kept_alive = array
-                pieces.append(span)
-            place: tuple = piece_of_span[low], array.ctypes.data - low, array.strides, False
+                buffers.append(span)
+            place: tuple = buffer_of_span[low], array.ctypes.data - low, array.strides, False
         else:
-            place = len(pieces), 0, None, array.flags.fnc
-            pieces.append(array.ravel("A"))
+            place = len(buffers), 0, None, array.flags.fnc
+            buffers.append(array.ravel("A"))
         table.append((_code_of(array.dtype), array.shape, *place))
-    return table, pieces
+    return table, buffers
 
 
 def _parted_views(pickler: _Pickler) -> list[np.ndarray]:
@@ -196,17 +196,17 @@ def pack(value: Any, keep_views: bool = False) -> list[Any]:
         for array in _parted_views(pickler):
             raise TypeError(f"the state holds two views of one {type(array).__name__} of {array.dtype}, "
                             "which a recovery would part: keep one, and make the other when it is needed")
-    table, pieces = _lay_out(pickler.arrays, keep_views)
-    return [file.getvalue(), pickle.dumps(table, protocol=5), *pieces]
+    table, buffers = _lay_out(pickler.arrays, keep_views)
+    return [file.getvalue(), pickle.dumps(table, protocol=5), *buffers]
 
 
 def unpack(parts: list[Any]) -> Any:
     """The value again. Its arrays lie in `parts`, and are read-only if those are."""
-    stream, table, *pieces = parts
+    stream, table, *buffers = parts
     arrays = [
         np.ndarray(shape, pickle.loads(code) if isinstance(code, bytes) else code,
-                   pieces[piece], offset, strides, "F" if fortran else "C")
-        for code, shape, piece, offset, strides, fortran in pickle.loads(table)
+                   buffers[buffer], offset, strides, "F" if fortran else "C")
+        for code, shape, buffer, offset, strides, fortran in pickle.loads(table)
     ]
     return _Unpickler(io.BytesIO(stream), arrays).load()
 

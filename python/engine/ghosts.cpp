@@ -24,8 +24,8 @@ class Arrays {
 
   // Unlike C++, Python lets blocks disagree about the type of a cell. So each envelope ends in one
   // more message, with a hash of the sender's types.
-  void sign(bw::detail::OutboxBuffers& drafts) const {
-    bw::Outbox<std::uint64_t> outbox(drafts);
+  void sign(bw::detail::OutboxBuffers& buffers) const {
+    bw::Outbox<std::uint64_t> outbox(buffers);
     for (const bw::BlockId to : outbox.links()) outbox.send(to, types_);
   }
 
@@ -51,11 +51,11 @@ class Arrays {
 
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors) {
   const auto swap = std::make_shared<const bw::detail::GhostSwap>(job.decomposition(), neighbors);
-  const auto send = [=](void* held, bw::detail::OutboxBuffers& drafts, const bw::Block& block) {
+  const auto send = [=](void* held, bw::detail::OutboxBuffers& buffers, const bw::Block& block) {
     if (block.bounds().cells() == 0) return;
     const Arrays arrays(arrays_of, held, block);
-    swap->send(block, arrays.cells(), drafts);
-    arrays.sign(drafts);
+    swap->send(block, arrays.cells(), buffers);
+    arrays.sign(buffers);
   };
   const auto receive = [=](void* held, std::span<const Envelope> envelopes,
                            const bw::Block& block) {

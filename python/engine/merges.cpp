@@ -1,4 +1,4 @@
-// Merges of pickled values, and of bare arrays, whose pieces Python sees as bytearrays.
+// Merges of pickled values, and of bare arrays, whose slices Python sees as bytearrays.
 
 #include <nanobind/stl/vector.h>
 
@@ -57,11 +57,11 @@ bw::Bytes from_python(nb::handle array) {
   return bw::Bytes::copy_of({reinterpret_cast<const char*>(part.data()), part.size()});
 }
 
-nb::object fold_pieces(std::span<const bw::Bytes> pieces, nb::handle combine) {
-  if (pieces.size() == 1) return to_python(pieces[0]);
-  const std::size_t half = bw::detail::left_branch(pieces.size());
-  return call_back(combine, fold_pieces(pieces.first(half), combine),
-                   fold_pieces(pieces.subspan(half), combine));
+nb::object fold_slices(std::span<const bw::Bytes> slices, nb::handle combine) {
+  if (slices.size() == 1) return to_python(slices[0]);
+  const std::size_t half = bw::detail::left_branch(slices.size());
+  return call_back(combine, fold_slices(slices.first(half), combine),
+                   fold_slices(slices.subspan(half), combine));
 }
 
 // `end` is called with the whole array, or with each block's share if the array is `spread`.
@@ -85,7 +85,7 @@ std::uint32_t merge_arrays(Job& job, std::uint64_t count, std::uint64_t element_
   const auto make = [value_of](void* held, const bw::Block& block) {
     return from_python(call_for(block, value_of, Job::state(held).object()));
   };
-  const auto fold = [combine](auto pieces) { return from_python(fold_pieces(pieces, combine)); };
+  const auto fold = [combine](auto slices) { return from_python(fold_slices(slices, combine)); };
   const auto split_floats = [elements_in](const bw::Bytes& bytes) {
     return bw::detail::split_floats(Value{call_back(elements_in, to_python(bytes))});
   };

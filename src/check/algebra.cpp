@@ -41,16 +41,16 @@ struct Gap {
 template <class Real>
 void widen(Gap& gap, std::vector<Real> FloatValues::*kind, const SplitFloats& left,
            const SplitFloats& right, std::span<const SplitFloats> operands) {
-  const std::vector<Real>& lefts = left.reals.*kind;
+  const std::vector<Real>& lefts = left.floats.*kind;
   for (std::size_t i = 0; i < lefts.size(); ++i) {
     const double x = lefts[i];
-    const double y = (right.reals.*kind)[i];
+    const double y = (right.floats.*kind)[i];
     if (x == y || (std::isnan(x) && std::isnan(y))) continue;
     double scale = std::max(std::abs(x), std::abs(y));
     for (const SplitFloats& operand : operands) {
-      const std::vector<Real>& reals = operand.reals.*kind;
-      if (reals.size() != lefts.size() || !std::isfinite(reals[i])) continue;
-      scale = std::max<double>(scale, std::abs(reals[i]));
+      const std::vector<Real>& floats = operand.floats.*kind;
+      if (floats.size() != lefts.size() || !std::isfinite(floats[i])) continue;
+      scale = std::max<double>(scale, std::abs(floats[i]));
     }
     const double relative = std::isfinite(x - y) ? std::abs(x - y) / scale : 1;
     if (relative / tolerance<Real> <= gap.over_tolerance) continue;
@@ -127,8 +127,8 @@ class Examiner {
     }
     const SplitFloats left = merge_.split_floats(left_first);
     const SplitFloats right = merge_.split_floats(fold({a.value, fold({b.value, c.value})}));
-    if (left.rest != right.rest || left.reals.singles.size() != right.reals.singles.size() ||
-        left.reals.doubles.size() != right.reals.doubles.size()) {
+    if (left.rest != right.rest || left.floats.singles.size() != right.floats.singles.size() ||
+        left.floats.doubles.size() != right.floats.doubles.size()) {
       return Remark{
           grouping,
           fmt::format("is not associative, and not in its floating-point numbers alone: {}, "

@@ -77,11 +77,11 @@ struct Tracer {
 
   void operator()(detail::Exchange& exchange) const {
     exchange.receive = plain(Callback::receive, exchange.receive);
-    exchange.send = [*this, send = exchange.send](void* held, detail::OutboxBuffers& drafts,
+    exchange.send = [*this, send = exchange.send](void* held, detail::OutboxBuffers& buffers,
                                                   const Block& block) {
       trace(held, block, Callback::send, [&](void* state) {
-        send(state, drafts, block);
-        return digest_of(to_bytes(drafts.bodies()));
+        send(state, buffers, block);
+        return digest_of(to_bytes(buffers.bodies()));
       });
     };
   }
@@ -122,10 +122,10 @@ struct Tracer {
 
   void wrap_gather(detail::Plan& wrapped) const {
     wrapped.gather = [*this](void* held, const Block& block) {
-      Bytes piece;
+      Bytes chunk;
       trace(held, block, Callback::gather,
-            [&](void* state) { return digest_of(piece = plan.gather(state, block)); });
-      return piece;
+            [&](void* state) { return digest_of(chunk = plan.gather(state, block)); });
+      return chunk;
     };
   }
 

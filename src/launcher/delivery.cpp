@@ -135,7 +135,8 @@ std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, Outp
   try {
     if (!outputs.publish(record.outcome->output)) throw_result_is_gone(job, record);
   } catch (const JobFailed&) {
-    // The other holder has taken this one for dead, written the files, and removed its drafts.
+    // The other holder has taken this one for dead, written the files, and removed its temporary
+    // files.
     if (node && !again && ledger.refresh() && is_delivered(ledger)) return std::nullopt;
     throw;
   }

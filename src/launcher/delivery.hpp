@@ -16,7 +16,7 @@ OutputFiles prepare_outputs(const PreparedJob& job);
 // Reads the result of a job that is done from this host's stores, publishes the plan's outputs, and
 // calls `write_output`. Among separate machines only a holder of the result does so; the others
 // return nothing. With `again`, a holder does so whatever the other has done. Throws JobFailed if
-// its copy is gone.
+// its replica is gone.
 std::optional<Result> deliver(const PreparedJob& job, LedgerClient& ledger, OutputFiles& outputs,
                               bool again, const std::function<void(Result&)>& write_output);
 

@@ -31,9 +31,9 @@ class LedgerClient {
   // Writes the last coordinator status again, with another beat.
   void sequence();
 
-  // Swaps in what `change` makes of the record, and starts again if that swap is lost or in doubt.
-  // `change` returns false to leave the record alone, as it must if its change is there already.
-  // Throws JobFailed if the ledger stays silent.
+  // Replaces the record with what `change` makes of it, and starts again if the compare-and-swap is
+  // lost or its result is unknown. `change` returns false to leave the record alone, as it must if
+  // its change is there already. Throws JobFailed if the ledger stays silent.
   void amend(const std::function<bool(Record&)>& change);
 
  private:

@@ -15,7 +15,7 @@ class Machines {
   Machines(const Machines&) = delete;
   ~Machines();
 
-  // Forks the nodes. The faults are set up as tripwires of `job`.
+  // Forks the nodes. The faults are set up as fault triggers of `job`.
   void start(JobSetup job, const std::vector<Fault>& faults);
 
   // Call when the job is done, with the faults that start() was given.

@@ -57,7 +57,7 @@ void OutputFiles::keep_following(const std::stop_token& stop) {
 }
 
 // After a recovery the log is shorter for a while, and mostly grows back to what it was. So the
-// drafts are dropped only once it differs from them.
+// temporary files are dropped only once it differs from them.
 bool OutputFiles::seek(Hash head) {
   while (const std::optional<Hash> segment = log_.seek(head)) {
     const std::optional<Bytes> blob = stores_.read(*segment);

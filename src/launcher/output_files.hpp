@@ -1,10 +1,10 @@
 #pragma once
 
 // Turns the output's log (protocol/output_log.hpp), as this host's stores have it, into the job's
-// output files. It can write drafts on a thread of its own while the job runs, so that little is
-// left to do at the end. Only publish() gives them their names, and only if they hold exactly the
-// log that it is given: so what a recovery has taken back never shows, and no other process ever
-// writes to a file that this one publishes.
+// output files. It can write temporary files on a thread of its own while the job runs, so that
+// little is left to do at the end. Only publish() gives them their names, and only if they hold
+// exactly the log that it is given: so what a recovery has taken back never shows, and no other
+// process ever writes to a file that this one publishes.
 
 #include <condition_variable>
 #include <thread>
@@ -22,10 +22,10 @@ class OutputFiles {
   OutputFiles(Outputs outputs, std::vector<fs::path> stores)
       : outputs_(std::move(outputs)), stores_(std::move(stores)) {}
   OutputFiles(const OutputFiles&) = delete;
-  ~OutputFiles();  // removes the drafts
+  ~OutputFiles();  // removes the temporary files
 
-  // Has the drafts follow the log with this head. It starts a thread, so call it only once the
-  // nodes have been forked. If writing fails, it is left for publish() to try again.
+  // Has the temporary files follow the log with this head. It starts a thread, so call it only once
+  // the nodes have been forked. If writing fails, it is left for publish() to try again.
   void follow(Hash head);
 
   // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.

@@ -176,7 +176,7 @@ void check_same_job(const JobDir& dir, const JobFile& file) {
       dir.path().string()));
 }
 
-// For a real machine the ledger decides which job this is, and job.json only guards the copies of
+// For a real machine the ledger decides which job this is, and job.json only guards the replicas of
 // another one. So a disk on which it is damaged is no reason to stay away.
 void check_store(const JobDir& dir, const JobFile& file) {
   std::optional<JobFile> earlier;
@@ -191,8 +191,8 @@ void check_store(const JobDir& dir, const JobFile& file) {
   check_same_job(dir, file);
 }
 
-// A real machine goes on even if its disk is full, which may hold the very copies that a paused job
-// is waiting for.
+// A real machine goes on even if its disk is full, which may hold the very replicas that a paused
+// job is waiting for.
 void write_job_file(const JobDir& dir, const JobFile& file) {
   try {
     dir.write(file);

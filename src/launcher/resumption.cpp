@@ -43,7 +43,7 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
 }
 
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
-// one, and delete their copies of the commit as garbage.
+// one, and delete their replicas of the commit as garbage.
 void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   const std::uint64_t version = reading.record ? reading.record->version : 0;

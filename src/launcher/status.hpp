@@ -31,7 +31,7 @@ struct Status {
   Seconds unsaved{};  // how much of the run a rollback would repeat
   std::string coordinator;
   BlockRanges missing;
-  std::vector<std::string> missing_holders;  // the machines that held those blocks' copies
+  std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
   std::string no_room;  // why it is paused, if some blocks or the result fit nowhere
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;

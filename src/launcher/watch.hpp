@@ -13,7 +13,7 @@ namespace bw {
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
                        OutputFiles& outputs, EventLog& log);
 
-// Throws BadInput or JobFailed, as the verdict says.
+// Throws BadInput or JobFailed, as the outcome says.
 [[noreturn]] void throw_failure(OutcomeKind kind, const std::string& reason);
 
 }  // namespace bw

@@ -17,9 +17,9 @@ struct WorkerLoad {
 };
 using WorkerLoads = std::map<WorkerId, WorkerLoad>;
 
-double busiest(const WorkerLoads& shares) {
+double busiest(const WorkerLoads& loads) {
   double most = 0;
-  for (const auto& [worker, share] : shares) most = std::max(most, share.load);
+  for (const auto& [worker, worker_load] : loads) most = std::max(most, worker_load.load);
   return most;
 }
 
@@ -35,11 +35,11 @@ void sort_for_leaving(std::vector<BlockId>& blocks, std::span<const float> costs
 }
 
 // A worker with room on the same machine, where envelopes are cheap; otherwise the least loaded.
-WorkerLoads::iterator find_room(WorkerLoads& shares, MachineId near, double cost, double level) {
-  return std::ranges::min_element(shares, {}, [&](const auto& entry) {
-    const auto& [worker, share] = entry;
-    const double load = share.load + cost * share.slowness;
-    return std::tuple(!share.takes_blocks, !(worker.machine == near && load <= level), load);
+WorkerLoads::iterator find_room(WorkerLoads& loads, MachineId near, double cost, double level) {
+  return std::ranges::min_element(loads, {}, [&](const auto& entry) {
+    const auto& [worker, worker_load] = entry;
+    const double load = worker_load.load + cost * worker_load.slowness;
+    return std::tuple(!worker_load.takes_blocks, !(worker.machine == near && load <= level), load);
   });
 }
 
@@ -50,53 +50,53 @@ Placement balance(const Placement& placement, std::span<const float> costs,
   const auto slowness_of = [&](MachineId one) {
     return slowness.contains(one) ? slowness.at(one) : 1;
   };
-  WorkerLoads shares;
+  WorkerLoads loads;
   double workers = 0;  // of the usual speed
   for (const auto [machine, slots] : machines) {
     workers += slots / slowness_of(machine);
     for (std::uint16_t slot = 0; slot < slots; ++slot) {
-      shares[{machine, slot}] = {.slowness = slowness_of(machine), .takes_blocks = true};
+      loads[{machine, slot}] = {.slowness = slowness_of(machine), .takes_blocks = true};
     }
   }
   double work = 0;
-  for (const Placement::Range& run : placement.ranges) {
-    WorkerLoad& share = shares[run.worker];
-    share.slowness = slowness_of(run.worker.machine);
-    for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
-      share.blocks.push_back(block);
-      share.load += costs[block.value];
-      work += costs[block.value] / share.slowness;
+  for (const Placement::Range& range : placement.ranges) {
+    WorkerLoad& worker_load = loads[range.worker];
+    worker_load.slowness = slowness_of(range.worker.machine);
+    for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
+      worker_load.blocks.push_back(block);
+      worker_load.load += costs[block.value];
+      work += costs[block.value] / worker_load.slowness;
     }
   }
   const double level = tolerance * work / workers;
-  const double busiest_before = busiest(shares);
+  const double busiest_before = busiest(loads);
 
   std::vector<WorkerLoads::iterator> givers;
-  for (auto share = shares.begin(); share != shares.end(); ++share) {
-    if (share->second.load > level) givers.push_back(share);
+  for (auto worker_load = loads.begin(); worker_load != loads.end(); ++worker_load) {
+    if (worker_load->second.load > level) givers.push_back(worker_load);
   }
   std::ranges::stable_sort(givers, std::greater(), [](auto giver) { return giver->second.load; });
 
   std::map<BlockId, WorkerId> moves;
   for (const auto giver : givers) {
-    auto& [worker, share] = *giver;
-    sort_for_leaving(share.blocks, costs);
-    auto taker = shares.end();
-    for (const BlockId block : share.blocks) {
-      if (share.load <= level) break;
-      const double cost = costs[block.value] / share.slowness;
+    auto& [worker, worker_load] = *giver;
+    sort_for_leaving(worker_load.blocks, costs);
+    auto taker = loads.end();
+    for (const BlockId block : worker_load.blocks) {
+      if (worker_load.load <= level) break;
+      const double cost = costs[block.value] / worker_load.slowness;
       const auto load_after = [&] { return taker->second.load + cost * taker->second.slowness; };
-      if (taker == shares.end() || load_after() > level) {
-        taker = find_room(shares, worker.machine, cost, level);
+      if (taker == loads.end() || load_after() > level) {
+        taker = find_room(loads, worker.machine, cost, level);
       }
-      if (load_after() >= share.load) continue;
+      if (load_after() >= worker_load.load) continue;
       taker->second.load = load_after();
-      share.load -= costs[block.value];
+      worker_load.load -= costs[block.value];
       moves[block] = taker->first;
     }
   }
-  return busiest(shares) * tolerance < busiest_before ? with_moves(placement, moves, epoch)
-                                                      : placement;
+  return busiest(loads) * tolerance < busiest_before ? with_moves(placement, moves, epoch)
+                                                     : placement;
 }
 
 }  // namespace bw

@@ -73,7 +73,7 @@ void divide_axis(Grid& grid, int axis) {
   const std::int64_t blocks = grid.blocks[axis];
   if (blocks > cells) {
     throw BadInput(
-        fmt::format("axis {} has {} cells, which cannot be cut into {} blocks: use at most {}",
+        fmt::format("axis {} has {} cells, which cannot be divided into {} blocks: use at most {}",
                     axis, cells, blocks, cells));
   }
   if (grid.ghost[axis] < 0 || grid.ghost[axis] > INT32_MAX) {
@@ -123,8 +123,9 @@ Grid divide_long_blocks(Grid grid) {
     const std::int64_t upper = along.upper(block);
     if (block > 0) boundaries.push_back(lower);
     if (upper - lower <= longest) continue;
-    for (std::int64_t cut = (lower / longest + 1) * longest; cut < upper; cut += longest) {
-      boundaries.push_back(cut);
+    for (std::int64_t boundary = (lower / longest + 1) * longest; boundary < upper;
+         boundary += longest) {
+      boundaries.push_back(boundary);
     }
   }
   grid.blocks[axis] = std::ssize(boundaries) + 1;

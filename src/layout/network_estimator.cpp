@@ -12,7 +12,7 @@ constexpr double max_message_seconds = 80e-6;  // it is work for a processor, ho
 constexpr double loopback_message_seconds = 14e-6;
 constexpr double long_enough_seconds = 0.02;       // a probe batch this slow is not worth enlarging
 constexpr double small_merge_waits_seconds = 0.1;  // at most, for more than two probe batches
-constexpr double min_straggling_share = 0.33;      // of the extra time that many echoes take
+constexpr double min_straggling_share = 0.33;      // of the extra time that many pongs take
 
 // Smaller values are not worth a probe, and a probe batch costs no more than a few of the merge's
 // own.
@@ -76,7 +76,7 @@ void NetworkEstimator::record_large(ProbeBatch batch, std::span<const double> ar
         std::max(arrivals[pongs - 1] - round_trip_seconds_, jitter_share * round_trip_seconds_);
     return (static_cast<double>(pongs * batch.bytes) + packet_bytes) / (moving + 1e-6);
   };
-  // When far, an echo whose window was still too small is a whole round trip late, and says nothing
+  // When far, a pong whose window was still too small is a whole round trip late, and says nothing
   // of the wire. When near, the first few may be a burst that the wire could not keep up.
   for (std::size_t pongs = is_far() ? 1 : arrivals.size(); pongs <= arrivals.size(); ++pongs) {
     if (pongs == 1) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the times of echoes say about the network, and which echoes to ask for next. Load, a new
+// What the times of pongs say about the network, and which pongs to ask for next. Load, a new
 // connection and a small window only ever add to a time, so the best of each kind is kept.
 
 #include <cmath>
@@ -12,18 +12,18 @@ namespace bw {
 
 class NetworkEstimator {
  public:
-  // Echoes that are asked of several nodes at once.
+  // Pongs that are asked of several nodes at once.
   struct ProbeBatch {
     std::size_t nodes;
-    std::uint32_t bytes;  // of each echo
+    std::uint32_t bytes;  // of each pong
   };
 
   // The next probe batch that is wanted, if any. It stays the same until it has been recorded.
   std::optional<ProbeBatch> next() const;
-  // When each echo arrived, in seconds after they were asked for, the earliest first.
+  // When each pong arrived, in seconds after they were asked for, the earliest first.
   void record(std::span<const double> arrivals);
 
-  // Takes latency from constants: on one host, early echoes would time the forking of workers.
+  // Takes latency from constants: on one host, early pongs would time the forking of workers.
   void assume_one_host() { is_one_host_ = true; }
 
   // Nothing until enough is known to price values of this size. It may then want more probe

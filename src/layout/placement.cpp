@@ -51,53 +51,54 @@ std::uint32_t count_blocks(const BlockRanges& ranges) {
   return count;
 }
 
-void Placement::append(const Range& run) {
-  if (run.blocks.size() == 0) return;
-  if (!ranges.empty() && ranges.back().worker == run.worker && ranges.back().since == run.since) {
-    ranges.back().blocks.end = run.blocks.end;
+void Placement::append(const Range& range) {
+  if (range.blocks.size() == 0) return;
+  if (!ranges.empty() && ranges.back().worker == range.worker &&
+      ranges.back().since == range.since) {
+    ranges.back().blocks.end = range.blocks.end;
   } else {
-    ranges.push_back(run);
+    ranges.push_back(range);
   }
 }
 
 const Placement::Range& Placement::find(BlockId block) const {
-  const auto run = std::ranges::upper_bound(ranges, block, {},
-                                            [](const Range& each) { return each.blocks.end; });
-  BW_REQUIRE(run != ranges.end() && run->blocks.contains(block));
-  return *run;
+  const auto range = std::ranges::upper_bound(ranges, block, {},
+                                              [](const Range& each) { return each.blocks.end; });
+  BW_REQUIRE(range != ranges.end() && range->blocks.contains(block));
+  return *range;
 }
 
-// For each run: its size, with a bit that says whether a machine and an epoch follow (they are
-// mostly those of the run before), and then its slot.
+// For each range: its size, with a bit that says whether a machine and an epoch follow (they are
+// mostly those of the range before), and then its slot.
 std::vector<std::uint8_t> Placement::packed() const {
   std::vector<std::uint8_t> out;
   Range last{};
-  for (const Range& run : ranges) {
-    BW_REQUIRE(run.blocks.first == last.blocks.end && run.blocks.first < run.blocks.end);
-    const bool changes = run.worker.machine != last.worker.machine || run.since != last.since;
-    put(out, std::uint64_t{run.blocks.size()} * 2 + (changes ? 1 : 0));
+  for (const Range& range : ranges) {
+    BW_REQUIRE(range.blocks.first == last.blocks.end && range.blocks.first < range.blocks.end);
+    const bool changes = range.worker.machine != last.worker.machine || range.since != last.since;
+    put(out, std::uint64_t{range.blocks.size()} * 2 + (changes ? 1 : 0));
     if (changes) {
-      put(out, run.worker.machine.value);
-      put(out, run.since.value);
+      put(out, range.worker.machine.value);
+      put(out, range.since.value);
     }
-    put(out, run.worker.slot);
-    last = run;
+    put(out, range.worker.slot);
+    last = range;
   }
   return out;
 }
 
 void Placement::unpack(std::span<const std::uint8_t> bytes) {
   ranges.clear();
-  for (Range run{}; !bytes.empty(); ranges.push_back(run)) {
+  for (Range range{}; !bytes.empty(); ranges.push_back(range)) {
     const std::uint64_t head =
-        take(bytes, std::uint64_t{UINT32_MAX - run.blocks.end.value} * 2 + 1);
-    if (head < 2) throw Malformed("a placement holds an empty run");
-    run.blocks = {run.blocks.end, BlockId(run.blocks.end.value + head / 2)};
+        take(bytes, std::uint64_t{UINT32_MAX - range.blocks.end.value} * 2 + 1);
+    if (head < 2) throw Malformed("a placement holds an empty range");
+    range.blocks = {range.blocks.end, BlockId(range.blocks.end.value + head / 2)};
     if (head % 2 == 1) {
-      run.worker.machine = MachineId(take(bytes, UINT16_MAX));
-      run.since = Epoch(take(bytes, UINT32_MAX));
+      range.worker.machine = MachineId(take(bytes, UINT16_MAX));
+      range.since = Epoch(take(bytes, UINT32_MAX));
     }
-    run.worker.slot = static_cast<std::uint16_t>(take(bytes, UINT16_MAX));
+    range.worker.slot = static_cast<std::uint16_t>(take(bytes, UINT16_MAX));
   }
 }
 

@@ -11,7 +11,7 @@ namespace bw {
 // Rises whenever members, placement or coordinator change.
 using Epoch = Id<struct EpochTag, std::uint32_t>;
 
-// A machine's place in the job's roster, which only grows.
+// A machine's place in the job's list of members, which only grows.
 using MachineId = Id<struct MachineTag, std::uint16_t>;
 
 struct WorkerId {
@@ -50,14 +50,14 @@ struct Placement {
 
   std::vector<Range> ranges;  // rising, covering every block; empty before the job starts
 
-  // Adds the next blocks, if there are any, to the last run if they are like it.
-  void append(const Range& run);
+  // Adds the next blocks, if there are any, to the last range if they are like it.
+  void append(const Range& range);
 
   const Range& find(BlockId block) const;
   std::uint32_t block_count() const { return ranges.empty() ? 0 : ranges.back().blocks.end.value; }
 
-  // A placement travels in every ledger record, so it takes about two bytes for a run. Whatever
-  // unpacks has no gap, overlap or empty run; anything else throws Malformed.
+  // A placement travels in every ledger record, so it takes about two bytes for a range. Whatever
+  // unpacks has no gap, overlap or empty range; anything else throws Malformed.
   std::vector<std::uint8_t> packed() const;
   void unpack(std::span<const std::uint8_t> bytes);
   void serialize(Reader& archive) {

@@ -8,16 +8,16 @@ namespace bw {
 // of these in the whole job. On a congested link, heartbeats queue behind bulk traffic, so every
 // wait for another machine is lengthened while the round-trip time is high.
 struct Congestion {
-  std::uint32_t lag_ms = 0;  // the round-trip time, or 0 while that is tolerable
+  std::uint32_t rtt_ms = 0;  // the round-trip time, or 0 while that is tolerable
   bool backed_up = false;    // bulk traffic is moving, but more slowly than it is sent
 
-  Duration lag() const { return std::chrono::milliseconds(lag_ms); }
+  Duration rtt() const { return std::chrono::milliseconds(rtt_ms); }
 
-  // The default failure timeout grows by twice the part of the lag that is not tolerable, and any
-  // other wait grows by the same factor.
+  // The default failure timeout grows by twice the part of the round-trip time that is not
+  // tolerable, and any other wait grows by the same factor.
   Duration scaled_for_congestion(Duration wait) const {
     const Duration excess =
-        std::clamp(lag(), Timeouts::tolerable_lag, Timeouts::longest_lag) - Timeouts::tolerable_lag;
+        std::clamp(rtt(), Timeouts::tolerable_rtt, Timeouts::max_rtt) - Timeouts::tolerable_rtt;
     return wait + wait * (2 * excess / 1ms) / (Timeouts::default_failure / 1ms);
   }
 
@@ -25,7 +25,7 @@ struct Congestion {
 };
 
 inline Congestion worse(const Congestion& a, const Congestion& b) {
-  return {std::max(a.lag_ms, b.lag_ms), a.backed_up || b.backed_up};
+  return {std::max(a.rtt_ms, b.rtt_ms), a.backed_up || b.backed_up};
 }
 
 }  // namespace bw

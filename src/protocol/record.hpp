@@ -108,7 +108,7 @@ struct Outcome {
   double read_seconds = 0;
   MergeTimes merge_times{};
   // The manifests of a gathered list's chunks. Each holder of `result` has them all.
-  std::vector<Hash> pieces{};
+  std::vector<Hash> result_chunks{};
   Round round{};  // if done: the last round
   Hash output{};  // the head of the output's log, which each holder of `result` has
 };

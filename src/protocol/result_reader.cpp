@@ -22,10 +22,10 @@ MergeStats heartbeat_of(const detail::Merge& merge, std::uint32_t number, const 
           .measured_seconds = times.contains(merge.index) ? times.at(merge.index) : 0};
 }
 
-// The pieces in the declared order, and then the last plan state.
+// The chunks in the declared order, and then the last plan state.
 std::optional<std::vector<Bytes>> read_result(const detail::Plan& plan, const Outcome& outcome,
                                               const ReadBlobs& read) {
-  std::vector<Hash> hashes = outcome.pieces;
+  std::vector<Hash> hashes = outcome.result_chunks;
   hashes.push_back(outcome.result.manifest);
   const std::optional<std::vector<Bytes>> manifests = read(hashes);
   if (!manifests) return std::nullopt;
@@ -53,7 +53,7 @@ std::optional<Result> result_of(const detail::Plan& plan, const Record& record,
   Result result;
   result.values = from_bytes<PlanState>(blobs->back()).values;
   blobs->pop_back();
-  result.pieces = std::move(*blobs);
+  result.chunks = std::move(*blobs);
   result.read_seconds = record.outcome->read_seconds;
   result.commits = record.counters.commits;
   result.recoveries = record.counters.recoveries;

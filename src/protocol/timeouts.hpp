@@ -95,10 +95,10 @@ struct Timeouts {
   // ---- Congestion
 
   // Round-trip times between these two lengthen every wait for another machine.
-  static constexpr Duration tolerable_lag = 350ms;
-  static constexpr Duration longest_lag = 20s;
+  static constexpr Duration tolerable_rtt = 350ms;
+  static constexpr Duration max_rtt = 20s;
   // A node goes on reporting a high round-trip time, and a growing send queue, for this long.
-  static constexpr Duration min_lag_remembered = 20s;
+  static constexpr Duration min_rtt_remembered = 20s;
   static constexpr Duration backlog_remembered = 1500ms;
 
   // ---- Checkpoints

@@ -3,7 +3,8 @@
 // is held, so a paused writer delays nobody. Names are never freed, so it cannot win late either.
 //
 // On a shared file system, a client may remember that a name was absent after another has made it.
-// That can never let a swap win, but it must not hide a record for long, or pass for a lost one.
+// That can never let a compare-and-swap win, but it must not hide a record for long, or pass for a
+// lost one.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -63,8 +64,9 @@ class DirectoryLedger final : public BlockingLedger {
 
   void write_status(const Bytes& coordinator_status) override {
     if (durable_version_ == 0) make_private_directory(dir_);
-    try_replace_file(dir_ / "coordinator-status", wrap_checked(status_version, coordinator_status).text(),
-                     Durable::no, Readers::as_directory);
+    try_replace_file(dir_ / "coordinator-status",
+                     wrap_checked(status_version, coordinator_status).text(), Durable::no,
+                     Readers::as_directory);
   }
 
  private:
@@ -135,7 +137,8 @@ class DirectoryLedger final : public BlockingLedger {
   std::atomic<std::uint64_t> durable_version_ = 0;  // the newest that this process has seen
 };
 
-// Does what a swap does, under names of its own. Returns 0, or the errno of the step that failed.
+// Does what a compare-and-swap does, under names of its own. Returns 0, or the errno of the step
+// that failed.
 int try_to_link_in(const Path& dir) {
   if (!make_private_directory(dir)) return errno;
   const Path first = scratch_name(dir / "trial");

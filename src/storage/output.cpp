@@ -81,7 +81,7 @@ void TemporaryFile::publish() const {
 
 void check_writable(const std::string& path) {
   try {
-    const TemporaryFile draft(path);
+    const TemporaryFile temporary(path);
   } catch (const JobFailed& error) {
     throw BadInput(fmt::format("{}; choose another path", error.what()));
   }
@@ -89,9 +89,9 @@ void check_writable(const std::string& path) {
 
 void write_by_rename(const std::string& path,
                      const std::function<void(const std::string&)>& write) {
-  const TemporaryFile draft(path);
-  write(draft.name());
-  draft.publish();
+  const TemporaryFile temporary(path);
+  write(temporary.name());
+  temporary.publish();
 }
 
 }  // namespace bw

@@ -55,13 +55,13 @@ std::uint64_t scan_window(std::string_view window, std::uint64_t start, std::uin
   return start + at;
 }
 
-// Writes in pieces and hands each to the disk, which then works while we copy the next.
+// Writes in extents and hands each to the disk, which then works while we copy the next.
 bool write_through(const File& pack, std::uint64_t& offset, std::string_view data) {
   while (!data.empty()) {
-    const auto piece = data.substr(0, writeback_bytes - offset % writeback_bytes);
-    if (!pack.write(offset, piece)) return false;
-    offset += piece.size();
-    data.remove_prefix(piece.size());
+    const auto extent = data.substr(0, writeback_bytes - offset % writeback_bytes);
+    if (!pack.write(offset, extent)) return false;
+    offset += extent.size();
+    data.remove_prefix(extent.size());
     if (offset % writeback_bytes != 0) continue;
     ::sync_file_range(pack.fd(), static_cast<off_t>(offset - writeback_bytes), writeback_bytes,
                       SYNC_FILE_RANGE_WRITE);

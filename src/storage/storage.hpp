@@ -38,7 +38,7 @@ struct LedgerPlace {
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post);
 
 // For before a job begins. Throws BadInput as open_ledger does, and also for a directory in which
-// no swap could ever succeed, where the job would wait for good. Blocks.
+// no compare-and-swap could ever succeed, where the job would wait for good. Blocks.
 void check_ledger(const LedgerPlace& place);
 
 }  // namespace bw

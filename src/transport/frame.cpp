@@ -43,7 +43,7 @@ Frame::Frame(const Bytes& written, Writer::Splices splices) : bytes_(written.siz
 
 void FrameQueue::push(Frame frame) {
   bytes_ += frame.bytes();
-  for (Bytes& buffer : std::move(frame).take_pieces()) buffers_.push_back(std::move(buffer));
+  for (Bytes& buffer : std::move(frame).take_buffers()) buffers_.push_back(std::move(buffer));
 }
 
 void FrameQueue::drop(std::size_t count) {

@@ -20,7 +20,7 @@ class Frame {
   Frame(const Bytes& written, Writer::Splices splices);
 
   std::uint64_t bytes() const { return bytes_; }
-  std::vector<Bytes> take_pieces() && { return std::move(buffers_); }
+  std::vector<Bytes> take_buffers() && { return std::move(buffers_); }
 
  private:
   std::vector<Bytes> buffers_;

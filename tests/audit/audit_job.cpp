@@ -1,11 +1,11 @@
 // A job that writes down everything its callbacks are given and give back. See README.md.
 //
-//   audit_job RECORD LAPS steady|fickle|one-off [BLOCKS [windows]] [run options]
+//   audit_job RECORD ITERATIONS steady|fickle|one-off [BLOCKS [windows]] [run options]
 //
 // fickle: callbacks are not deterministic. one-off: the input is different each time it is read.
-// BLOCKS is 30 times a power of two. The last lap waits while RECORD/hold exists, and all work
-// takes longer while RECORD/slow does. With `windows`, another plan runs: each lap is a window,
-// with merges along axes, and rows for the table catalog.csv.
+// BLOCKS is 30 times a power of two. The last iteration waits while RECORD/hold exists, and all
+// work takes longer while RECORD/slow does. With `windows`, another plan runs: each iteration is a
+// window, with merges along axes, and rows for the table catalog.csv.
 
 #include <bit>
 #include <blockwork/blockwork.hpp>
@@ -30,7 +30,7 @@ constexpr Word min_blocks = 30;
 constexpr Word array_length = 37;  // which no group divides evenly
 constexpr Word flood_bytes = 1 << 20;
 constexpr std::int64_t turns_in_a_hot_spell = 30;
-constexpr Word laps_in_one_place = 3;  // then other blocks are the hot ones
+constexpr Word iterations_in_one_place = 3;  // then other blocks are the hot ones
 constexpr Word windows_in_one_place = 20;
 constexpr Word max_table_rows = 8;  // of one block in one step
 
@@ -50,13 +50,13 @@ Word chance() { return std::random_device()(); }
 
 struct Cell {
   Words ballast = Words(512);
-  Word lap = 0;
+  Word iteration = 0;
   Word hops = 0;  // that a rumor has left to go
   bool is_hot = false;
   bw::Array<Word> ring;
 
   Word digest() const {
-    Word all = mix(lap, hops);
+    Word all = mix(iteration, hops);
     for (const Word word : ballast) all = mix(all, word);
     return all;
   }
@@ -70,7 +70,7 @@ struct Cell {
   // Restoring is slow, so that faults can land in the middle of a move or a recovery.
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(ballast, lap, hops, is_hot, ring);
+    archive(ballast, iteration, hops, is_hot, ring);
     if (!std::is_same_v<Archive, bw::Reader>) return;
     const auto takes = is_hot ? 600ms : 40ms;
     History::write("restore", field("state", digest()) + field("takes_ms", takes.count()));
@@ -90,7 +90,7 @@ class Entry {
 
   ~Entry() {
     History::write(step_, field("block", block_.id().value) + field("round", block_.round().value) +
-                              field("lap", cell_.lap) + field("before", before_) +
+                              field("iteration", cell_.iteration) + field("before", before_) +
                               field("after", cell_.digest()) + field("rows", rows_));
   }
 
@@ -155,8 +155,9 @@ void declare_hot_spell(bw::Job<Cell>& job, const auto& exchange) {
     job.each([](Cell& cell) { toil(cell); });
     exchange();
   };
-  job.when([](const bw::PlanContext& now) { return now.iteration() % laps_in_one_place == 0; },
-           [&] { job.repeat(turns_in_a_hot_spell, turn); });
+  job.when(
+      [](const bw::PlanContext& now) { return now.iteration() % iterations_in_one_place == 0; },
+      [&] { job.repeat(turns_in_a_hot_spell, turn); });
 }
 
 // Links that are one-way, far, and to the block itself.
@@ -288,22 +289,23 @@ void declare_flood(bw::Job<Cell>& job) {
   });
 }
 
-void work(Cell& cell, const bw::Block& block, Word laps, Word hot_laps) {
+void work(Cell& cell, const bw::Block& block, Word iterations, Word hot_iterations) {
   const Word id = block.id().value;
-  cell.is_hot = is_wide() ? id * 5 / blocks == cell.lap / hot_laps % 5 : id < 4;
+  cell.is_hot = is_wide() ? id * 5 / blocks == cell.iteration / hot_iterations % 5 : id < 4;
   toil(cell);
-  while (cell.lap + 1 == laps && std::filesystem::exists(record + "/hold")) {
+  while (cell.iteration + 1 == iterations && std::filesystem::exists(record + "/hold")) {
     std::this_thread::sleep_for(10ms);
   }
   const Entry entry("work", cell, block);
-  ++cell.lap;
+  ++cell.iteration;
   cell.hops = cell.absorb(4) % 7;
 }
 
-void declare_laps(bw::Job<Cell>& job, Word laps) {
-  job.repeat(laps, [&] {
-    job.each(
-        [=](Cell& cell, const bw::Block& block) { work(cell, block, laps, laps_in_one_place); });
+void declare_iterations(bw::Job<Cell>& job, Word iterations) {
+  job.repeat(iterations, [&] {
+    job.each([=](Cell& cell, const bw::Block& block) {
+      work(cell, block, iterations, iterations_in_one_place);
+    });
     declare_exchanges(job);
     declare_merges(job);
     if (is_wide()) declare_flood(job);
@@ -365,14 +367,14 @@ void declare_windows(bw::Job<Cell>& job, Word windows) {
 void run(int argc, char** argv) {
   const auto options = bw::RunOptions::parse(argc, argv);
   record = options.arguments.at(0);
-  const Word laps = std::stoull(options.arguments.at(1));
+  const Word iterations = std::stoull(options.arguments.at(1));
   const bool is_one_off = options.arguments.at(2) == "one-off";
   is_fickle = options.arguments.at(2) == "fickle";
   if (options.arguments.size() > 3) blocks = std::stoull(options.arguments[3]);
   History::keep_in(record);
 
   const bool has_windows = options.arguments.size() > 4;
-  bw::Job<Cell> job(options, has_windows ? windowed_grid(laps) : ring_grid());
+  bw::Job<Cell> job(options, has_windows ? windowed_grid(iterations) : ring_grid());
   std::vector<bw::BlockId> order;
   for (Word i = 0; i < blocks; ++i) order.emplace_back((i * 13 + 5) % blocks);
   job.order(order);
@@ -383,7 +385,7 @@ void run(int argc, char** argv) {
     return cell;
   };
   job.load(load, is_one_off ? std::nullopt : std::optional(bw::Rereadable{}));
-  (has_windows ? declare_windows : declare_laps)(job, laps);
+  (has_windows ? declare_windows : declare_iterations)(job, iterations);
   const auto last = job.merge(offer("offer-last"), concatenate);
   const auto gathered = job.gather([](Cell& cell, const bw::Block& block) {
     if (cell.is_hot) std::this_thread::sleep_for(400ms);  // so that faults land here too

@@ -95,8 +95,8 @@ def check_series_job(record):
 
 
 def check_jobs(names, gathered, skew):
-    """The tally of some jobs, the faults that they met, their slowest figures, and their breaches."""
-    tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
+    """The counts of some jobs, the faults that they met, their slowest figures, and their breaches."""
+    counts, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
     with tempfile.TemporaryDirectory() as scratch:
         for name in names:
             lane, record = lane_of(name), record_of(name, gathered)
@@ -107,11 +107,11 @@ def check_jobs(names, gathered, skew):
             trouble += [f"{name}: {breach}" for breach in check_series_job(record)]
             met |= faults_met(record, lane, skew)
             worst |= {f"stall of {name}": longest_stall(record), "wait for status": longest_wait_for_status(record)}
-            tally.update(f"paths: {event['event']}" for event in record.events if event["event"] in [*EPOCHS, "pause"])
-            tally.update({f"jobs: {record.job['program']}": 1, "recorded: callbacks": len(record.entries),
-                          "recorded: statuses": len(record.of("status")), "recorded: restores": len(record.restores),
-                          "recorded: launchers": len(record.of("launcher"))})
-    return tally, met, worst, trouble
+            counts.update(f"paths: {event['event']}" for event in record.events if event["event"] in [*EPOCHS, "pause"])
+            counts.update({f"jobs: {record.job['program']}": 1, "recorded: callbacks": len(record.entries),
+                           "recorded: statuses": len(record.of("status")), "recorded: restores": len(record.restores),
+                           "recorded: launchers": len(record.of("launcher"))})
+    return counts, met, worst, trouble
 
 
 def report(gathered, skew, processes, least=LEAST):
@@ -120,16 +120,16 @@ def report(gathered, skew, processes, least=LEAST):
     # The censuses go together, so that the reference sees each distinct catalog once.
     batches = [[name for name in names if lane_of(name) == lane] for lane in LANES_WITHOUT_MOVES]
     batches += [[name] for name in names if lane_of(name) not in LANES_WITHOUT_MOVES]
-    tally, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
+    counts, met, worst, trouble = collections.Counter(), {}, collections.Counter(), []
     with futures.ProcessPoolExecutor(processes) as pool:
         for part in pool.map(check_jobs, batches, itertools.repeat(gathered), itertools.repeat(skew)):
-            tally, met, worst, trouble = tally + part[0], met | part[1], worst | part[2], trouble + part[3]
+            counts, met, worst, trouble = counts + part[0], met | part[1], worst | part[2], trouble + part[3]
     for name, in_move in met.values():
-        tally.update(["faults", f"faults: {name}"])
-        tally.update(["struck while: blocks were moving", f"struck while blocks moved: {name}"] * in_move)
+        counts.update(["faults", f"faults: {name}"])
+        counts.update(["struck while: blocks were moving", f"struck while blocks moved: {name}"] * in_move)
     trouble += ["no job was recorded"] * (not names)
-    trouble += [f"too few of '{name}' to be sure" for name in least if tally[name] < least[name]]
-    print(*(f"{count:8} {name}" for name, count in sorted(tally.items())),
+    trouble += [f"too few of '{name}' to be sure" for name in least if counts[name] < least[name]]
+    print(*(f"{count:8} {name}" for name, count in sorted(counts.items())),
           f"{worst.pop('wait for status', 0):8.1f} s, the longest wait for status",
           *(f"{seconds:8.1f} s, the longest {name}" for name, seconds in worst.most_common(5)),
           *(trouble or ["every promise was kept"]), sep="\n")

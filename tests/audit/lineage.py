@@ -11,8 +11,8 @@ import re
 import struct
 
 ARRAY_LENGTH = 37
-LAP = ("work (talk hear ){%d}whisper (overhear whisper )*scatter gather show see "
-       "offer take (aside )?offer-scan take-scan offer-array take-array offer-spread take-spread (addend sum )+")
+ITERATION = ("work (talk hear ){%d}whisper (overhear whisper )*scatter gather show see "
+             "offer take (aside )?offer-scan take-scan offer-array take-array offer-spread take-spread (addend sum )+")
 SENDER_OF = {"hear": "talk", "overhear": "whisper", "gather": "scatter"}
 
 
@@ -39,22 +39,23 @@ def surviving(record):
 
 
 def check_complete(record, histories):
-    """With more than 30 blocks, every third lap has a hot spell of 30 more exchanges."""
-    laps = (LAP % (32 if record.blocks > 30 and lap % 3 == 0 else 2) for lap in range(int(record.job["arguments"][0])))
-    plan = re.compile(f"load {''.join(laps)}offer-last ")
+    """With more than 30 blocks, every third iteration has a hot spell of 30 more exchanges."""
+    iterations = (ITERATION % (32 if record.blocks > 30 and iteration % 3 == 0 else 2)
+                  for iteration in range(int(record.job["arguments"][0])))
+    plan = re.compile(f"load {''.join(iterations)}offer-last ")
     for block, history in histories.items():
         if answers(record) and not plan.fullmatch("".join(f"{entry['step']} " for entry in history)):
             yield f"the answer does not rest on block {block} having run the whole plan once"
 
 
-def by_lap(record, histories, step):
-    """For each lap, the entries of that step, in the declared order of their blocks."""
-    laps = collections.defaultdict(list)
+def by_iteration(record, histories, step):
+    """For each iteration, the entries of that step, in the declared order of their blocks."""
+    iterations = collections.defaultdict(list)
     for block in order_of(record):
         for entry in histories[block]:
             if entry["step"] == step:
-                laps[entry["lap"]].append(entry)
-    return laps
+                iterations[entry["iteration"]].append(entry)
+    return iterations
 
 
 def fold_arrays(rows):
@@ -69,15 +70,15 @@ def check_merges(record, histories):
     for block in order:
         for entry in histories[block]:
             if entry["step"].startswith("offer"):
-                offers[entry["step"], entry["lap"]] += entry["rows"]
+                offers[entry["step"], entry["iteration"]] += entry["rows"]
     for answer in answers(record):
         if answer != offers["offer-last", int(record.job["arguments"][0])] or [row[0] for row in answer] != order:
             yield f"an answer is not each block's value once and in order: {answer}"
 
-    arrays = {lap: fold_arrays(rows) for (step, lap), rows in offers.items() if step == "offer-array"}
+    arrays = {iteration: fold_arrays(rows) for (step, iteration), rows in offers.items() if step == "offer-array"}
     for entry in (entry for history in histories.values() for entry in history):
-        expected = {"take": offers["offer", entry["lap"]], "take-array": arrays.get(entry["lap"]),
-                    "take-scan": offers["offer-scan", entry["lap"]][:order.index(entry["block"])]}
+        expected = {"take": offers["offer", entry["iteration"]], "take-array": arrays.get(entry["iteration"]),
+                    "take-scan": offers["offer-scan", entry["iteration"]][:order.index(entry["block"])]}
         if entry["rows"] != expected.get(entry["step"], entry["rows"]):
             yield f"a merge did not give what the blocks offered: {entry}"
 
@@ -88,14 +89,14 @@ def check_merges(record, histories):
 
 
 def check_scatter_arrays(record, histories):
-    offers = by_lap(record, histories, "offer-spread")
-    for lap, entries in by_lap(record, histories, "take-spread").items():
-        whole, = fold_arrays(entry["rows"][0] for entry in offers[lap])
+    offers = by_iteration(record, histories, "offer-spread")
+    for iteration, entries in by_iteration(record, histories, "take-spread").items():
+        whole, = fold_arrays(entry["rows"][0] for entry in offers[iteration])
         shares = [entry["rows"] for entry in entries]
         sizes = [len(share) for _, share in shares]
         if ([value for _, share in shares for value in share] != whole or max(sizes) - min(sizes) > 1
                 or any(whole[first:first + len(share)] != share for (first,), share in shares)):
-            yield f"in lap {lap} the merged array was not shared out evenly and in order: {shares}"
+            yield f"in iteration {iteration} the merged array was not shared out evenly and in order: {shares}"
 
 
 def bits_of_sum(words):
@@ -107,16 +108,16 @@ def bits_of_sum(words):
 
 
 def check_sums_and_conditions(record, histories):
-    addends, offers, asides = (by_lap(record, histories, step) for step in ["addend", "offer", "aside"])
-    for lap, entries in by_lap(record, histories, "sum").items():
+    addends, offers, asides = (by_iteration(record, histories, step) for step in ["addend", "offer", "aside"])
+    for iteration, entries in by_iteration(record, histories, "sum").items():
         turns = len(entries) // record.blocks
-        sums = [bits_of_sum(entry["rows"][0][1] for entry in addends[lap][turn::turns]) for turn in range(turns)]
+        sums = [bits_of_sum(entry["rows"][0][1] for entry in addends[iteration][turn::turns]) for turn in range(turns)]
         if [entry["rows"][0][0] for entry in entries] != sums * record.blocks:
-            yield f"in lap {lap} the blocks did not all get the bits {sums}"
+            yield f"in iteration {iteration} the blocks did not all get the bits {sums}"
         if [bits % 3 == 0 for bits in sums] != [True] * (turns - 1) + [False]:
-            yield f"in lap {lap} a loop did not run for just as long as its merged value said"
-        if len(asides[lap]) != (record.blocks if offers[lap][0]["rows"][0][1] % 2 == 0 else 0):
-            yield f"in lap {lap} a step did not run just when its merged value said"
+            yield f"in iteration {iteration} a loop did not run for just as long as its merged value said"
+        if len(asides[iteration]) != (record.blocks if offers[iteration][0]["rows"][0][1] % 2 == 0 else 0):
+            yield f"in iteration {iteration} a step did not run just when its merged value said"
 
 
 def check_gathered(record, histories):
@@ -139,18 +140,18 @@ def check_restores(record):
 
 
 def check_ghosts(record, histories):
-    shown = {(lap, entry["block"]): entry["rows"][0][1]
-             for lap, entries in by_lap(record, histories, "show").items() for entry in entries}
-    for lap, entries in by_lap(record, histories, "see").items():
+    shown = {(iteration, entry["block"]): entry["rows"][0][1]
+             for iteration, entries in by_iteration(record, histories, "show").items() for entry in entries}
+    for iteration, entries in by_iteration(record, histories, "see").items():
         for entry in entries:
-            if entry["rows"] != [[shown.get((lap, (entry["block"] + side) % record.blocks)) for side in [-1, 1]]]:
+            if entry["rows"] != [[shown.get((iteration, (entry["block"] + side) % record.blocks)) for side in [-1, 1]]]:
                 yield f"ghost cells did not hold what the neighbors showed: {entry}"
 
 
 def occasion(entry):
-    """A redistribution takes several rounds, and happens once in a lap."""
+    """A redistribution takes several rounds, and happens once in an iteration."""
     step = SENDER_OF.get(entry["step"], entry["step"])
-    return step, entry["lap"] if step == "scatter" else entry["round"]
+    return step, entry["iteration"] if step == "scatter" else entry["round"]
 
 
 def check_exchanges(histories):

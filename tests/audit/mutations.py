@@ -143,7 +143,7 @@ def condition_is_ignored(record):
 
 
 @mutation(1, "a gathered list")
-def gathered_piece_is_from_another_state(record):
+def gathered_chunk_is_from_another_state(record):
     change_answer(record, lambda rows: [[rows[0][0], 0], *rows[1:]], "gathered")
 
 
@@ -204,8 +204,8 @@ def merge_out_of_order_in_work_thrown_away(record):
 
 @mutation(1, "for just as long")
 def loop_ends_too_soon(record):
-    """The last sum of a lap is made one that asks for another turn."""
-    turn = [[entry for entry in history if entry["step"] == "addend" and entry["lap"] == 1][-1]
+    """The last sum of an iteration is made one that asks for another turn."""
+    turn = [[entry for entry in history if entry["step"] == "addend" and entry["iteration"] == 1][-1]
             for history in surviving(record).values()]
     for entry in turn:
         entry["rows"][0][1] = 0

@@ -28,7 +28,7 @@ class Recorder:
             print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=notes)
 
     def job(self, program, blocks, *arguments, commit_every=None):
-        """After the count of blocks come the audit's laps and variant, or the arguments of a script in reference/."""
+        """After the count of blocks come the audit's iterations and variant, or the arguments of a reference."""
         self.note("job", program=program, blocks=int(blocks), arguments=[str(word) for word in arguments],
                   commit_every=commit_every)
 

@@ -22,7 +22,7 @@ SLOTS_BETWEEN_WRITERS = 3
 INTO_A_MOVE_SECONDS = 0.05  # any sooner, and the clocks' skew could hide that the move had begun
 LASTS_SECONDS = [0.3, 1, 1, 2, 2, 3, 4, 4, 15]
 RUINS = ["empty_disk", "old_disk", "old_disk", "corrupt_disk", "gone_for_good"]
-OTHERS = ["kill", "silent_death", "silent_death", "pause", "pause", "kill_worker", "stop_worker", "two_deaths"]
+OTHERS = ["kill", "fail_silent", "fail_silent", "pause", "pause", "kill_worker", "stop_worker", "two_deaths"]
 PARTITIONS = ["partition_one_way", "partition_one_way", "partition_two_way", "partition_two_way",
               "partition_workers", "partition"]
 
@@ -163,7 +163,7 @@ class SelfFaults:
 
     two_deaths = kill
 
-    def silent_death(self):
+    def fail_silent(self):
         send_signal(self.share.launcher.processes(), signal.SIGSTOP)
         yield
         if self.share is self.machine.share:

@@ -26,10 +26,10 @@ LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each o
 WINDOW_LANES = ["windows", "more-windows", "files"]  # another such set
 ALL_LANES = LANES + WINDOW_LANES
 PORTS_IN_A_LANE = 10
-WINDOWS_IN_A_LAP = 4
+WINDOWS_IN_AN_ITERATION = 4
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
-LATECOMER_SECONDS = 4
+LATE_MACHINE_SECONDS = 4
 OBSERVER_WAITS_SECONDS = 15
 
 
@@ -51,7 +51,8 @@ def describe_job(options, number, folder):
         return describe_census_of_files(options, turn, recovery)
     if options.lane != "bulk":
         plan = ["windows"] * (options.lane in WINDOW_LANES)
-        about = [options.laps * (WINDOWS_IN_A_LAP if plan else 1), ["steady", "fickle", "one-off"][turn % 3]]
+        iterations = options.iterations * (WINDOWS_IN_AN_ITERATION if plan else 1)
+        about = [iterations, ["steady", "fickle", "one-off"][turn % 3]]
         commits = f"--commit {['auto', 'auto', 7, 'auto', 40][turn % 5]}"
         return (words(BLOCKWORK.parent / "audit_job", folder, *about, AUDIT_BLOCKS, *plan, commits, recovery),
                 [*(plan or ["audit"]), AUDIT_BLOCKS, *about])
@@ -108,7 +109,7 @@ class Share:
         return status if status and status["ledger_answers"] else {}
 
     def has_begun_elsewhere(self):
-        time.sleep(max(0, self.options.until + LATECOMER_SECONDS - time.time()))
+        time.sleep(max(0, self.options.until + LATE_MACHINE_SECONDS - time.time()))
         return wait_until(self.ask_from_outside, "the ledger")["coordinator"] is not None
 
     def start(self):
@@ -223,7 +224,7 @@ def parse_options():
     parser.add_argument("--until", type=float, required=True, help="the Unix time after which nothing new begins")
     parser.add_argument("--seed", type=int, required=True, help="one that this ledger has not seen")
     parser.add_argument("--first-port", type=int, default=7000, help=f"of {len(ALL_LANES) * PORTS_IN_A_LANE}")
-    parser.add_argument("--laps", type=int, default=15, help="of the audit's own job")
+    parser.add_argument("--iterations", type=int, default=15, help="of the audit's own job")
     parser.add_argument("--ocean", default="4,16,1024,2048", help="the size of the census")
     parser.add_argument("--inputs", type=Path, default=".", help="what bench/scale/inputs.sh has made")
     parser.add_argument("--file-ocean", default="24,8,512,1024", help="the size of the census of files")

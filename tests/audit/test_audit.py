@@ -15,7 +15,7 @@ from harness import BLOCKWORK, Jobs, blockwork, wait_until  # noqa: E402
 from loads import Census  # noqa: E402
 from record import Record, Recorder  # noqa: E402
 
-LAPS = 4
+ITERATIONS = 4
 
 
 @pytest.fixture
@@ -28,9 +28,9 @@ def jobs(tmp_path):
 def record_of_a_death(jobs, program="audit", plan=""):
     """Three local machines, of which one is destroyed with its store after a commit."""
     recorder = Recorder(jobs.folder / "record")
-    recorder.job(program, 30, LAPS, "fickle")
+    recorder.job(program, 30, ITERATIONS, "fickle")
     (recorder.folder / "hold").touch()
-    job = jobs.start(recorder.folder, LAPS, "fickle", plan, "--machines 3 --processes 2 --commit 7",
+    job = jobs.start(recorder.folder, ITERATIONS, "fickle", plan, "--machines 3 --processes 2 --commit 7",
                      program=BLOCKWORK.parent / "audit_job")
 
     def ask():

@@ -28,12 +28,12 @@ JOBS = list(itertools.product(["replay", "rollback"], ["steady", "fickle", "one-
 JOBS += [("replay", "fickle"), ("replay", "one-off")]
 RUINS = [faults.empty_disk, faults.old_disk, faults.corrupt_disk]
 PARTITIONS = [faults.partition_one_way, faults.partition_two_way, faults.partition_workers, faults.partition]
-ON_A_MACHINE = [faults.kill, faults.silent_death, faults.pause, faults.kill_worker, faults.stop_worker,
+ON_A_MACHINE = [faults.kill, faults.fail_silent, faults.pause, faults.kill_worker, faults.stop_worker,
                 faults.partition_from_ledger, *PARTITIONS, *PARTITIONS[:2], *RUINS, *RUINS]
 LASTING = [*PARTITIONS[:3], faults.partition_from_ledger, faults.pause]
 ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
 FAULTS_IN_A_JOB = 20
-LAPS = 160
+ITERATIONS = 160
 
 
 class Trial:
@@ -44,7 +44,7 @@ class Trial:
         self.machine_count = machines
         self.recorder = Recorder(jobs.folder / "record")
         self.recovery, self.variant = JOBS[seed % len(JOBS)]
-        self.tally = collections.Counter([f"jobs: {self.variant}, {self.recovery}"])
+        self.counts = collections.Counter([f"jobs: {self.variant}, {self.recovery}"])
         self.active, self.backups = [], {}  # (when to repair it, the fault, its name and victims, its targets)
         self.status = {"state": "starting", "committed_round": None, "commits": 0, "blocks_moved": 0, "recoveries": 0}
         self.may_ruin_at_commit = 0
@@ -56,8 +56,8 @@ class Trial:
             # Each of these takes several commits, and the census has few.
             probes = dict(zip(self.random.sample(range(8 if self.variant == "census" else 2, 16), 5),
                               [self.destroy_one, self.destroy_one, self.endure, self.endure, self.hide_every_disk]))
-            while self.tally["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
-                probes.pop(self.tally["faults"], self.strike)()
+            while self.counts["faults"] < FAULTS_IN_A_JOB and self.status["state"] != "done":
+                probes.pop(self.counts["faults"], self.strike)()
             self.repair(float("inf"))
             self.cluster.release()
             self.watch(lambda: False)
@@ -69,17 +69,17 @@ class Trial:
                     self.recorder.launcher(machine.name, run.process.returncode, run.stdout, run.stderr, machine.home)
         self.cluster.check_nothing_crashed()
         notes = self.cluster.events("replay", "rollback", "move", "pause", "takeover")
-        self.tally.update(f"paths: {note['event']}" for note in notes)
+        self.counts.update(f"paths: {note['event']}" for note in notes)
 
     def begin(self):
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
             self.recorder.job("census", 64, load.input, "--smooth", 8)
         else:
-            load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(LAPS),
+            load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(ITERATIONS),
                                                   self.variant],
                                          commits=f"--commit {self.random.choice(['auto', 7, 40])}")
-            self.recorder.job("audit", 30, LAPS, self.variant)
+            self.recorder.job("audit", 30, ITERATIONS, self.variant)
         self.cluster.build(load, self.machine_count, f"--recovery {self.recovery}").start().status()
         if self.variant != "census":
             self.cluster.release()
@@ -117,7 +117,7 @@ class Trial:
 
     def note_fault(self, name, *victims):
         self.recorder.fault(name, *victims)
-        self.tally.update(["faults", f"faults: {name}",
+        self.counts.update(["faults", f"faults: {name}",
                            f"struck while: {'blocks were moving' if self.just_moved else self.status['state']}"])
 
     def strike(self):
@@ -240,7 +240,7 @@ class Trial:
 
 
 def run_trial(seed, options):
-    """Its tally, and what went wrong if anything did."""
+    """Its counts, and what went wrong if anything did."""
     jobs = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-audit-{seed}-")))
     trial, trouble, began = Trial(jobs, seed, options.machines), [], time.monotonic()
     try:
@@ -249,14 +249,14 @@ def run_trial(seed, options):
         trouble.append(traceback.format_exc())
     record = Record(trial.recorder.folder)
     trouble += [f"promise {promise}: {breach}" for promise, breaches in check(record).items() for breach in breaches]
-    trial.tally.update({"recorded: callbacks": len(record.entries), "recorded: statuses": len(record.of("status")),
+    trial.counts.update({"recorded: callbacks": len(record.entries), "recorded: statuses": len(record.of("status")),
                         "recorded: launchers": len(record.of("launcher"))})
     keep = bool(trouble or options.keep)
-    print(f"seed {seed} ({trial.variant}, {trial.recovery}): {trial.tally['faults']} faults in "
+    print(f"seed {seed} ({trial.variant}, {trial.recovery}): {trial.counts['faults']} faults in "
           f"{time.monotonic() - began:.0f} s", *trouble, *[jobs.folder] * keep, sep="\n  ", flush=True)
     if not keep:
         shutil.rmtree(jobs.folder)
-    return trial.tally + collections.Counter({"failed": int(bool(trouble))})
+    return trial.counts + collections.Counter({"failed": int(bool(trouble))})
 
 
 def main():
@@ -271,13 +271,13 @@ def main():
         sys.exit(f"The audit {reason}")
     with futures.ProcessPoolExecutor(options.jobs) as pool:
         seeds = range(options.first, options.first + options.count)
-        tally = sum(pool.map(run_trial, seeds, itertools.repeat(options)), collections.Counter())
-    print(*(f"{count:8} {name}" for name, count in sorted(tally.items())), sep="\n")
+        counts = sum(pool.map(run_trial, seeds, itertools.repeat(options)), collections.Counter())
+    print(*(f"{count:8} {name}" for name, count in sorted(counts.items())), sep="\n")
     least = {"faults": 100, "faults: destroy_one": 1, "faults: hide_every_disk": 1, "paths: replay": 1,
              "paths: rollback": 1, "struck while: blocks were moving": 1}
-    thin = [name for name in least if tally[name] < least[name] and options.count >= len(JOBS)]
-    if tally["failed"] or thin:
-        sys.exit(f"{tally['failed']} jobs failed; too few of: {thin}")
+    thin = [name for name in least if counts[name] < least[name] and options.count >= len(JOBS)]
+    if counts["failed"] or thin:
+        sys.exit(f"{counts['failed']} jobs failed; too few of: {thin}")
     print("every promise was kept")
 
 

@@ -42,7 +42,7 @@ def check_bounds(record):
     """Even in work that was thrown away later. The last row of the last window has no cells."""
     rows = position(record.blocks)[0]
     for entry in (entry for entry in record.entries if entry["step"] == "bounds"):
-        window, (row, y, x) = entry["lap"] - 1, position(entry["block"])
+        window, (row, y, x) = entry["iteration"] - 1, position(entry["block"])
         row += window * rows
         cells = [CELLS_IN_A_BLOCK, row * CELLS_IN_A_BLOCK, y, x] if row < window_count(record) * rows - 1 else [0]
         if entry["rows"] != [[window, *cells]]:
@@ -52,11 +52,11 @@ def check_bounds(record):
 def check_group_merges(record, surviving):
     groups = {(block, step): group_of(record, block, step) for block in range(record.blocks) for step in AXES_OF}
     entries = [entry for history in surviving.values() for entry in history]
-    given = {(entry["step"].replace("give", "take"), entry["lap"], entry["block"]): entry["rows"][0]
+    given = {(entry["step"].replace("give", "take"), entry["iteration"], entry["block"]): entry["rows"][0]
              for entry in entries if entry["step"].startswith("give")}
     for entry in (entry for entry in entries if entry["step"] in AXES_OF):
         group = groups[entry["block"], entry["step"]]
-        if entry["rows"] != [given.get((entry["step"], entry["lap"], block)) for block in group]:
+        if entry["rows"] != [given.get((entry["step"], entry["iteration"], block)) for block in group]:
             yield f"a merge along axes did not give what its group offered in that window: {entry}"
     for entry in (entry for entry in record.entries if entry["step"] in AXES_OF):  # even work that was thrown away
         if [row[0] for row in entry["rows"]] != groups[entry["block"], entry["step"]]:

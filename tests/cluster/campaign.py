@@ -18,20 +18,20 @@ from harness import Jobs
 from namespaces import why_unavailable
 from random_trial import OutputTrial, RandomTrial
 
-MOST_FAILURES = 10
+MAX_FAILURES = 10
 
 
 def run_trial(kind, seed):
-    """Its tally, and what went wrong if anything did. The folder of a failed one is kept."""
-    jobs, tally = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-faults-{seed}-"))), collections.Counter()
+    """Its counts, and what went wrong if anything did. The folder of a failed one is kept."""
+    jobs, counts = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-faults-{seed}-"))), collections.Counter()
     try:
-        kind(jobs, random.Random(seed), tally).run()
+        kind(jobs, random.Random(seed), counts).run()
     except Exception:
-        return tally, f"seed {seed} failed; see {jobs.folder}\n{traceback.format_exc()}"
+        return counts, f"seed {seed} failed; see {jobs.folder}\n{traceback.format_exc()}"
     finally:
         jobs.end_all()
     shutil.rmtree(jobs.folder)
-    return tally, None
+    return counts, None
 
 
 def main():
@@ -46,20 +46,20 @@ def main():
     if not options.local and (reason := why_unavailable()):
         sys.exit(f"The campaign {reason}")
 
-    tally, running, seed, failures = collections.Counter(), set(), options.first, 0
+    counts, running, seed, failures = collections.Counter(), set(), options.first, 0
     with futures.ProcessPoolExecutor(options.jobs) as pool:
-        while running or tally['faults'] < options.faults and failures < MOST_FAILURES:
-            while failures < MOST_FAILURES and len(running) < min(options.jobs, options.faults - tally['faults']):
+        while running or counts['faults'] < options.faults and failures < MAX_FAILURES:
+            while failures < MAX_FAILURES and len(running) < min(options.jobs, options.faults - counts['faults']):
                 running.add(pool.submit(run_trial, kind, seed))
                 seed += 1
             ended, running = futures.wait(running, return_when=futures.FIRST_COMPLETED)
-            for its_tally, failure in (one.result() for one in ended):
-                tally += its_tally
+            for its_counts, failure in (one.result() for one in ended):
+                counts += its_counts
                 failures += failure is not None
-                print(failure or f"{tally['faults']} faults so far", file=sys.stderr, flush=True)
-    for name, count in sorted(tally.items()):
+                print(failure or f"{counts['faults']} faults so far", file=sys.stderr, flush=True)
+    for name, count in sorted(counts.items()):
         print(f"{count:6} {name}")
-    print(f"seeds {options.first} to {seed - 1}: {tally['faults']} faults, {failures} jobs failed")
+    print(f"seeds {options.first} to {seed - 1}: {counts['faults']} faults, {failures} jobs failed")
     sys.exit(1 if failures else 0)
 
 

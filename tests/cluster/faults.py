@@ -18,7 +18,7 @@ def fault(kinds):
 
 
 @fault(ON_A_MACHINE)
-def silent_death(trial, machine):
+def fail_silent(trial, machine):
     plug_in = machine.lose_power()
     yield
     plug_in()

@@ -12,8 +12,8 @@ FAULTS = [*FOR_GOOD, outside.kill_a_worker, outside.stop_a_worker, outside.stop,
 
 
 class LocalTrial:
-    def __init__(self, jobs, random, tally):
-        self.jobs, self.random, self.tally = jobs, random, tally
+    def __init__(self, jobs, random, counts):
+        self.jobs, self.random, self.counts = jobs, random, counts
         self.faulted = set()
 
     def run(self):
@@ -49,18 +49,18 @@ class LocalTrial:
         ours = job.processes()  # the pid of a dead worker may be someone else's by now
         fault(machine | {"pids": [pid for pid in machine["pids"] if pid in ours]})
         self.faulted |= {machine["name"]} if fault in FOR_GOOD else set()
-        self.tally.update(["faults", f"faults: {fault.__name__}", f"struck while: {status['state']}"])
+        self.counts.update(["faults", f"faults: {fault.__name__}", f"struck while: {status['state']}"])
 
     def is_over(self, job):
         """A pause may stand only if both holders of the missing blocks have met a fault."""
         holders = set(job.status()["missing_held_by"])
         if len(holders) > 1 and holders <= self.faulted:
-            self.tally["jobs: restarted by the operator"] |= blockwork("restart", job.dir).returncode == 0
+            self.counts["jobs: restarted by the operator"] |= blockwork("restart", job.dir).returncode == 0
         return job.process.poll() is not None
 
     def check(self, job, load):
         if job.wait() == 1 and len(self.faulted) > 1 and "no longer in a store" in job.stderr:
-            self.tally["jobs: without an answer, its copies ruined"] += 1
+            self.counts["jobs: without an answer, its copies ruined"] += 1
         else:
             assert load.check(job.outcome(), self.jobs.folder)
-            self.tally["jobs: answers checked"] += 1
+            self.counts["jobs: answers checked"] += 1

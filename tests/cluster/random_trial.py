@@ -9,17 +9,17 @@ from cluster import Cluster
 from loads import Census, Drill
 from outputs import Writing
 
-MOST_FAULTS_AT_ONCE = 3
+MAX_FAULTS_AT_ONCE = 3
 PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-votes", "rejoin",
          "replica-damaged", "store-failing", "cas-unknown", "commit"]
 
 
 class RandomTrial:
-    def __init__(self, jobs, random, tally):
-        self.cluster, self.random, self.tally = Cluster(jobs), random, tally
+    def __init__(self, jobs, random, counts):
+        self.cluster, self.random, self.counts = Cluster(jobs), random, counts
         self.active = []  # (when to repair it, the fault, what it has to itself)
         self.backups, self.ruined = {}, set()
-        self.most_ruined = self.random.choice([1, 1, 5])  # with one, no commit can be lost
+        self.max_ruined = self.random.choice([1, 1, 5])  # with one, no commit can be lost
         self.pace = 0.15
 
     def run(self):
@@ -31,7 +31,7 @@ class RandomTrial:
             self.cluster.close()
 
     def may_ruin(self, machine):
-        if len(self.ruined | {machine.name}) > self.most_ruined:
+        if len(self.ruined | {machine.name}) > self.max_ruined:
             return False
         self.ruined.add(machine.name)
         return True
@@ -54,7 +54,7 @@ class RandomTrial:
 
     def begin(self):
         choice, load = self.random.choice, self.draw_load()
-        self.tally[f"jobs: {type(load).__name__.lower()}"] += 1
+        self.counts[f"jobs: {type(load).__name__.lower()}"] += 1
         self.cluster.build(load, self.random.randint(3, 5),
                            f"--recovery {choice(['replay', 'replay', 'rollback'])}").start()
         self.cluster.status()
@@ -76,8 +76,8 @@ class RandomTrial:
         if next(fault, "impossible") is None:
             name = " ".join([kind.__name__, *(str(target) for target in targets)])
             self.note(name)
-            self.tally.update(["faults", f"faults: {kind.__name__}"])
-            self.tally[f"struck while: {status['state'] if status else 'the ledger was silent'}"] += 1
+            self.counts.update(["faults", f"faults: {kind.__name__}"])
+            self.counts[f"struck while: {status['state'] if status else 'the ledger was silent'}"] += 1
             lasts = self.random.choice([0.1, 0.5, 1.5, 3, 6]) * self.random.uniform(0.7, 1.3)
             self.active.append((time.monotonic() + lasts, (name, fault), targets or everything))
 
@@ -91,11 +91,11 @@ class RandomTrial:
     def rage(self):
         """Until the job is done, or has had its share. It is let go for the last few faults."""
         share, strike_at = self.random.randint(6, 20), time.monotonic()
-        while self.tally["faults"] < share or time.monotonic() < strike_at:
+        while self.counts["faults"] < share or time.monotonic() < strike_at:
             status = self.cluster.status()
             if status and status["state"] == "done":
                 break
-            if self.tally["faults"] >= share - 1 and self.random.random() < 0.3:
+            if self.counts["faults"] >= share - 1 and self.random.random() < 0.3:
                 self.cluster.release()
             elif self.random.random() < self.pace:
                 self.cluster.allow(self.cluster.load.stride)
@@ -103,7 +103,7 @@ class RandomTrial:
                 machine = self.random.choice([*self.cluster])
                 self.backups[machine] = disks.back_up(machine.dir)
             self.repair(time.monotonic())
-            if time.monotonic() >= strike_at and len(self.active) < MOST_FAULTS_AT_ONCE:
+            if time.monotonic() >= strike_at and len(self.active) < MAX_FAULTS_AT_ONCE:
                 self.strike(status)
                 strike_at = time.monotonic() + self.random.expovariate(1 / 1.5)
         self.repair(float("inf"))
@@ -113,7 +113,7 @@ class RandomTrial:
         lost = status["missing_blocks"] and set(status["missing_held_by"]) <= self.ruined
         if lost and len(status["missing_held_by"]) > 1 and self.cluster.restart():
             self.note("restart")
-            self.tally["jobs: restarted by the operator"] = 1
+            self.counts["jobs: restarted by the operator"] = 1
         return status["state"] == "done"
 
     def settle(self):
@@ -128,9 +128,9 @@ class RandomTrial:
             for run in machine.runs:
                 answers += self.check(machine, run)
         assert answers > 0 or len(self.ruined) > 1, "nobody gave the answer"
-        self.tally["jobs: answers checked"] += answers
-        self.tally["jobs: without an answer, its copies ruined"] += answers == 0
-        self.tally.update(f"paths: {note['event']}" for note in self.cluster.events(*PATHS))
+        self.counts["jobs: answers checked"] += answers
+        self.counts["jobs: without an answer, its copies ruined"] += answers == 0
+        self.counts.update(f"paths: {note['event']}" for note in self.cluster.events(*PATHS))
 
     def check(self, machine, run):
         if run.process.returncode > 0:

@@ -18,7 +18,7 @@ class Funnel:
         return "answer" in outcome
 
 
-def start_crowded(cluster, queue_bytes):
+def start_congested(cluster, queue_bytes):
     """The receiver is the coordinator too, which is the harder case."""
     receiver, *senders = cluster.build(Funnel(), machines=16)
     for machine in cluster:
@@ -33,12 +33,12 @@ def start_crowded(cluster, queue_bytes):
 
 @either_queue
 def test_a_machine_whose_link_is_full_is_waited_for(cluster, queue_bytes):
-    # One may go before any packet has shown the lag. Without it, each next receiver went too.
-    assert start_crowded(cluster, queue_bytes).finish()["recoveries"] <= 1
+    # One may go before any packet has shown the congestion. Without it, each next receiver went too.
+    assert start_congested(cluster, queue_bytes).finish()["recoveries"] <= 1
 
 
 def test_a_death_is_noticed_while_a_link_is_full(cluster):
-    receiver, *_ = start_crowded(cluster, 100_000)
+    receiver, *_ = start_congested(cluster, 100_000)
     wait_until(lambda: cluster.events("congestion"), "the link to fill")
     receiver.lose_power()
     assert cluster.finish(without=[receiver])["recoveries"] >= 1

@@ -36,7 +36,7 @@ def test_the_other_holder_writes_the_output_if_the_first_dies_at_it(cluster, loa
     for machine in cluster:
         machine.shim.slow_syncs(FOR_EVER, ".part")
     cluster.release()
-    writer = wait_until(lambda: next((m for m in cluster if m.shim.syncs_delayed), None), "a draft")
+    writer = wait_until(lambda: next((m for m in cluster if m.shim.syncs_delayed), None), "a temporary file")
     writer.lose_power()
     for machine in cluster:
         machine.shim.slow_syncs(0)
@@ -46,7 +46,7 @@ def test_the_other_holder_writes_the_output_if_the_first_dies_at_it(cluster, loa
 
 @either_victim
 @pytest.mark.parametrize("recovery", ["replay", "rollback"])
-def test_a_silent_death(cluster, load, victim, recovery):
+def test_a_fail_silent_machine(cluster, load, victim, recovery):
     cluster.build(load, options=f"--recovery {recovery}").start().wait_for_commit()
     dead = victim(cluster)
     dead.lose_power()

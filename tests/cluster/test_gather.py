@@ -1,4 +1,4 @@
-"""A result's pieces on their way from the machines that made them to the two that keep them.
+"""A result's chunks on their way from the machines that made them to the two that keep them.
 
 The census's pieces go to the replicas of its output. Those of a gathered list take a path of their own, on which
 a third machine fetches them too if the job has five.
@@ -30,14 +30,14 @@ def load(jobs, request):
 
 
 def hold_up_the_gathering(cluster, load, machines, stalled, options=""):
-    """Returns once every piece has been made. The `stalled` machines can sync none of them."""
+    """Returns once every chunk of the result has been made. The `stalled` machines can sync none of them."""
     load.commits = "--commit 1000"
     cluster.build(load, machines, options).start()
     cluster.wait_for(lambda status: sum(one["alive"] for one in status["machines"]) == machines)
     for name in stalled:
         cluster.machines[name].shim.slow_syncs(FOR_EVER, "pack-")
     cluster.release()
-    wait_until(lambda: cluster.events("result-made"), "the pieces")
+    wait_until(lambda: cluster.events("result-made"), "the result")
     wait_until(lambda: any(machine.shim.syncs_delayed for machine in cluster), "a sync")
     assert cluster.wait_for(lambda status: True)["state"] != "done"
     assert not any((machine.home / "catalog.csv").exists() for machine in cluster)
@@ -63,14 +63,14 @@ def finish_without(cluster, dead):
 
 @pytest.mark.parametrize("recovery", ["replay", "rollback"])
 @pytest.mark.parametrize("victim", ["m0", "m1", "m2"])
-def test_a_death_with_pieces_that_nobody_has_fetched(cluster, load, victim, recovery):
+def test_a_death_with_chunks_that_nobody_has_fetched(cluster, load, victim, recovery):
     everyone = ["m0", "m1", "m2"]
     hold_up_the_gathering(cluster, load, 3, everyone, f"--recovery {recovery}")
     finish_without(cluster, cluster.machines[victim])
 
 
 @pytest.mark.parametrize("victim", ["m0", "m1", "m3"])
-def test_a_death_among_five_while_some_fetch_the_pieces(cluster, load, victim):
+def test_a_death_among_five_while_some_fetch_the_chunks(cluster, load, victim):
     hold_up_the_gathering(cluster, load, 5, ["m1", "m2", "m3", "m4"])
     finish_without(cluster, cluster.machines[victim])
 

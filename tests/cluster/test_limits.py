@@ -52,11 +52,11 @@ def test_the_second_holder_writes_the_output_when_its_time_has_come(cluster, loa
     for machine in cluster:
         machine.shim.slow_syncs(FOR_EVER, ".part")
     cluster.release()
-    first = wait_until(lambda: next((m for m in cluster if m.shim.syncs_delayed), None), "a draft")
+    first = wait_until(lambda: next((m for m in cluster if m.shim.syncs_delayed), None), "a temporary file")
     if falls_silent:
         first.signal(signal.SIGSTOP)
     others = [machine for machine in cluster if machine is not first]
-    wait_until(lambda: any(machine.shim.syncs_delayed for machine in others), "a second draft")
+    wait_until(lambda: any(machine.shim.syncs_delayed for machine in others), "a second temporary file")
     waited = time.time() - min(note["time"] for note in cluster.events("ended"))
     # On a busy host, one that is stuck may seem to be silent.
     assert (seconds if IS_TIMED else 2) <= waited < seconds + SLACK_SECONDS

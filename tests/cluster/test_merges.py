@@ -41,13 +41,13 @@ def expected(blocks, length, step):
     order = [place * step % blocks for place in range(1, blocks + 1)]
     firsts = [term(block, 0) for block in order]
     array = list(tree([np.array([term(block, i) for i in range(length)]) for block in order]))
-    cuts = [-(-place * length // blocks) for place in range(blocks + 1)]
+    bounds = [-(-place * length // blocks) for place in range(blocks + 1)]
     mail = [[] for _ in order]
     for block in range(blocks):
         for serial, to in enumerate([block + 1, 0, block * block + 5, 0], 1):
             mail[to % blocks].append(block * 10 + serial)
     lists = {"sums": [tree(firsts)] * 2, "split": array, "array": array,
-             "spread": [x for a, b in zip(cuts, cuts[1:]) for x in [a, *array[a:b]]],
+             "spread": [x for a, b in zip(bounds, bounds[1:]) for x in [a, *array[a:b]]],
              "scan": prefixes(0.1, firsts),
              "gathered": [term(block, 0) for block in order for _ in range(block % 3)],
              "mail": [x for block in order for x in [*mail[block], 0]]}

@@ -36,7 +36,7 @@ def advance_until(shim, condition, what):
     return wait_until(met, what)
 
 
-def drafts_in(folder):
+def temporaries_in(folder):
     return [path for path in folder.glob(".blockwork-*.part") if path.is_dir() or path.stat().st_size > 0]
 
 
@@ -93,14 +93,14 @@ def test_rows_leave_while_the_job_runs_and_checkpoints_do_not_grow(jobs):
     job, shim = start_held(jobs, load, "--machines 3 --processes 1 --commit 10")
 
     def sizes_after(round):
-        """Of the draft, and of the ledger's record."""
-        advance_until(shim, lambda: drafts_in(jobs.folder) and (job.status()["committed_round"] or 0) >= round,
+        """Of the temporary file, and of the ledger's record."""
+        advance_until(shim, lambda: temporaries_in(jobs.folder) and (job.status()["committed_round"] or 0) >= round,
                       "a commit")
         assert job.status()["state"] == "running" and load.is_absent(jobs.folder)
-        return drafts_in(jobs.folder)[0].stat().st_size, (job.dir / "shown-record").stat().st_size
+        return temporaries_in(jobs.folder)[0].stat().st_size, (job.dir / "shown-record").stat().st_size
 
     early, late = sizes_after(10), sizes_after(300)
-    wait_until(lambda: drafts_in(jobs.folder)[0].stat().st_size > 2 * early[0], "the draft to grow")
+    wait_until(lambda: temporaries_in(jobs.folder)[0].stat().st_size > 2 * early[0], "the temporary file to grow")
     assert late[1] == early[1]
     shim.allow(FOR_EVER)
     assert load.check(job.outcome(), jobs.folder)
@@ -110,7 +110,7 @@ def test_rows_leave_while_the_job_runs_and_checkpoints_do_not_grow(jobs):
 def test_a_resume_goes_on_with_the_output_though_a_store_is_lost(jobs, table, field):
     load = Writing(table, field, cells=(40, 21, 30), flaw="dice")
     job, shim = start_held(jobs, load, LAYOUT, "--commit 2")
-    advance_until(shim, lambda: drafts_in(jobs.folder) and (job.status()["committed_round"] or 0) >= 6,
+    advance_until(shim, lambda: temporaries_in(jobs.folder) and (job.status()["committed_round"] or 0) >= 6,
                   "a commit with rows")
     job.kill()
     assert load.is_absent(jobs.folder)
@@ -265,7 +265,7 @@ def test_the_other_replica_writes_if_the_first_has_no_room(cluster):
 def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
     writer = writer_of(cluster.build(Writing(cells=(40, 21, 30))).start())
     advance = cluster.wait_for_commit
-    wait_until(lambda: advance() and drafts_in(writer.home) and advance() and advance(), "a commit with rows")
+    wait_until(lambda: advance() and temporaries_in(writer.home) and advance() and advance(), "a commit with rows")
     coordinator = cluster.coordinator()
     replicas = [machine for machine in cluster if machine is not coordinator]
     for machine in replicas:

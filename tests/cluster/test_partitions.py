@@ -61,7 +61,7 @@ def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_rea
     machines = list(cluster.build(load, machines=4).start())
     cluster.wait_for_commit()
     first = cluster.coordinator()
-    holders = machines[1 - machines.index(first) % 2::2]  # copies go halfway round the roster
+    holders = machines[1 - machines.index(first) % 2::2]  # copies go halfway round the members
     cluster.network.partition([first.host], [holder.host for holder in holders])
     assert cluster.finish()["coordinator"] != first.name
     assert cluster.events("pause")

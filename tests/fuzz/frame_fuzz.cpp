@@ -46,7 +46,7 @@ std::vector<Bytes> seeds() {
   std::string stream;
   for (const std::size_t size : {0, 10, 300, 17'000, 1}) {
     const Bytes message = Bytes::copy_of(std::string(size, 'm'));
-    for (const Bytes& buffer : make_frame(message).take_pieces()) stream += buffer.text();
+    for (const Bytes& buffer : make_frame(message).take_buffers()) stream += buffer.text();
     streams.push_back(Bytes::copy_of(stream));
   }
   return streams;

@@ -104,8 +104,8 @@ def swap_after(change):
     (lambda job: job.each(lambda tile, block: block.read(np.ones(8, "i2"), 1e20)), r"int16 cannot hold 1e\+20"),
     (lambda job: job.merge_arrays(1, "i2", lambda tile: np.array([70000]), np.maximum), "int16 cannot hold"),
     (lambda job: job.swap_ghosts(lambda tile: tile.astype("f4")), "a new copy each time"),
-    (lambda job: job.redistribute(lambda tile, postbox: 0 * tile, print), "cannot return a new state"),
-    (lambda job: job.redistribute(lambda tile, postbox: (yield 0, tile), print), "generator"),
+    (lambda job: job.redistribute(lambda tile, outbox: 0 * tile, print), "cannot return a new state"),
+    (lambda job: job.redistribute(lambda tile, outbox: (yield 0, tile), print), "generator"),
     (when_unread(lambda merged: merged), "no value of its own"),
     (when_unread(lambda merged: merged != 0), "cannot be compared"),
     (lambda job: job.each(lambda tile: sys.exit(0)), "SystemExit"),
@@ -191,7 +191,7 @@ def test_a_variable_may_be_bound_to_each_callback_or_be_set_later(run):
         with job.repeat_while(lambda now: now.get(length) < 4):
             for k in 1, 2:
                 job.each(lambda state, k=k: state + [k])
-            job.redistribute(lambda state, postbox: [postbox.send(0, k) for k in state], lambda state, inbox: None)
+            job.redistribute(lambda state, outbox: [outbox.send(0, k) for k in state], lambda state, inbox: None)
             length = job.merge(len, max)
         states = job.merge(lambda state, block: state + [block.get(length)], operator.add)
         assert run(job).get(states) == [1, 2, 1, 2, 4] * 2

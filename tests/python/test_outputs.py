@@ -9,7 +9,7 @@ import xarray as xr
 
 import blockwork as bw
 
-COLUMNS = {"lap": "i2", "id": np.uint64, "speed": ("f4", {"units": "m/s"}), "mass": float, "odd": bool,
+COLUMNS = {"turn": "i2", "id": np.uint64, "speed": ("f4", {"units": "m/s"}), "mass": float, "odd": bool,
            "kind": ["warm", "cold, deep"]}
 
 
@@ -20,10 +20,10 @@ def opened(path):
             return dataset.load()
 
 
-def rows_of(lap, block):
+def rows_of(turn, block):
     """Most blocks have none."""
-    ids = np.arange(block * 7 if (block + lap) % 3 == 0 else 0, dtype=np.uint64) + np.uint64(2**63)
-    return pd.DataFrame({"lap": np.int16(lap), "id": ids, "speed": np.float32(np.arange(len(ids)) / 7),
+    ids = np.arange(block * 7 if (block + turn) % 3 == 0 else 0, dtype=np.uint64) + np.uint64(2**63)
+    return pd.DataFrame({"turn": np.int16(turn), "id": ids, "speed": np.float32(np.arange(len(ids)) / 7),
                          "mass": np.where(ids % 5 == 0, np.nan, -1e-300 / 3), "odd": ids % 2 == 1,
                          "kind": np.where(ids % 3 == 0, "warm", "cold, deep")})
 
@@ -40,10 +40,10 @@ def test_a_table_is_in_the_order_of_iterations_and_then_of_blocks(run, tmp_path,
         job.merge(lambda id: id, max)
     assert run(job, machines=3, kill="m1@5").recoveries >= 1
 
-    expected = pd.concat([rows_of(lap, id) for lap in range(5) for id in order], ignore_index=True)
+    expected = pd.concat([rows_of(turn, id) for turn in range(5) for id in order], ignore_index=True)
     assert table.row_count == len(expected)
     if name == "out.csv":
-        written = pd.read_csv(tmp_path / name, dtype={"lap": "i2", "speed": "f4"})
+        written = pd.read_csv(tmp_path / name, dtype={"turn": "i2", "speed": "f4"})
     else:
         dataset = opened(tmp_path / name)
         assert dataset.attrs["title"] == "peaks" and dataset.attrs["version"] == 3
@@ -157,6 +157,6 @@ def test_rows_that_compress_to_their_own_size_are_not_taken_for_plain_text(run, 
     ids = np.array([4444423474529154082, 4444423474529154083])
     job = bw.Job(blocks=1)
     job.load(lambda: 0, rereadable=True)
-    job.write_table(bw.Table(tmp_path / "out.csv", {"lap": "i8", "id": "i8"}), lambda _: {"lap": [46, 46], "id": ids})
+    job.write_table(bw.Table(tmp_path / "out.csv", {"turn": "i8", "id": "i8"}), lambda _: {"turn": [46, 46], "id": ids})
     run(job)
-    assert (tmp_path / "out.csv").read_bytes() == b"lap,id\n46,%d\n46,%d\n" % tuple(ids)
+    assert (tmp_path / "out.csv").read_bytes() == b"turn,id\n46,%d\n46,%d\n" % tuple(ids)

@@ -110,9 +110,9 @@ def test_a_quiet_loop_counts_its_own_iterations(run):
 
 
 def test_a_redistribution_reaches_any_block(run):
-    def send(state, postbox):
+    def send(state, outbox):
         for number in range(state, 100, 10):
-            postbox.send(number // 10, number)
+            outbox.send(number // 10, number)
 
     job = numbered(10)
     job.redistribute(send, lambda state, inbox: [number for _, number in inbox], ways=3)

@@ -74,9 +74,9 @@ def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_
     with pytest.raises(bw.JobFailed):
         run(failing)
     check(output, ocean)
-    for drafts in tmp_path.glob(".blockwork-*"):
+    for temporary in tmp_path.glob(".blockwork-*"):
         with pytest.raises(FileNotFoundError):
-            xr.open_zarr(drafts, consolidated=False)
+            xr.open_zarr(temporary, consolidated=False)
 
     run(doubling(ocean + 1, output, blocks=(3, 1, 2)))
     check(output, ocean + 1)
@@ -119,9 +119,9 @@ def test_fields_that_could_not_all_be_written_are_refused_before_the_run(tmp_pat
 
 
 def test_the_output_of_other_input_is_not_taken_for_this_jobs(run, tmp_path):
-    def lose_the_drafts(tile):
-        for drafts in tmp_path.glob(".blockwork-*"):
-            shutil.rmtree(drafts)
+    def lose_the_temporaries(tile):
+        for temporary in tmp_path.glob(".blockwork-*"):
+            shutil.rmtree(temporary)
 
     def copying(cells):
         np.save(tmp_path / "input.npy", np.arange(cells))
@@ -132,7 +132,7 @@ def test_the_output_of_other_input_is_not_taken_for_this_jobs(run, tmp_path):
 
     run(copying(4))
     job = copying(5)
-    job.each(lose_the_drafts)
+    job.each(lose_the_temporaries)
     with pytest.raises(bw.JobFailed, match="is missing"):
         run(job)
 

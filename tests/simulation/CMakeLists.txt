@@ -33,7 +33,7 @@ if(BLOCKWORK_SANITIZE)
   set(everything_campaign --seeds 100)
   set(filter -Scale.*)
 else()
-  # In 9 of 16, no link is crowded and no fault waits for a gathering. That makes 20,000 whose faults
+  # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
   # land anywhere, and which the checker of recoveries does not relax for congestion.
   set(campaign --seeds 36000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_paths.txt)
   set(windows_campaign --seeds 10000)

@@ -30,28 +30,28 @@ WorkerProcess* any_worker(World& world, Machine& machine) {
 
 Action reboot(Machine& machine) {
   return [&machine] {
-    if (!machine.up()) machine.instance();
+    if (!machine.up()) machine.boot();
   };
 }
 
-Action loud_death(World& /*world*/, Machine& victim) {
+Action fail_stop(World& /*world*/, Machine& victim) {
   victim.kill();
   return reboot(victim);
 }
 
-Action silent_death(World& /*world*/, Machine& victim) {
+Action fail_silent(World& /*world*/, Machine& victim) {
   victim.lose_power();
   return reboot(victim);
 }
 
 Action empty_disk(World& world, Machine& victim) {
-  Action undo = silent_death(world, victim);
+  Action undo = fail_silent(world, victim);
   victim.disk.replace({});
   return undo;
 }
 
 Action corrupt_disk(World& world, Machine& victim) {
-  Action undo = silent_death(world, victim);
+  Action undo = fail_silent(world, victim);
   victim.disk.damage(world.random.pick({1, 2, 8}));
   return undo;
 }
@@ -62,7 +62,7 @@ Action old_disk(World& /*world*/, Machine& victim) {
     victim.lose_power();
     victim.disk.replace(old);
     victim.disk.lose_power();
-    victim.instance();
+    victim.boot();
   };
 }
 
@@ -98,7 +98,7 @@ void flap(World& world, Machine& victim, Duration period, bool is_whole_node) {
     worker_crash(world, victim);
   } else if (victim.up() && !victim.node()->held() && !victim.node()->has_ended()) {
     victim.kill();
-    victim.instance();
+    victim.boot();
   }
   world.timeline.after(world.random.between(period / 2, period),
                        [=, &world, &victim] { flap(world, victim, period, is_whole_node); });
@@ -181,7 +181,7 @@ void block_both_ways_later(World& world, const std::vector<bool>& side,
                            const std::shared_ptr<Action>& heal) {
   world.timeline.after(20s, [&world, side, heal] {
     if (!*heal) return;
-    if (world.network.count_checkpoints() == 1) return block_both_ways_later(world, side, heal);
+    if (world.network.count_partitions() == 1) return block_both_ways_later(world, side, heal);
     *heal = both(*heal, partition_between(world, side, true, true));
   });
 }
@@ -268,8 +268,8 @@ Action save_soon(World& /*world*/, Machine& victim) {
 }
 
 constexpr std::array fault_kinds{
-    FaultKind{"loud-death", 4, true, loud_death},
-    FaultKind{"silent-death", 6, true, silent_death},
+    FaultKind{"fail-stop", 4, true, fail_stop},
+    FaultKind{"fail-silent", 6, true, fail_silent},
     FaultKind{"empty-disk", 3, true, empty_disk},
     FaultKind{"corrupt-disk", 2, true, corrupt_disk},
     FaultKind{"old-disk", 2, false, old_disk},

@@ -24,14 +24,15 @@ void draw_trigger(Random& random, Fault& fault) {
                                             "call:restore", "call:again", "record:epoch", "move"});
   if (random.one_in(5)) fault.round = Round(random.between(1, 15));
   fault.skip = random.pick({0, 0, 1, 2, 4, 9});
-  fault.lag = random.between(0s, random.pick<Duration>({0s, 1ms, 30ms}));
+  fault.delay = random.between(0s, random.pick<Duration>({0s, 1ms, 30ms}));
   fault.wait += 3s;
 }
 
 }  // namespace
 
 bool is_death(std::string_view kind) {
-  return kind.ends_with("-death") || kind == "empty-disk" || kind == "corrupt-disk";
+  return kind == "fail-stop" || kind == "fail-silent" || kind == "empty-disk" ||
+         kind == "corrupt-disk";
 }
 
 bool is_defect(std::string_view kind) {
@@ -88,7 +89,7 @@ void Faults::on_call(const WorkerProcess& worker, const Call& call) {
 void Faults::triggered(Machine* actor) {
   if (matches_++ < plan_[next_].skip) return;
   armed_ = false;
-  world_.timeline.after(plan_[next_].lag, [=, this] { strike(actor); });
+  world_.timeline.after(plan_[next_].delay, [=, this] { strike(actor); });
 }
 
 void Faults::strike(Machine* actor) {

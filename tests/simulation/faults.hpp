@@ -9,7 +9,7 @@ enum class Aim : std::uint8_t {
   anyone,
   coordinator,
   actor,   // the machine whose event set it off
-  holder,  // of a part of the last commit
+  holder,  // of a shard of the last commit
 };
 
 struct Fault {
@@ -20,7 +20,7 @@ struct Fault {
   std::optional<std::string> trigger{};
   std::uint32_t skip = 0;
   std::optional<Round> round{};  // its envelopes trigger it too, with their receivers as actors
-  Duration lag{};                // after the trigger
+  Duration delay{};              // after the trigger
   Aim aim = Aim::anyone;
   std::optional<std::size_t> machine{};  // overrides the aim
   std::optional<Duration> lasts{};       // or else until the operator has to repair it

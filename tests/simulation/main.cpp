@@ -72,7 +72,7 @@ int main(int argc, char** argv) {
   app.add_option("--first", campaign.first_seed, "The first of them");
   app.add_option("--processes", campaign.processes, "How many to run at once")
       ->check(CLI::PositiveNumber);
-  app.add_option("--most-failures", max_failures, "Stop after about this many");
+  app.add_option("--max-failures", max_failures, "Stop after about this many");
   app.add_option("--must-reach", paths, "A file of rare paths, each of which some seed must reach");
   app.add_option("--trace", traced, "Run only this seed, and print all that happens");
   app.add_option("--until-caught-by", checker, "Succeed once this checker fails: for planted bugs");

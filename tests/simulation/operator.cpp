@@ -16,7 +16,7 @@ bool has_only_bad_machines(World& world) {
   const auto is_of_use = [&](const Member& member) {
     return member.alive && can_finish(world.machine_named(member.node.name));
   };
-  return record != nullptr && record->view->started() && world.network.count_checkpoints() > 0 &&
+  return record != nullptr && record->view->started() && world.network.count_partitions() > 0 &&
          std::ranges::any_of(world.machines, is_bad) &&
          std::ranges::none_of(record->view->members, is_of_use);
 }
@@ -28,7 +28,7 @@ bool is_out_of_space(World& world) {
   const auto is_full = [&](const Member& member) {
     return !member.alive || world.machine_named(member.node.name).disk.full > 0;
   };
-  return record != nullptr && record->view->started() && world.network.count_checkpoints() > 0 &&
+  return record != nullptr && record->view->started() && world.network.count_partitions() > 0 &&
          std::ranges::all_of(record->view->members, is_full);
 }
 

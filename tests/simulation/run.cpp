@@ -8,9 +8,9 @@ namespace bw::sim {
 namespace {
 
 Duration cost_of_callback(const Scenario& scenario, const History& history) {
-  const auto& worker_groups = scenario.hardware.worker_groups;
+  const auto& workers_by_machine = scenario.hardware.workers_by_machine;
   const std::size_t workers =
-      std::accumulate(worker_groups.begin(), worker_groups.end(), std::size_t{0});
+      std::accumulate(workers_by_machine.begin(), workers_by_machine.end(), std::size_t{0});
   const std::size_t blocks_each = (history.front().states.size() + workers - 1) / workers;
   return scenario.job_time / (history.size() * blocks_each);
 }
@@ -39,7 +39,7 @@ RunResult Run::finish() {
     const Duration delay =
         late != scenario_.late.end() ? late->second : world_.random.between(0ms, 20ms);
     world_.timeline.after(delay, [&machine] {
-      if (machine.powered() && !machine.up()) machine.instance();
+      if (machine.powered() && !machine.up()) machine.boot();
     });
   }
   faults_.start();

@@ -9,11 +9,11 @@ Hardware draw_hardware(Random& random) {
   Hardware hardware;
   // Two draws never share a call: compilers evaluate arguments in different orders.
   const std::uint16_t workers = random.between(1, 3);
-  hardware.worker_groups.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), workers);
-  // Only many machines bring several parts each, deep trees, and decisions made once a tick.
-  if (random.one_in(100)) hardware.worker_groups.assign(random.between(10, 40), 1);
+  hardware.workers_by_machine.assign(random.pick({1, 2, 2, 3, 3, 3, 4, 4, 5, 7}), workers);
+  // Only many machines bring several shards each, deep trees, and decisions made once a tick.
+  if (random.one_in(100)) hardware.workers_by_machine.assign(random.between(10, 40), 1);
   if (random.one_in(3)) {
-    for (std::uint16_t& worker_group : hardware.worker_groups) worker_group = random.between(1, 4);
+    for (std::uint16_t& count : hardware.workers_by_machine) count = random.between(1, 4);
   }
   hardware.latency = random.pick<Duration>({100us, 2ms, 20ms});
   hardware.disk_latency = random.pick<Duration>({100us, 2ms, 20ms});
@@ -56,7 +56,7 @@ void add_windows(Random& random, Grid& grid) {
 
 Settings draw_settings(Random& random, const Scenario& scenario) {
   Settings settings{.fingerprint = {1, 1}};
-  settings.machines = scenario.hardware.worker_groups.size();
+  settings.machines = scenario.hardware.workers_by_machine.size();
   if (random.one_in(2))
     settings.schedule = draw_schedule(random, scenario.job.grid.blocks.product());
   settings.commit_every = random.pick({0, 0, 1, 2, 3, 5, 8});
@@ -77,7 +77,7 @@ void aim_at_the_gathering(Random& random, FaultPlan& faults) {
     fault.trigger = random.pick<const char*>({"call:gather", "result-made"});
     fault.skip = *fault.trigger == "result-made" ? 0 : random.pick({0, 1, 2, 4});
     fault.round.reset();
-    fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
+    fault.delay = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
     fault.wait += 10s;
   }
 }
@@ -100,7 +100,7 @@ void aim_at_the_output(Random& random, FaultPlan& faults) {
     fault.trigger = random.pick<const char*>({"output:grew", "output:grew", "result-made"});
     fault.skip = *fault.trigger == "result-made" ? 0 : random.pick({0, 1, 2, 4});
     fault.round.reset();
-    fault.lag = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
+    fault.delay = random.between(0s, random.pick<Duration>({1ms, 30ms, 300ms}));
     fault.wait += 10s;
   }
 }
@@ -129,7 +129,7 @@ void add_spilling(Random& random, Scenario& scenario) {
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
-  scenario.job = draw_job(random, scenario.hardware.worker_groups.size());
+  scenario.job = draw_job(random, scenario.hardware.workers_by_machine.size());
   if (seed >= first_seed_with_windows) add_windows(random, scenario.job.grid);
   scenario.settings = draw_settings(random, scenario);
   // Only `auto` waits for the end of a window.
@@ -165,7 +165,7 @@ std::string describe(const Scenario& scenario) {
   return fmt::format(
       "seed {}: workers {}, blocks {}, schedule {}, commit every {}, {}, log budget {}, {}, "
       "flaw: {} (block {}), {} faults",
-      scenario.seed, scenario.hardware.worker_groups, scenario.job.grid.blocks.product(),
+      scenario.seed, scenario.hardware.workers_by_machine, scenario.job.grid.blocks.product(),
       settings.schedule, settings.commit_every,
       settings.recovery == Recovery::replay ? "replay" : "rollback", settings.log_budget_bytes,
       scenario.job.rereadable ? "re-readable" : "read once",

@@ -1,6 +1,6 @@
 #!/bin/bash
 # 65,536 blocks on 4,096 workers of 256 local machines, one of which is killed midway. The answer must be the
-# reference's, and nobody else may be evicted or deposed. Needs about 40 GB of memory and 20 GB of disk.
+# reference's, and nobody else may be evicted or replaced as coordinator. Needs about 40 GB of memory and 20 GB of disk.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 folder=$(mktemp -d build/one-host-scale.XXXXXX)

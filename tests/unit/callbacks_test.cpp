@@ -111,11 +111,11 @@ std::vector<detail::RoutedMessage> routed_from(const auto& send) {
   return std::get<detail::Route>(plan.steps.at(0)).send(plan.load(block).get(), block);
 }
 
-TEST(Callbacks, APostboxMayBeTakenByValue) {
+TEST(Callbacks, ARoutedOutboxMayBeTakenByValue) {
   EXPECT_EQ(routed_from([](int&, auto outbox) { outbox.send(BlockId(1), 7); }).size(), 1U);
 }
 
-TEST(Callbacks, APostboxRefusesABlockThatDoesNotExist) {
+TEST(Callbacks, ARoutedOutboxRefusesABlockThatDoesNotExist) {
   const auto send = [](int&, RoutedOutbox<int>& outbox) { outbox.send(BlockId(2), 7); };
   EXPECT_THROW(routed_from(send), std::invalid_argument);
 }

@@ -46,11 +46,12 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   Cores cores;
   add_cores(cores, core, -1, corner, geometry);
   const bw::Coords shape = geometry.axes.shape();
-  const bw::Decomposition cut(
+  const bw::Decomposition decomposition(
       {.cells = shape, .blocks = {2, 2, 2, 2}, .boundaries = {{1023}, {41}, {2399}, {3599}}});
   const auto add = [](EddySums& sums, const EddySums& more) { sums.add(more); };
-  const bw::Labeller labeller(cut, {.track_axis = time_axis}, bw::regroup_by<EddySums>(add));
-  bw::LabellingRig rig(cut);
+  const bw::Labeller labeller(decomposition, {.track_axis = time_axis},
+                              bw::regroup_by<EddySums>(add));
+  bw::LabellingRig rig(decomposition);
   rig.each([&](bw::Labelling& labelling, const bw::Block& block) {
     for (const bw::RunLayout& layout : labeller.snapshots_of(block)) {
       label_cores(block.bounds() == corner ? cores : Cores(), layout, geometry, labeller, labelling,

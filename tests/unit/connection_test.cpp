@@ -110,11 +110,11 @@ TEST_F(Tcp, BacksOffForTwoSecondsAtMost) {
   EXPECT_EQ(bounded, 1);
 }
 
-// A lag makes a stream patient enough to outlive a partition. It must not then lie idle for as long
-// again.
+// Congestion lengthens the timeout of a stream enough for it to outlive a partition. It must not
+// then lie idle for as long again.
 TEST_F(Tcp, IsStillTryingOftenWhenALongPartitionHeals) {
   if (longest_timeout_ms(listening_.get()) == 0) GTEST_SKIP() << "needs Linux 6.15";
-  gauge_.allow_for({.lag_ms = 20'000});
+  gauge_.allow_for({.rtt_ms = 20'000});
   listen();
   dial(secret_, "worker");
   run_until_received(1);

@@ -50,7 +50,7 @@ TEST(Frame, SurvivesAnyCuttingOfTheStream) {
 
 TEST(Frame, RefersToLargeBytesWithoutCopying) {
   const Bytes large = Bytes::copy_of(std::string(100000, 'x'));
-  const std::vector<Bytes> buffers = make_frame(Message{large}).take_pieces();
+  const std::vector<Bytes> buffers = make_frame(Message{large}).take_buffers();
   EXPECT_EQ(std::ranges::count(buffers, large.data(), &Bytes::data), 1);
 }
 

@@ -52,8 +52,8 @@ void swap_ghosts(const Decomposition& decomposition, Neighbors neighbors,
   for (const BlockId block : blocks_of(decomposition)) {
     const std::span<const BlockId> targets = swap.links().targets(block);
     std::vector<Bytes> bodies(targets.size());
-    detail::OutboxBuffers drafts(targets, bodies);
-    swap.send(as_block(block), tiles[block.value].arrays(), drafts);
+    detail::OutboxBuffers buffers(targets, bodies);
+    swap.send(as_block(block), tiles[block.value].arrays(), buffers);
     for (std::size_t i = 0; i < targets.size(); ++i) {
       ASSERT_GT(bodies[i].size(), sizeof(std::uint64_t)) << "a link that carries no cell";
       envelopes[targets[i].value].push_back({Round(1), block, targets[i], bodies[i]});

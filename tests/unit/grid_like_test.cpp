@@ -36,7 +36,8 @@ TEST(GridLike, SplitsNoChunkWhereThereAreEnoughOfThem) {
         grid_like(names, shape, boundaries_of(shape, chunk), {256, 16, 64 * gigabyte}, {});
     EXPECT_GE(Decomposition(grid).block_count(), 4 * 4096);
     for (int axis = 0; axis < 4; ++axis) {
-      for (const std::int64_t cut : grid.boundaries[axis]) EXPECT_EQ(cut % chunk[axis], 0);
+      for (const std::int64_t boundary : grid.boundaries[axis])
+        EXPECT_EQ(boundary % chunk[axis], 0);
     }
   }
 }

@@ -29,7 +29,7 @@ LinkMonitor::Findings review(LinkMonitor& monitor, const Situation& situation, T
 
 std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time now) {
   std::vector<int> machines;
-  for (const MachineId machine : review(monitor, situation, now).cut_off)
+  for (const MachineId machine : review(monitor, situation, now).partitioned)
     machines.push_back(machine.value);
   return machines;
 }
@@ -43,7 +43,7 @@ TEST(LinkMonitor, EvictsAsFewAsWillDoOnceBothEndsAreKnownToLive) {
     int without_blocks = -1;
   } cases[] = {
       {"one end has died", {{1, 2}}, {}, 2},
-      {"a life that is no member", {{1, 7}}, {}},
+      {"an incarnation that is no member", {{1, 7}}, {}},
       {"its own workers", {{1, 1}}, {}},
       {"the coordinator stays", {{0, 3}}, {3}},
       {"unless the other only has replicas", {{0, 3}}, {0}, -1, 3},
@@ -75,12 +75,12 @@ TEST(LinkMonitor, BlamesNobodyForTheLinksThatAHealedPartitionHasBroken) {
   };
   const Situation one_was_away{.reports = {{1, 3}, {3, 1}}, .returned = {3}};
   EXPECT_EQ(findings_for(one_was_away, 1s).returned, std::vector{MachineId(3)});
-  EXPECT_TRUE(findings_for(one_was_away, 1s).cut_off.empty());
-  EXPECT_EQ(findings_for(one_was_away, 10s).cut_off.size(), 1) << "that link broke afterwards";
+  EXPECT_TRUE(findings_for(one_was_away, 1s).partitioned.empty());
+  EXPECT_EQ(findings_for(one_was_away, 10s).partitioned.size(), 1) << "that link broke afterwards";
 
   const LinkMonitor::Findings half =
       findings_for({.reports = {{0, 2}, {1, 3}}, .returned = {2, 3}}, 1s);
-  EXPECT_TRUE(half.must_roll_back && half.returned.empty() && half.cut_off.empty());
+  EXPECT_TRUE(half.must_roll_back && half.returned.empty() && half.partitioned.empty());
 }
 
 TEST(LinkMonitor, AvoidsAMachineForLongerEachTime) {

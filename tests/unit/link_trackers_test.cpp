@@ -5,7 +5,7 @@
 namespace bw {
 namespace {
 
-TEST(CongestionTracker, RemembersTheWorstLagForAsLongAsTheNodeHadRun) {
+TEST(CongestionTracker, RemembersTheWorstRttForAsLongAsTheNodeHadRun) {
   struct Step {
     Time at;
     Congestion measured;

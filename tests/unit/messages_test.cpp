@@ -19,11 +19,11 @@ class Messages : public testing::Test {
 
   const std::array<BlockId, 3> links{BlockId(2), BlockId(5), BlockId(7)};
   std::array<Bytes, 3> bodies;
-  detail::OutboxBuffers drafts{links, bodies};
+  detail::OutboxBuffers buffers{links, bodies};
 };
 
 TEST_F(Messages, ArriveBySenderAndThenInTheOrderOfSending) {
-  Outbox<std::string> outbox(drafts);
+  Outbox<std::string> outbox(buffers);
   outbox.send(BlockId(7), "last");
   outbox.send(BlockId(2), "one");
   outbox.send(BlockId(2), "");
@@ -40,12 +40,12 @@ TEST_F(Messages, ArriveBySenderAndThenInTheOrderOfSending) {
 TEST_F(Messages, EmptyEnvelopesMakeAnEmptyInboxButAnEmptyMessageDoesNot) {
   using View = std::span<const int>;
   EXPECT_TRUE(Inbox<View>(envelopes()).empty());
-  Outbox<View>(drafts).make(BlockId(5), 0);
+  Outbox<View>(buffers).make(BlockId(5), 0);
   EXPECT_FALSE(Inbox<View>(envelopes()).empty());
 }
 
 TEST_F(Messages, ViewsAreReadInPlaceAndPaddedWithZeros) {
-  Outbox<std::span<const char>> outbox(drafts);
+  Outbox<std::span<const char>> outbox(buffers);
   std::ranges::fill(outbox.make(BlockId(5), 3), 'x');
 
   const auto arrived = envelopes();
@@ -57,7 +57,7 @@ TEST_F(Messages, ViewsAreReadInPlaceAndPaddedWithZeros) {
 }
 
 TEST_F(Messages, SendingPastTheLinksNamesTheBlock) {
-  EXPECT_THAT([&] { Outbox<int>(drafts).send(BlockId(6), 1); },
+  EXPECT_THAT([&] { Outbox<int>(buffers).send(BlockId(6), 1); },
               testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("block 6")));
 }
 

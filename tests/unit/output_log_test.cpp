@@ -12,8 +12,8 @@ namespace bw {
 namespace {
 
 // A log whose rounds each have one piece, which is a letter.
-struct EnvelopeBatch {
-  explicit EnvelopeBatch(std::string_view text) {
+struct TextLog {
+  explicit TextLog(std::string_view text) {
     for (const char letter : text) {
       const Bytes piece = Bytes::copy_of({&letter, 1});
       const Bytes segment = log.append({{{Round(log.pieces().size() + 1)}, 0, hash_of(piece), 1}});
@@ -27,7 +27,7 @@ struct EnvelopeBatch {
 };
 
 // Returns how many segments it had to be given.
-int follow(OutputLog& log, const EnvelopeBatch& to) {
+int follow(OutputLog& log, const TextLog& to) {
   int supplied = 0;
   for (; const std::optional<Hash> segment = log.seek(to.log.head()); ++supplied) {
     log.supply(*segment, to.blobs.at(*segment));
@@ -38,12 +38,12 @@ int follow(OutputLog& log, const EnvelopeBatch& to) {
 
 TEST(OutputLog, ReadsOnlyTheSegmentsThatItLacks) {
   OutputLog log;
-  EXPECT_EQ(follow(log, EnvelopeBatch("abc")), 3);
-  EXPECT_EQ(follow(log, EnvelopeBatch("abcde")), 2);
-  EXPECT_EQ(follow(log, EnvelopeBatch("ab")), 0);
-  EXPECT_EQ(follow(log, EnvelopeBatch("axc")), 2);
+  EXPECT_EQ(follow(log, TextLog("abc")), 3);
+  EXPECT_EQ(follow(log, TextLog("abcde")), 2);
+  EXPECT_EQ(follow(log, TextLog("ab")), 0);
+  EXPECT_EQ(follow(log, TextLog("axc")), 2);
   EXPECT_EQ(log.kept(), 1);
-  EXPECT_EQ(follow(log, EnvelopeBatch("")), 0);
+  EXPECT_EQ(follow(log, TextLog("")), 0);
 }
 
 // Records what its writers are given.
@@ -77,9 +77,9 @@ struct Recorder final : Output {
 class OutputFilesTest : public testing::Test {
  protected:
   Hash store(std::string_view text) {
-    const EnvelopeBatch envelopes(text);
-    for (const auto& [hash, blob] : envelopes.blobs) EXPECT_TRUE(packs_.put({{hash, blob}}));
-    return envelopes.log.head();
+    const TextLog text_log(text);
+    for (const auto& [hash, blob] : text_log.blobs) EXPECT_TRUE(packs_.put({{hash, blob}}));
+    return text_log.log.head();
   }
 
   const storage_rig::Scratch scratch_;
@@ -89,7 +89,7 @@ class OutputFilesTest : public testing::Test {
 };
 
 TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
-  files_.follow(EnvelopeBatch("abc").log.head());
+  files_.follow(TextLog("abc").log.head());
   store("abc");
   recorder_->wait_for_writes(3);
   files_.follow(store("a"));  // as during a replay
@@ -113,10 +113,10 @@ TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {
 }
 
 TEST_F(OutputFilesTest, PublishesNothingIfAPieceIsMissing) {
-  EnvelopeBatch envelopes("abc");
-  envelopes.blobs.erase(envelopes.log.pieces()[1].hash);
-  for (const auto& [hash, blob] : envelopes.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
-  EXPECT_FALSE(files_.publish(envelopes.log.head()));
+  TextLog text_log("abc");
+  text_log.blobs.erase(text_log.log.pieces()[1].hash);
+  for (const auto& [hash, blob] : text_log.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
+  EXPECT_FALSE(files_.publish(text_log.log.head()));
   EXPECT_EQ(recorder_->published, "nothing");
 }
 

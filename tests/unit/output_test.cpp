@@ -20,8 +20,8 @@ struct Output : testing::Test {
 
 TEST_F(Output, ReplacesTheOldFileOnlyOnceTheNewOneIsWhole) {
   std::ofstream(file) << "old";
-  write_by_rename(file, [&](const std::string& draft) {
-    std::ofstream(draft) << "new";
+  write_by_rename(file, [&](const std::string& temporary) {
+    std::ofstream(temporary) << "new";
     EXPECT_EQ(read_file(file), "old");
   });
   EXPECT_EQ(read_file(file), "new");
@@ -30,8 +30,8 @@ TEST_F(Output, ReplacesTheOldFileOnlyOnceTheNewOneIsWhole) {
 
 TEST_F(Output, AWriterThatThrowsLeavesOnlyTheOldFile) {
   std::ofstream(file) << "old";
-  const auto fail = [](const std::string& draft) {
-    std::ofstream(draft) << "ne";
+  const auto fail = [](const std::string& temporary) {
+    std::ofstream(temporary) << "ne";
     throw std::range_error("half way");
   };
   EXPECT_THROW(write_by_rename(file, fail), std::range_error);
@@ -44,7 +44,7 @@ TEST_F(Output, GoesWhereALinkPoints) {
   fs::create_symlink("elsewhere/answer", file);
   for (const char* text : {"where there was none", "over the old"}) {
     check_writable(file);
-    write_by_rename(file, [&](const std::string& draft) { std::ofstream(draft) << text; });
+    write_by_rename(file, [&](const std::string& temporary) { std::ofstream(temporary) << text; });
     EXPECT_TRUE(fs::is_symlink(file));
     EXPECT_EQ(read_file(dir / "elsewhere/answer"), text);
   }

@@ -56,7 +56,7 @@ TEST(PathWatch, ASlowHandshakeIsNoCongestion) {
     info.tcpi_rtt = poll < 13 ? 0 : 3'000'000;
     watch.classify(-1, info, 1h + 250ms * poll, 1min);
   }
-  EXPECT_LE(gauge.worst().lag(), Timeouts::tolerable_lag);
+  EXPECT_LE(gauge.worst().rtt(), Timeouts::tolerable_rtt);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ inline int pick(std::mt19937& random, int least, int most) {
   return std::uniform_int_distribution(least, most)(random);
 }
 
-// Small, with uneven cuts, thin blocks, and ghost layers that may go round the grid a few times.
+// Small, with uneven blocks, thin blocks, and ghost layers that may go round the grid a few times.
 inline Grid random_grid(std::mt19937& random) {
   const int axes = pick(random, 1, max_axes);
   const Coords zeros(std::vector<std::int64_t>(axes, 0));

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The seconds of a lap on each of a machine's two workers, which have this many blocks each.
+// The seconds of an iteration on each of a machine's two workers, which have this many blocks each.
 struct Machine {
   double first = 1;
   double second = 1;
@@ -49,9 +49,9 @@ TEST(Rebalancer, MovesOnceTheCauseHasLastedAndTheMoveIsRepaid) {
       {"within the noise", {usual, usual, {1.3, 1.3}}, 1h, false},
       {"a hot worker, briefly", {usual, usual, {4, 1}}, 1s, false},
       {"for long", {usual, usual, {4, 1}}, 2s, true},
-      {"but in few laps", {usual, usual, {4, 1}}, 2s, false, false},
+      {"but in few iterations", {usual, usual, {4, 1}}, 2s, false, false},
       {"a slow machine, for an instant", {usual, usual, slow}, 100ms, false},
-      {"briefly, and in few laps", {usual, usual, slow}, 200ms, true, false},
+      {"briefly, and in few iterations", {usual, usual, slow}, 200ms, true, false},
       {"one of two", {usual, slow}, 200ms, true},
       {"if a commit is too dear", {usual, usual, slow}, 1h, false, true, 100s},
       {"an idle machine", {usual, usual, idle}, 0s, true},

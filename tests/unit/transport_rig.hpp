@@ -22,7 +22,7 @@ inline std::span<const std::byte> bytes_of(std::string_view text) {
 // The message's frame, unencrypted.
 std::string stream_of(const auto& message) {
   std::string stream;
-  for (const Bytes& buffer : make_frame(message).take_pieces()) stream += buffer.text();
+  for (const Bytes& buffer : make_frame(message).take_buffers()) stream += buffer.text();
   return stream;
 }
 

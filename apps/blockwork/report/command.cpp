@@ -27,8 +27,8 @@ std::string page_of(const report::Json& history) {
 
 void write(const std::string& path, std::string_view text) {
   bw::check_writable(path);
-  bw::write_by_rename(path, [&](const std::string& draft) {
-    bw::replace_file(draft, text, bw::Durable::no, bw::Readers::by_umask);
+  bw::write_by_rename(path, [&](const std::string& temporary) {
+    bw::replace_file(temporary, text, bw::Durable::no, bw::Readers::by_umask);
   });
 }
 

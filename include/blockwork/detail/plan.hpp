@@ -19,7 +19,7 @@ namespace bw {
 // What a job knows about its blocks before they are placed.
 struct PlacementHints {
   std::vector<float> weights{};  // the relative cost of each block; by default, equal
-  std::uint32_t stripe = 0;  // deal out runs of this many blocks; by default, the library's choice
+  std::uint32_t stripe = 0;      // workers take this many blocks in turn; 0 lets the library choose
 };
 
 namespace detail {
@@ -156,7 +156,7 @@ struct Plan {
 
   std::vector<Step> steps;
   std::uint32_t merge_count = 0;
-  // If set, it follows the last step: a block's piece of the result, which may be empty.
+  // If set, it follows the last step: a block's chunk of the result, which may be empty.
   Gather gather;
   std::vector<Gather> gathered_lists;  // of which `gather` is made
   std::vector<std::shared_ptr<Output>> outputs;

@@ -7,17 +7,17 @@
 namespace bw::detail {
 
 struct SplitFloats {
-  FloatValues reals;
+  FloatValues floats;
   Bytes rest;
 };
 
 // Of what `void write(Writer&)` writes.
 SplitFloats split_while_writing(const auto& write) {
   SplitFloats parts;
-  Writer measure(nullptr, parts.reals);
+  Writer measure(nullptr, parts.floats);
   write(measure);
   parts = {{}, Bytes(measure.size())};
-  Writer out(parts.rest.data(), parts.reals);
+  Writer out(parts.rest.data(), parts.floats);
   write(out);
   return parts;
 }

@@ -26,7 +26,7 @@ Grid grid_like(const Variable& variable, const Resources& resources,
                const GridChoices& choices = {});
 
 // The same for an array from elsewhere. `chunk_boundaries` has, for each axis, the first cell of
-// every chunk but the first; or it is empty, if the array can be cut anywhere at no cost.
+// every chunk but the first; or it is empty, if the array can be divided anywhere at no cost.
 Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
                const std::vector<std::vector<std::int64_t>>& chunk_boundaries,
                const Resources& resources, const GridChoices& choices = {});

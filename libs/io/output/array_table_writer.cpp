@@ -20,10 +20,10 @@ class ArrayTableWriter final : public OutputWriter {
     const bool is_whole = chunks_ == rows_ / max_chunk_rows && unfinished_.size() <= 1 &&
                           (unfinished_.empty() || unfinished_.contains(chunks_)) && end_ == rows_;
     if (!is_whole) table_.destination().fail("some of its rows are missing");
-    if (!draft_) begin(std::max<std::int64_t>(rows_, 1));
+    if (!arrays_) begin(std::max<std::int64_t>(rows_, 1));
     if (!unfinished_.empty()) finish(unfinished_.begin()->first);
     pool_.wait_for_all();
-    draft_->publish(rows_);
+    arrays_->publish(rows_);
     table_.on_published(rows_);
   }
 
@@ -49,9 +49,9 @@ class ArrayTableWriter final : public OutputWriter {
     count(chunk.chunk * max_chunk_rows, (chunk.chunk + 1) * max_chunk_rows);
     for_each_column([this, chunk](std::size_t column) {
       if (chunk.staged.empty()) {
-        draft_->write_chunk(column, {chunk.chunk}, chunk.encoded.at(column));
+        arrays_->write_chunk(column, {chunk.chunk}, chunk.encoded.at(column));
       } else {
-        draft_->adopt_chunk(column, {chunk.chunk}, staging_.path_of(chunk.staged.at(column)));
+        arrays_->adopt_chunk(column, {chunk.chunk}, staging_.path_of(chunk.staged.at(column)));
       }
     });
   }
@@ -61,7 +61,7 @@ class ArrayTableWriter final : public OutputWriter {
         std::move(unfinished_.extract(chunk).mapped().slices));
     for_each_column([this, slices, chunk](std::size_t column) {
       const ArrayDescription& array = description_.arrays[column];
-      draft_->write_chunk(
+      arrays_->write_chunk(
           column, {chunk},
           make_chunk(table_.destination().format(), *slices, column, array.type, array.chunk[0]));
     });
@@ -74,7 +74,7 @@ class ArrayTableWriter final : public OutputWriter {
 
   // Writes one more chunk of each.
   void for_each_column(const std::function<void(std::size_t)>& write_column) {
-    if (!draft_) begin(max_chunk_rows);
+    if (!arrays_) begin(max_chunk_rows);
     ++chunks_;
     for (std::size_t column = 0; column < description_.arrays.size(); ++column) {
       pool_.add([write_column, column] { write_column(column); });
@@ -84,13 +84,13 @@ class ArrayTableWriter final : public OutputWriter {
   // Not before a chunk is whole or the table ends, so that a short table gets a short chunk.
   void begin(std::int64_t chunk_rows) {
     for (ArrayDescription& column : description_.arrays) column.chunk = {chunk_rows};
-    draft_ = open_draft(table_.destination(), description_);
+    arrays_ = open_array_writer(table_.destination(), description_);
   }
 
   TableBase& table_;
   const Staging& staging_;
   DatasetDescription description_;
-  std::unique_ptr<ArrayDraft> draft_;
+  std::unique_ptr<ArrayWriter> arrays_;
   std::map<std::int64_t, Unfinished> unfinished_;
   std::int64_t chunks_ = 0;  // that have been written
   std::int64_t rows_ = 0;    // that have come

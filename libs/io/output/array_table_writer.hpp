@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/output/array_draft.hpp"
+#include "io/output/array_writer.hpp"
 #include "io/output/staging.hpp"
 #include "io/output/table_base.hpp"
 

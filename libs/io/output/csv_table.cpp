@@ -1,5 +1,5 @@
 // The workers print the lines, and compress them for the way. The writer's threads put each piece
-// at its offset in the draft.
+// at its offset in the temporary file.
 
 #include <fcntl.h>
 
@@ -29,8 +29,8 @@ class CsvWriter final : public OutputWriter {
  public:
   CsvWriter(TableBase& table, const std::string& header)
       : table_(table),
-        draft_(table.path(), table.destination().draft_tag()),
-        file_(table.destination(), draft_.name(), O_WRONLY),
+        temporary_(table.path(), table.destination().writer_tag()),
+        file_(table.destination(), temporary_.name(), O_WRONLY),
         size_(header.size()) {
     file_.write(0, header);
   }
@@ -50,13 +50,13 @@ class CsvWriter final : public OutputWriter {
   void publish() override {
     pool_.wait_for_all();
     file_.sync();
-    draft_.publish();
+    temporary_.publish();
     table_.on_published(rows_);
   }
 
  private:
   TableBase& table_;
-  const TemporaryFile draft_;
+  const TemporaryFile temporary_;
   const OpenFile file_;
   std::uint64_t size_;
   std::int64_t rows_ = 0;

@@ -13,7 +13,7 @@ namespace io {
 namespace {
 
 // A block's cells of a chunk that it shares with others, on their way to its owner.
-struct Fragment {
+struct ChunkCells {
   std::uint32_t variable = 0;
   CellLayout layout;
   std::int64_t chunk = 0;
@@ -141,7 +141,7 @@ void send_sparse(std::uint32_t variable, const FieldCells& array, const Box& bou
     SparseChunk runs = std::move(parts[chunk]);
     if (part != chunks.bounds(chunk)) {
       outbox->send(chunks.owner(chunk),
-                   to_bytes(Fragment{variable, layout, chunk, part, {}, std::move(runs)}));
+                   to_bytes(ChunkCells{variable, layout, chunk, part, {}, std::move(runs)}));
     } else {
       emitter.add_sparse(variable, layout, chunk, runs);
     }
@@ -197,9 +197,9 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
       };
       const std::optional<std::int64_t> offset = io::offset_if_adjacent(part, array.box);
       if (part != chunks.bounds(chunk)) {
-        const io::Fragment fragment{variable, layout, chunk, part, Bytes(bytes)};
-        copy(part, fragment.values.data());
-        outbox->send(chunks.owner(chunk), to_bytes(fragment));
+        const io::ChunkCells sent{variable, layout, chunk, part, Bytes(bytes)};
+        copy(part, sent.values.data());
+        outbox->send(chunks.owner(chunk), to_bytes(sent));
       } else if (offset && part == chunks.extent(chunk)) {
         emitter.add(variable, layout, chunk, {values + *offset * array.type.bytes, bytes});
       } else {
@@ -215,32 +215,31 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
 }
 
 void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
-  std::map<std::pair<std::int64_t, std::uint32_t>, std::vector<io::Fragment>> chunks;
+  std::map<std::pair<std::int64_t, std::uint32_t>, std::vector<io::ChunkCells>> chunks;
   for (const auto& [from, bytes] : inbox) {
-    auto fragment = from_bytes<io::Fragment>(bytes);
-    chunks[{fragment.chunk, fragment.variable}].push_back(std::move(fragment));
+    auto sent = from_bytes<io::ChunkCells>(bytes);
+    chunks[{sent.chunk, sent.variable}].push_back(std::move(sent));
   }
   io::ChunkEmitter emitter(*file_, emit);
   for (const auto& entry : chunks) {
-    const std::vector<io::Fragment>& fragments = entry.second;
-    const io::Fragment& first = fragments.front();
+    const std::vector<io::ChunkCells>& arrivals = entry.second;
+    const io::ChunkCells& first = arrivals.front();
     io::SparseChunk runs;
-    for (const io::Fragment& fragment : fragments) {
-      if (fragment.layout != first.layout) {
+    for (const io::ChunkCells& sent : arrivals) {
+      if (sent.layout != first.layout) {
         throw std::logic_error(
             fmt::format("blocks give cells of different types, axes or backgrounds for {}",
                         file_->variables()[first.variable].name));
       }
-      runs.add(fragment.runs);
+      runs.add(sent.runs);
     }
     if (!first.layout.background.empty()) {
       emitter.add_sparse(first.variable, first.layout, first.chunk, runs);
       continue;
     }
     emitter.add(first.variable, first.layout, first.chunk, [&](const Box& extent, std::byte* to) {
-      for (const io::Fragment& fragment : fragments) {
-        io::copy_cells(fragment.box, fragment.box, fragment.values.data(), extent, to,
-                       first.layout.type.bytes);
+      for (const io::ChunkCells& sent : arrivals) {
+        io::copy_cells(sent.box, sent.box, sent.values.data(), extent, to, first.layout.type.bytes);
       }
     });
   }

@@ -87,7 +87,7 @@ std::unique_ptr<OutputWriter> FieldFile::open() { return open_field_writer(*this
 
 void FieldFile::clean_up(bool is_over) noexcept {
   staging_.remove_marker();
-  if (is_over) destination_.remove_all_drafts();
+  if (is_over) destination_.remove_all_temporaries();
 }
 
 Shape FieldFile::on_named_axes(const Coords& coords) const {

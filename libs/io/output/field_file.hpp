@@ -5,7 +5,7 @@
 
 #include <blockwork/io/field.hpp>
 
-#include "io/output/array_draft.hpp"
+#include "io/output/array_writer.hpp"
 #include "io/output/chunk_grid.hpp"
 #include "io/output/staging.hpp"
 

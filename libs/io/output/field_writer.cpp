@@ -21,7 +21,7 @@ class FieldWriter final : public OutputWriter {
       note(chunk);
       waiting_.push_back(std::move(chunk));
     }
-    if (!draft_ && !begin()) return;
+    if (!arrays_ && !begin()) return;
     for (FieldChunk& chunk : std::exchange(waiting_, {})) {
       pool_.add([this, chunk = std::move(chunk)] { place(chunk); });
     }
@@ -35,7 +35,7 @@ class FieldWriter final : public OutputWriter {
            "were never written: write_field must be reached once in every window");
     }
     pool_.wait_for_all();
-    draft_->publish(0);
+    arrays_->publish(0);
   }
 
  private:
@@ -59,14 +59,14 @@ class FieldWriter final : public OutputWriter {
       if (!layout) return false;
       layouts.push_back(*layout);
     }
-    draft_ = open_draft(file_.destination(), file_.describe(layouts));
+    arrays_ = open_array_writer(file_.destination(), file_.describe(layouts));
     return true;
   }
 
   void place(const FieldChunk& chunk) const {
     const Shape position = file_.on_named_axes(file_.chunks().position(chunk.number));
-    if (chunk.staged.empty()) return draft_->write_chunk(chunk.variable, position, chunk.encoded);
-    draft_->adopt_chunk(chunk.variable, position, file_.staging().path_of(chunk.staged));
+    if (chunk.staged.empty()) return arrays_->write_chunk(chunk.variable, position, chunk.encoded);
+    arrays_->adopt_chunk(chunk.variable, position, file_.staging().path_of(chunk.staged));
   }
 
   [[noreturn]] void fail(std::size_t variable, std::int64_t chunk, std::string_view what) const {
@@ -78,8 +78,8 @@ class FieldWriter final : public OutputWriter {
   FieldFile& file_;
   std::vector<std::optional<CellLayout>> layouts_;  // by variable
   std::vector<std::vector<bool>> is_written_;       // by variable, and then by chunk
-  std::vector<FieldChunk> waiting_;                 // for the draft to begin
-  std::unique_ptr<ArrayDraft> draft_;
+  std::vector<FieldChunk> waiting_;                 // for `arrays_` to be opened
+  std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_;
 };
 

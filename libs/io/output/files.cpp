@@ -8,8 +8,8 @@
 #include <blockwork/errors.hpp>
 #include <random>
 
-#include "io/output/netcdf_draft.hpp"
-#include "io/output/zarr_draft.hpp"
+#include "io/output/netcdf_writer.hpp"
+#include "io/output/zarr_writer.hpp"
 
 namespace bw::io {
 namespace {
@@ -40,14 +40,14 @@ Destination::Destination(std::string path)
 
 void Destination::prepare(const OutputContext& context) {
   context_ = context;
-  remove_temporaries(path_, draft_tag());
+  remove_temporaries(path_, writer_tag());
 }
 
 std::string Destination::job_tag() const {
   return fmt::format("{}-{:08x}-", context_.job, short_hash(fs::path(path_).filename().native()));
 }
 
-std::string Destination::draft_tag() const {
+std::string Destination::writer_tag() const {
   return fmt::format("{}{:08x}-", job_tag(), short_hash(context_.machine));
 }
 

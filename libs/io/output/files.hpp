@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 
 enum class Format : std::uint8_t { csv, netcdf, zarr };
 
-// Where an output goes, and whose drafts lie beside it.
+// Where an output goes, and whose temporary files lie beside it.
 class Destination {
  public:
   // Throws BadInput unless `path` has the ending of a format and can be written.
@@ -22,12 +22,12 @@ class Destination {
   Format format() const { return format_; }
   const OutputContext& context() const { return context_; }
 
-  // Removes the drafts that an earlier launcher of this name left when it was killed.
+  // Removes the temporary files that an earlier launcher of this name left when it was killed.
   void prepare(const OutputContext& context);
-  void remove_all_drafts() const noexcept { remove_temporaries(path_, job_tag()); }
+  void remove_all_temporaries() const noexcept { remove_temporaries(path_, job_tag()); }
 
   std::string job_tag() const;  // begins the name of all that this job keeps beside this output
-  std::string draft_tag() const;
+  std::string writer_tag() const;
 
   // For Output::progress. Any thread may call these.
   void count_progress() const { ++*progress_; }

@@ -21,12 +21,12 @@ void Staging::leave_marker() {
       absolute(fs::path(temporary_prefix(destination_.path(), destination_.job_tag()) + "staged"));
   std::error_code error;
   create_directories(root / "markers", error);
-  if (std::ofstream(root / "markers" / destination_.draft_tag())) root_ = root;
+  if (std::ofstream(root / "markers" / destination_.writer_tag())) root_ = root;
 }
 
 void Staging::remove_marker() const noexcept {
   if (root_.empty()) return;
-  ::unlink((root_ / "markers" / destination_.draft_tag()).c_str());
+  ::unlink((root_ / "markers" / destination_.writer_tag()).c_str());
   ::rmdir((root_ / "markers").c_str());
   ::rmdir(root_.c_str());
 }

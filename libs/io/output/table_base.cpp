@@ -13,7 +13,7 @@ void TableBase::prepare(const OutputContext& context) {
 }
 
 void TableBase::clean_up(bool is_over) noexcept {
-  if (is_over) destination_.remove_all_drafts();
+  if (is_over) destination_.remove_all_temporaries();
 }
 
 void TableBase::add_column(Column column) {

@@ -2,7 +2,7 @@
 
 // How the rows of a table travel, and become the chunks of a NetCDF file or a Zarr store.
 
-#include "io/output/array_draft.hpp"
+#include "io/output/array_writer.hpp"
 
 namespace bw::io {
 
@@ -39,7 +39,7 @@ using TablePiece = std::variant<PackedRows, RowSlice, FinishedChunk>;
 // A slice for each chunk that the rows reach into.
 std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row);
 
-// One column of a chunk of `length` rows, as ArrayDraft::write_chunk takes it.
+// One column of a chunk of `length` rows, as ArrayWriter::write_chunk takes it.
 Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t column,
                  ElementType type, std::int64_t length);
 

@@ -39,12 +39,12 @@ json value_as(ElementType type, double number) {
 
 // xarray keeps the _FillValue of real numbers as the bytes of a double, in Base64.
 std::string in_base64(double number) {
-  constexpr std::string_view envelopes =
+  constexpr std::string_view alphabet =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
   const std::uint64_t bits = __builtin_bswap64(std::bit_cast<std::uint64_t>(number));
   std::string text;
-  for (int shift = 58; shift > 0; shift -= 6) text += envelopes[bits >> shift & 63];
-  return text + envelopes[bits << 2 & 63] + '=';
+  for (int shift = 58; shift > 0; shift -= 6) text += alphabet[bits >> shift & 63];
+  return text + alphabet[bits << 2 & 63] + '=';
 }
 
 json attributes_as_json(const Attributes& attributes) {

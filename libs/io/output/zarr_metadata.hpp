@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/output/array_draft.hpp"
+#include "io/output/array_writer.hpp"
 
 namespace bw::io {
 

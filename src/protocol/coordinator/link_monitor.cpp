@@ -23,7 +23,7 @@ LinkMonitor::Findings LinkMonitor::review(std::span<const Sample> members, Time 
     histories_[link.to->machine].partitioned_from.insert(link.from->machine);
   }
 
-  Findings findings{.cut_off = choose_ends(std::move(broken), /*only_those_away=*/false),
+  Findings findings{.partitioned = choose_ends(std::move(broken), /*only_those_away=*/false),
                     .returned = choose_ends(std::move(healed), /*only_those_away=*/true)};
   if (static_cast<double>(findings.returned.size()) >
       max_share_to_replay * static_cast<double>(members.size())) {

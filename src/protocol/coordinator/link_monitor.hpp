@@ -28,7 +28,7 @@ class LinkMonitor {
   // Messages on a broken link may have been lost, so the blocks at one end must be restored.
   struct Findings {
     // These must be evicted so that all the rest can reach each other.
-    std::vector<MachineId> cut_off;
+    std::vector<MachineId> partitioned;
     // These have been away, in a partition that has healed, while the job was paused and could not
     // evict them. Nothing is wrong with them now, nor with the other ends of their links.
     std::vector<MachineId> returned;

@@ -120,7 +120,7 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
 void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change) {
   const LinkMonitor::Findings findings =
       links_.review(cluster.detector.link_samples(cluster.view), cluster.now);
-  for (const MachineId machine : findings.cut_off) {
+  for (const MachineId machine : findings.partitioned) {
     links_.avoid(machine, cluster.now);
     change.evict(machine, "is cut off from another");
   }

@@ -49,7 +49,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   if (const auto promised = std::exchange(promised_iteration_seconds_, std::nullopt);
       promised && busiest->load.busiest_seconds > *promised * max_shortfall &&
       slowness_of(busiest->machine) == 1) {
-    distrust_slowness_until_ = now + Timeouts::slowness_remembered;
+    ignore_slowness_until_ = now + Timeouts::slowness_remembered;
   }
   estimate_slowness(machines, now);
 
@@ -99,7 +99,7 @@ void Rebalancer::estimate_slowness(std::span<const Sample> machines, Time now) {
     }
   }
   std::erase_if(found_slow_at_, [&](const auto& entry) {
-    return now < distrust_slowness_until_ || now - entry.second > Timeouts::slowness_remembered;
+    return now < ignore_slowness_until_ || now - entry.second > Timeouts::slowness_remembered;
   });
   std::erase_if(slowness_,
                 [&](const auto& entry) { return !found_slow_at_.contains(entry.first); });

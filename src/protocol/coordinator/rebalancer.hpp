@@ -51,7 +51,7 @@ class Rebalancer {
   std::map<MachineId, Time> found_slow_at_;
   std::optional<double>
       promised_iteration_seconds_;  // by a move off slow machines, until it is checked
-  Time distrust_slowness_until_{};
+  Time ignore_slowness_until_{};
 };
 
 }  // namespace bw

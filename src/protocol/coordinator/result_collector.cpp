@@ -46,9 +46,9 @@ std::optional<Record> ResultCollector::finish(const ClusterSnapshot& cluster) {
   std::vector<Hash> chunks;
   if (is_complete) shards.push_back({of_root->result->manifest, root});
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
-    if (!heartbeat.pieces) continue;
-    shards.push_back({heartbeat.pieces->manifest, machine, heartbeat.pieces->bytes});
-    chunks.push_back(heartbeat.pieces->manifest);
+    if (!heartbeat.result_chunks) continue;
+    shards.push_back({heartbeat.result_chunks->manifest, machine, heartbeat.result_chunks->bytes});
+    chunks.push_back(heartbeat.result_chunks->manifest);
   }
   if (shards.empty()) return std::nullopt;
   if (is_complete && (!chunks.empty() || cluster.has_outputs()) &&

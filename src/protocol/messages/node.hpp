@@ -9,8 +9,8 @@
 
 namespace bw {
 
-// The manifest of the pieces that one machine's blocks give to a gathered list.
-struct Pieces {
+// The manifest of the chunks that one machine's blocks give to a gathered list.
+struct ResultChunks {
   Hash manifest;
   std::uint64_t bytes = 0;
 };
@@ -51,10 +51,11 @@ struct Heartbeat {
   std::uint64_t saved_bytes = 0;
   std::vector<BlockCost> costs;
 
-  std::optional<Shard> result;   // the last plan state, on the root block's machine
-  std::optional<Pieces> pieces;  // if it has any, by the time that its progress says `finished`
-  std::set<Hash> holds;          // manifests that it has synced, with every blob that they name
-  std::set<Hash> needs;          // manifests that its workers are waiting to be restored from
+  std::optional<Shard> result;  // the last plan state, on the root block's machine
+  std::optional<ResultChunks>
+      result_chunks;     // if it has any, by the time that its progress says `finished`
+  std::set<Hash> holds;  // manifests that it has synced, with every blob that they name
+  std::set<Hash> needs;  // manifests that its workers are waiting to be restored from
   std::set<IncarnationId> unreachable;  // by its workers, or by its transfers of replicas
   bool checking = false;       // it is still verifying the replicas that it found on its disk
   bool store_failing = false;  // it cannot save its own blocks in this generation
@@ -71,7 +72,7 @@ struct Heartbeat {
 struct ReplicateRequest {
   Hash manifest;
   std::vector<Address> sources;
-  bool for_pieces = false;  // a replay leaves these as they are, so they outlast the generation
+  bool for_result = false;  // a replay leaves these as they are, so they outlast the generation
 
   friend bool operator==(const ReplicateRequest&, const ReplicateRequest&) = default;
 };

@@ -148,9 +148,9 @@ using ToWorker = std::variant<WorkerConfig, Restored, Written, EmittedStored>;
 
 struct Saved {
   enum class Kind : std::uint8_t {
-    state,   // for the checkpoint
-    result,  // the last plan state
-    piece,   // of a gathered list
+    state,         // for the checkpoint
+    result,        // the last plan state
+    result_chunk,  // of a gathered list
   };
   Generation generation;
   BlockId block;

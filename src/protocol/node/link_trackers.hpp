@@ -19,12 +19,12 @@ class CongestionTracker {
   const Congestion& update(Congestion measured, Time now) {
     if (measured.backed_up) backed_up_until_ = now + Timeouts::backlog_remembered;
     congestion_.backed_up = now < backed_up_until_;
-    if (now > lag_until_) congestion_.lag_ms = 0;
+    if (now > rtt_until_) congestion_.rtt_ms = 0;
     has_just_begun_ = false;
-    if (measured.lag() > Timeouts::tolerable_lag && measured.lag_ms >= congestion_.lag_ms) {
-      has_just_begun_ = congestion_.lag_ms == 0;
-      congestion_.lag_ms = measured.lag_ms;
-      lag_until_ = now + std::max(now, Timeouts::min_lag_remembered);
+    if (measured.rtt() > Timeouts::tolerable_rtt && measured.rtt_ms >= congestion_.rtt_ms) {
+      has_just_begun_ = congestion_.rtt_ms == 0;
+      congestion_.rtt_ms = measured.rtt_ms;
+      rtt_until_ = now + std::max(now, Timeouts::min_rtt_remembered);
     }
     return congestion_;
   }
@@ -34,7 +34,7 @@ class CongestionTracker {
 
  private:
   Congestion congestion_;
-  Time lag_until_{};
+  Time rtt_until_{};
   Time backed_up_until_{};
   bool has_just_begun_ = false;
 };

@@ -283,7 +283,7 @@ Heartbeat Node::make_heartbeat() const {
   heartbeat.saved_bytes = saver_.saved_bytes();
   heartbeat.costs = saver_.costs();
   heartbeat.result = saver_.result();
-  heartbeat.pieces = saver_.pieces();
+  heartbeat.result_chunks = saver_.result_chunks();
   heartbeat.holds = replica_manager_.holds();
   heartbeat.needs = restorer_.needs();
   heartbeat.unreachable = std::exchange(heartbeat.progress.unreachable, {});

@@ -221,7 +221,7 @@ void OutputReplica::add_to(Heartbeat& heartbeat) const {
 
 bool OutputReplica::list_blobs(std::vector<Hash>& blobs) const {
   fetcher_.list_blobs(blobs);
-  // What is left of a damaged replica may be the only copy of some pieces.
+  // What is left of a damaged replica may be the only replica of some pieces.
   return stage_ != Stage::indexing || (fetcher_.is_fetching_committed() && !is_listed());
 }
 

@@ -25,7 +25,7 @@ void ReplicaManager::on_record(const Record& record) {
     for (const Shard& shard : record.commit->shards) named.insert(shard.manifest);
   }
   std::erase_if(replicas_, [&](const auto& entry) {
-    return !named.contains(entry.first) && (!entry.second.of_pieces || is_rollback);
+    return !named.contains(entry.first) && (!entry.second.of_result || is_rollback);
   });
   for (auto& [manifest, replica] : replicas_) {
     if (replica.origin == Origin::own) replica.origin = Origin::found;
@@ -129,7 +129,7 @@ void ReplicaManager::on_replicate_requests(
     }
     const auto replica = replicas_.find(manifest);
     if (replica != replicas_.end() && replica->second.transfer) {
-      replica->second.of_pieces = request.for_pieces;
+      replica->second.of_result = request.for_result;
       replica->second.transfer->set_sources(request.sources);
     }
   }
@@ -282,7 +282,7 @@ void ReplicaManager::share_link() {
   std::vector<Transfer*> transfers;
   std::uint64_t bytes = 0;
   for (auto& [manifest, replica] : replicas_) {
-    if (replica.of_pieces) bytes += transfers.emplace_back(&*replica.transfer)->bytes_asked();
+    if (replica.of_result) bytes += transfers.emplace_back(&*replica.transfer)->bytes_asked();
   }
   for (Transfer* transfer : transfers) transfer->allow_for_others(bytes - transfer->bytes_asked());
 }
@@ -294,7 +294,7 @@ void ReplicaManager::on_disk_probed() {
 }
 
 void ReplicaManager::collect_garbage() {
-  // What is left of a damaged replica may be the only copy of some blocks. So nothing is deleted
+  // What is left of a damaged replica may be the only replica of some blocks. So nothing is deleted
   // until the replica has been completed or the commit replaced.
   if (std::ranges::any_of(listed_, [&](Hash manifest) { return !replicas_.contains(manifest); })) {
     return;

@@ -72,7 +72,7 @@ class ReplicaManager {
 
     Origin origin = Origin::found;
     State state = State::reading_manifest;
-    bool of_pieces = false;  // It is kept until a rollback, whatever the commit names.
+    bool of_result = false;  // It is kept until a rollback, whatever the commit names.
     std::optional<Manifest> manifest;
     std::optional<Transfer> transfer;  // only if it was requested
     std::size_t blobs_to_fetch = 0;

@@ -29,8 +29,8 @@ void Saver::begin(const Record& record, const WorkerGroup& worker_group) {
   costs_.clear();
   shards_.reset();
   result_.reset();
-  piece_entries_.clear();
-  pieces_.reset();
+  chunk_entries_.clear();
+  result_chunks_.reset();
 }
 
 void Saver::on_saved(std::uint16_t slot, Saved saved) {
@@ -48,9 +48,9 @@ void Saver::on_saved(std::uint16_t slot, Saved saved) {
     case Saved::Kind::result:
       result_ = hold({&entry, 1});
       break;
-    case Saved::Kind::piece:
-      BW_REQUIRE(!pieces_);
-      piece_entries_.push_back(entry);
+    case Saved::Kind::result_chunk:
+      BW_REQUIRE(!result_chunks_);
+      chunk_entries_.push_back(entry);
       break;
   }
 }
@@ -60,10 +60,11 @@ void Saver::on_progress(std::span<const Progress> workers) {
   const auto has_finished = [&](const Progress& worker) {
     return worker.generation == generation_ && worker.finished;
   };
-  if (pieces_ || piece_entries_.empty() || !std::ranges::all_of(workers, has_finished)) return;
-  std::ranges::sort(piece_entries_, {}, &ManifestEntry::block);
-  pieces_ = Pieces{replica_manager_.hold_own(piece_entries_)};
-  for (const ManifestEntry& entry : piece_entries_) pieces_->bytes += entry.bytes;
+  if (result_chunks_ || chunk_entries_.empty() || !std::ranges::all_of(workers, has_finished))
+    return;
+  std::ranges::sort(chunk_entries_, {}, &ManifestEntry::block);
+  result_chunks_ = ResultChunks{replica_manager_.hold_own(chunk_entries_)};
+  for (const ManifestEntry& entry : chunk_entries_) result_chunks_->bytes += entry.bytes;
 }
 
 void Saver::on_all_saved(const AllSaved& all) {

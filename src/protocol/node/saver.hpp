@@ -19,7 +19,7 @@ class Saver {
   std::uint64_t saved_bytes() const { return saved_bytes_; }
   const std::vector<BlockCost>& costs() const { return costs_; }
   const std::optional<Shard>& result() const { return result_; }
-  const std::optional<Pieces>& pieces() const { return pieces_; }
+  const std::optional<ResultChunks>& result_chunks() const { return result_chunks_; }
 
  private:
   Shard hold(std::span<const ManifestEntry> entries);
@@ -36,8 +36,8 @@ class Saver {
   std::vector<BlockCost> costs_;
   std::optional<std::vector<Shard>> shards_;
   std::optional<Shard> result_;
-  Manifest piece_entries_;
-  std::optional<Pieces> pieces_;
+  Manifest chunk_entries_;
+  std::optional<ResultChunks> result_chunks_;
   std::vector<std::uint64_t> unacknowledged_bytes_;  // by slot
 };
 

@@ -91,10 +91,11 @@ Duration Transfer::timeout() const {
   const Duration learned =
       sources_.size() == 1 ? std::min(3 * slowest_answer(), Timeouts::max_learned_transfer_timeout)
                            : 0s;
-  const Duration for_lag =
+  const Duration for_congestion =
       context_.congestion().scaled_for_congestion(Timeouts::min_transfer_timeout) -
       Timeouts::min_transfer_timeout;
-  return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) + for_lag;
+  return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) +
+         for_congestion;
 }
 
 Duration Transfer::slowest_answer() const {

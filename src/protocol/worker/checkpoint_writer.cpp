@@ -124,7 +124,7 @@ void CheckpointWriter::save_result() {
 
 void CheckpointWriter::save_result_chunk(const LocalBlock& block) {
   for (const Bytes& chunk : block.data.partial_values) {
-    send_to_node(block.id, chunk, Saved::Kind::piece);
+    send_to_node(block.id, chunk, Saved::Kind::result_chunk);
   }
 }
 

@@ -22,7 +22,7 @@ class LoadMeter {
   }
   void begin_iteration(LocalBlock& block);
 
-  // The time in callbacks that read input, over the worker's whole life.
+  // The time in callbacks that read input, over the worker's whole lifetime.
   void count_reading(Duration spent) { read_seconds_ += Seconds(spent).count(); }
   double read_seconds() const { return read_seconds_; }
 

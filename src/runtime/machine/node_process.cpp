@@ -157,7 +157,8 @@ class NodeProcess final : public NodeHost {
     }
   }
 
-  // A swap is tried again only after a read has been answered, so the launcher sees nothing amiss.
+  // A compare-and-swap is tried again only after a read has been answered, so the launcher sees
+  // nothing amiss.
   void count_failed_swap() {
     constexpr std::uint64_t worth_saying = 20;
     const std::uint64_t version = node_.record().version;

@@ -1,8 +1,8 @@
 #pragma once
 
-// Measures how much of their processors a machine's workers get while they want them. Lap times
-// cannot tell that: a callback takes as long when it waits for a file or a timer, or simply has
-// more to do, as when another program has taken its core. See journal/stragglers.md.
+// Measures how much of their processors a machine's workers get while they want them. Iteration
+// times cannot tell that: a callback takes as long when it waits for a file or a timer, or simply
+// has more to do, as when another program has taken its core. See journal/stragglers.md.
 
 #include <deque>
 

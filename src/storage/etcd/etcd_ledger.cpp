@@ -82,7 +82,7 @@ class EtcdLedger final : public BlockingLedger {
       return Ledger::CasResult::unknown;
     }
     if (reply->succeeded) return Ledger::CasResult::won;
-    // A swap that was repeated may have lost to its own first try.
+    // A compare-and-swap that was repeated may have lost to its own first try.
     return answer.repeated ? Ledger::CasResult::unknown : Ledger::CasResult::lost;
   }
 

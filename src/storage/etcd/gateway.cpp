@@ -24,7 +24,8 @@ std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* t
   return size;
 }
 
-// The job waits, since a clock or a certificate can be put right. But it must not look like a cut.
+// The job waits, since a clock or a certificate can be put right. But it must not look like a
+// partition.
 void explain_bad_certificate(const std::string& url, const char* why) {
   static std::atomic_flag explained;
   if (explained.test_and_set()) return;

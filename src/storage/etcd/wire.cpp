@@ -81,8 +81,8 @@ std::optional<Result> parse(std::string_view body, Result (*read)(const json&)) 
 
 }  // namespace
 
-// The last response to a read or a swap is always the record. A read's first is the coordinator
-// status.
+// The last response to a read or a compare-and-swap is always the record. A read's first is the
+// coordinator status.
 std::string read_request(const EtcdKeys& keys, std::uint64_t known_version) {
   return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{1},{3}]}})",
                      is_at(keys.record, {.version = known_version}),

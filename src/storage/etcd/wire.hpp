@@ -41,7 +41,7 @@ std::string read_request(const EtcdKeys& keys, std::uint64_t known_version);
 std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record);
 std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status);
 
-// For the reply to a read or a swap. Nothing if it is anything else.
+// For the reply to a read or a compare-and-swap. Nothing if it is anything else.
 std::optional<EtcdReply> parse_reply(std::string_view body);
 
 struct EtcdPeer {

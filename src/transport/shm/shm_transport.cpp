@@ -22,7 +22,7 @@ class ShmTransport::Sender final : public Connection {
   Sender(const Sender&) = delete;
   ~Sender() override { std::erase(transport_.backlogged_, this); }
 
-  void send(Frame frame, Flush /*haste*/) override {
+  void send(Frame frame, Flush /*when*/) override {
     queue_.push(std::move(frame));
     write();
     if (queue_.empty() || std::ranges::count(transport_.backlogged_, this) > 0) return;

@@ -104,7 +104,7 @@ void PathWatch::check_probes() {
   // counts as a partition.
   if (stalled_ == 0s || !gauge_.worst().backed_up) return;
   // This adds the time for which the connection has been stalled to the failure timeout.
-  gauge_.measure(Timeouts::tolerable_lag + stalled_ / 2);
+  gauge_.measure(Timeouts::tolerable_rtt + stalled_ / 2);
 }
 
 }  // namespace bw

@@ -16,7 +16,7 @@ class Liveness : public Checker {
   Duration allowance() const {
     const Hardware& hardware = world_.hardware;
     std::size_t workers = 0;
-    for (const std::uint16_t worker_group : hardware.worker_groups) workers += worker_group;
+    for (const std::uint16_t count : hardware.workers_by_machine) workers += count;
     const std::size_t blocks = truth_.history.front().states.size();
     const bool slow = std::ranges::any_of(world_.machines, [](const Machine& machine) {
       return machine.up() && machine.disk.slow > 0;

@@ -30,7 +30,7 @@ class Merges : public Checker {
     const Phase& end = history.back();
     expect(truth_.is_log_of(after.outcome->output, history), "the output is wrong");
     compare(PlanContext(result->values, 0), end.merged, "the answer");
-    expect(result->pieces == end.pieces, "the gathered list is wrong");
+    expect(result->chunks == end.result_chunks, "the gathered list is wrong");
   }
 
   std::optional<std::vector<Bytes>> read(const std::vector<Hash>& hashes) const {

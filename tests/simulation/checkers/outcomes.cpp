@@ -59,7 +59,7 @@ class Outcomes : public Checker {
     };
     expect(outcome.kind == OutcomeKind::failed, "a job whose callback fails did not fail");
     expect(says(fmt::format("block {}", truth_.scenario.job.culprit.value)) &&
-               (flaw != Flaw::throws || says(RealMischief::link_report)),
+               (flaw != Flaw::throws || says(RealMischief::error_text)),
            "the failure does not name its cause: {}", outcome.reason);
   }
 

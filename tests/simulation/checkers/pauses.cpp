@@ -1,4 +1,4 @@
-// Promise 4: a job that stays paused names the blocks that have no live copy, and no others.
+// Promise 4: a job that stays paused names the blocks that have no live replica, and no others.
 // It may also pause while there is no room for its blocks or its result.
 // Promise 2: one failed machine is never enough for that.
 
@@ -49,14 +49,14 @@ class Pauses : public Checker {
                !record.commit->replicated,
            "one fault has lost committed blocks");
 
-    if (truth_.faults.hindered()) return;  // then a copy may be live and still out of reach
+    if (truth_.faults.hindered()) return;  // then a replica may be live and still out of reach
 
-    // The protocol keeps track of parts, so one block with no copy holds up all of its part.
+    // The protocol keeps track of shards, so one block with no replica holds up all of its shard.
     std::vector<BlockRange> gone;
     std::vector<BlockRange> not_whole;
     for (const Shard& shard : truth_.shards_of(*record.commit)) {
       for (const ManifestEntry& entry : truth_.manifest(shard)) {
-        if (!seems_to_have_copy(entry.state)) gone.push_back({entry.block, entry.block + 1});
+        if (!seems_to_have_replica(entry.state)) gone.push_back({entry.block, entry.block + 1});
       }
       if (!std::ranges::all_of(truth_.blobs_of(shard),
                                [&](Hash blob) { return holder_has(record, shard, blob); })) {
@@ -66,12 +66,13 @@ class Pauses : public Checker {
     const BlockRanges least = intersection(normalized(gone), every_block());
     const BlockRanges named = intersection(coordinator_status.missing, every_block());
     expect(intersection(least, named) == least,
-           "the pause names blocks {}, but {} have no live copy", describe(named), describe(least));
+           "the pause names blocks {}, but {} have no live replica", describe(named),
+           describe(least));
     // Without the plan state, whose id follows the last block's, no block can go on.
     BlockRanges most = normalized(not_whole);
     if (!most.empty() && most.back().end > every_block().back().end) most = every_block();
     expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
-           "the pause names blocks {}, but only {} lack a live copy",
+           "the pause names blocks {}, but only {} lack a live replica",
            describe(coordinator_status.missing), describe(most));
   }
 
@@ -80,7 +81,7 @@ class Pauses : public Checker {
   }
 
   // Damage that has come about under a running node may not have been seen yet.
-  bool seems_to_have_copy(Hash blob) const {
+  bool seems_to_have_replica(Hash blob) const {
     return std::ranges::any_of(world_.machines, [&](Machine& machine) {
       return machine.up() &&
              (machine.disk.readable(blob) || machine.disk.kept(blob, machine.node()->booted));

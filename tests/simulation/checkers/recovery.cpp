@@ -24,14 +24,14 @@ class Recoveries : public Checker {
       return;
     }
     if (view.epoch == old.epoch) return;
-    for (const Placement::Range& run : old.placement.ranges) {
-      if (!view.find_alive(old.member(run.worker.machine).worker_group.incarnation)) continue;
-      for (BlockId block = run.blocks.first; block < run.blocks.end; block = block + 1) {
+    for (const Placement::Range& range : old.placement.ranges) {
+      if (!view.find_alive(old.member(range.worker.machine).worker_group.incarnation)) continue;
+      for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
         const Placement::Range& now = view.placement.find(block);
-        // It may move, but only at a commit that it has not run past: that costs no replay.
-        const bool moves_freely = now.worker != run.worker && is_new_commit(before, after) &&
-                                  furthest_[{run.since, block}] <= after.commit->round;
-        expect(moves_freely || (now.since == run.since && now.worker == run.worker),
+        // It may move, but only at a commit that it has not range past: that costs no replay.
+        const bool moves_freely = now.worker != range.worker && is_new_commit(before, after) &&
+                                  furthest_[{range.since, block}] <= after.commit->round;
+        expect(moves_freely || (now.since == range.since && now.worker == range.worker),
                "block {} is restored although its worker lives", block.value);
       }
     }
@@ -73,8 +73,8 @@ class Recoveries : public Checker {
         truth_.faults.struck().size() + throwers_.size() > 1)
       return true;
     if (truth_.faults.struck().empty() && throwers_.empty()) return false;
-    const auto survives = [&](const Placement::Range& run) {
-      return !is_victim(old.member(run.worker.machine));
+    const auto survives = [&](const Placement::Range& range) {
+      return !is_victim(old.member(range.worker.machine));
     };
     const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
     return settings.recovery == Recovery::rollback || replay_is_suspect ||
@@ -85,15 +85,15 @@ class Recoveries : public Checker {
   // A block runs each callback once for each time that the placement has it restored.
   void on_call(const WorkerProcess& worker, const Call& call) override {
     const BlockId block = call.block.id();
-    const Placement::Range& run = worker.view()->placement.find(block);
-    expect(
-        worker.view()->member(run.worker.machine).worker_group.incarnation == worker.incarnation &&
-            run.worker.slot == worker.slot,
-        "{} runs block {}, which is not its own", worker.name, block.value);
+    const Placement::Range& range = worker.view()->placement.find(block);
+    expect(worker.view()->member(range.worker.machine).worker_group.incarnation ==
+                   worker.incarnation &&
+               range.worker.slot == worker.slot,
+           "{} runs block {}, which is not its own", worker.name, block.value);
 
-    furthest_[{run.since, block}] = call.block.round();
+    furthest_[{range.since, block}] = call.block.round();
     if (call.kind == Call::Kind::work) return;  // a round may have many
-    const Place place{run.since, call.block.round(), call.kind};
+    const Place place{range.since, call.block.round(), call.kind};
     const auto [last, first_time] = last_call_.try_emplace({&worker, block}, place);
     expect(first_time || last->second < place, "{} runs block {} in round {} again", worker.name,
            block.value, call.block.round().value);

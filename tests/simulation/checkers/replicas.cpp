@@ -11,7 +11,8 @@ class Replicas : public Checker {
   explicit Replicas(const Truth& truth) : Checker(truth, "replicas") {}
 
  private:
-  // A swap cannot be called back and may land late, so its exemption is decided when it is sent.
+  // A compare-and-swap cannot be called back and may land late, so its exemption is decided when it
+  // is sent.
   void on_proposal(const Record& next) override {
     if (!next.outcome || next.outcome->kind != OutcomeKind::done) return;
     const Shard& result = next.outcome->result;
@@ -22,7 +23,7 @@ class Replicas : public Checker {
 
   void on_record(const Record* before, const Record& after) override {
     if (is_new_commit(before, after)) {
-      expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one copy");
+      expect(after.commit->replicated || world_.machines.size() == 1, "a commit has one replica");
       adopt(truth_.shards_of(*after.commit), *after.view, after.commit->replicated ? 2 : 1);
     } else if (is_new_answer(before, after)) {
       // With no second disk that works, the answer is given all the same, and says so.
@@ -31,8 +32,8 @@ class Replicas : public Checker {
           result.holders.size() == 1 &&
           sent_alone_.contains({world_.ledger.record_sent_at(), result.holders.front()});
       std::vector<Shard> shards{result};
-      for (const Hash pieces : after.outcome->pieces)
-        shards.push_back({pieces, {}, result.holders});
+      for (const Hash chunks : after.outcome->result_chunks)
+        shards.push_back({chunks, {}, result.holders});
       if (after.outcome->output != Hash())
         shards.push_back({after.outcome->output, {}, result.holders});
       adopt(shards, *after.view, alone ? 1 : 2);
@@ -64,7 +65,7 @@ class Replicas : public Checker {
   // A disk may have been destroyed since its node last spoke, but not before that node started.
   void adopt(const std::vector<Shard>& shards, const View& view, std::size_t least) {
     needed_.clear();
-    least_ = least;
+    min_replicas_ = least;
     for (const Shard& shard : shards) {
       for (const Hash blob : truth_.blobs_of(shard)) {
         needed_.insert(blob);
@@ -73,9 +74,9 @@ class Replicas : public Checker {
           return world_.machine_named(node.name).disk.kept(blob, boot_time(node));
         };
         const std::set<MachineId> holders(shard.holders.begin(), shard.holders.end());
-        const std::size_t copies = std::ranges::count_if(holders, kept);
-        expect(copies >= least, "blob {} of blocks {} counts as saved with {} synced copies",
-               describe(blob), describe(shard.blocks), copies);
+        const std::size_t replicas = std::ranges::count_if(holders, kept);
+        expect(replicas >= least, "blob {} of blocks {} counts as saved with {} synced replicas",
+               describe(blob), describe(shard.blocks), replicas);
       }
     }
   }
@@ -92,8 +93,9 @@ class Replicas : public Checker {
     const std::size_t others = std::ranges::count_if(world_.machines, [&](const Machine& other) {
       return &other != &machine && other.disk.kept(blob, Time());
     });
-    expect(others >= least_, "{} discarded blob {}, which is needed and has {} other copies",
-           machine.name, describe(blob), others);
+    expect(others >= min_replicas_,
+           "{} discarded blob {}, which is needed and has {} other replicas", machine.name,
+           describe(blob), others);
   }
 
   // Damage to a running machine's disk goes unnoticed until the blob is read.
@@ -106,7 +108,7 @@ class Replicas : public Checker {
       return;
     world_.event("check:replicas-after-calm", nullptr);
     for (const Shard& shard : truth_.shards_of(*world_.ledger.record()->commit)) {
-      const auto copies = std::ranges::count_if(world_.machines, [&](Machine& machine) {
+      const auto replicas = std::ranges::count_if(world_.machines, [&](Machine& machine) {
         const auto kept = [&](Hash blob) {
           return machine.disk.kept(blob, machine.node()->booted);
         };
@@ -116,14 +118,14 @@ class Replicas : public Checker {
         const auto keeps = [&](Hash blob) { return machine.disk.keeps(blob); };
         return machine.up() && std::ranges::all_of(truth_.blobs_of(shard), keeps);
       });
-      expect(copies >= 2 || !any_is_whole,
-             "long after the last fault, blocks {} have one live copy", describe(shard.blocks));
+      expect(replicas >= 2 || !any_is_whole,
+             "long after the last fault, blocks {} have one live replica", describe(shard.blocks));
     }
   }
 
   std::set<std::pair<Time, MachineId>> sent_alone_;
   std::set<Hash> needed_;
-  std::size_t least_ = 0;  // copies of each
+  std::size_t min_replicas_ = 0;  // replicas of each
 };
 
 }  // namespace

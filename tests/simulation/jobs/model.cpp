@@ -34,8 +34,8 @@ class Model final : private detail::PieceSink {
     }
     for_each_block(Kind::work, [](void*, const Block&) {});
     for (std::size_t place = 0; plan_.gather && place < states_.size(); ++place) {
-      const Bytes piece = plan_.gather(states_[at(place).value].get(), block(at(place)));
-      if (!piece.empty()) history_.back().pieces.push_back(piece);
+      const Bytes chunk = plan_.gather(states_[at(place).value].get(), block(at(place)));
+      if (!chunk.empty()) history_.back().result_chunks.push_back(chunk);
     }
     return std::move(history_);
   }
@@ -52,8 +52,8 @@ class Model final : private detail::PieceSink {
     for_each_block(Kind::send, [&](void* state, const Block& block) {
       const auto targets = exchange.links.targets(block.id());
       std::vector<Bytes> bodies(targets.size());
-      detail::OutboxBuffers drafts(targets, bodies);
-      exchange.send(state, drafts, block);
+      detail::OutboxBuffers buffers(targets, bodies);
+      exchange.send(state, buffers, block);
       for (std::size_t link = 0; link < targets.size(); ++link) {
         inboxes[targets[link].value].push_back({{}, block.id(), targets[link], bodies[link]});
       }

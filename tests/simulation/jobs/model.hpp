@@ -22,7 +22,7 @@ struct Phase {
   std::vector<std::uint64_t> states;  // as it begins
   std::vector<std::uint64_t> envelopes;  // for a receive
   MergedDigests merged;
-  std::vector<Bytes> pieces{};          // at the end: of the gathered list, in the declared order
+  std::vector<Bytes> result_chunks{};   // at the end: of the gathered list, in the declared order
   std::vector<EmittedPiece> emitted{};  // for the outputs, in the declared order
 };
 

@@ -47,10 +47,10 @@ void watch_receive(auto& kind, std::uint32_t step, Watcher show) {
 }
 
 void wrap(detail::Exchange& exchange, std::uint32_t step, Watcher show) {
-  exchange.send = [=, send = exchange.send](void* state, detail::OutboxBuffers& drafts,
+  exchange.send = [=, send = exchange.send](void* state, detail::OutboxBuffers& buffers,
                                             const Block& block) {
     show({Kind::send, step, block, state});
-    send(state, drafts, block);
+    send(state, buffers, block);
   };
   watch_receive(exchange, step, show);
 }
@@ -122,7 +122,7 @@ void watch(detail::Plan& plan, World& world, Duration cost) {
 void RealMischief::misbehave() {
   if (flaw_ == Flaw::throws) {
     world_.event("call:throw", &world_.running->machine);
-    throw std::runtime_error(std::string(link_report));
+    throw std::runtime_error(std::string(error_text));
   }
   if (flaw_ == Flaw::crashes_always || (flaw_ == Flaw::crashes_twice && crashes_++ < 2)) {
     world_.event("call:crash", &world_.running->machine);

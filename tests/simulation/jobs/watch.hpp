@@ -10,7 +10,7 @@ void watch(detail::Plan& plan, World& world, Duration cost);
 
 class RealMischief : public Mischief {
  public:
-  static constexpr std::string_view link_report = "this callback gives up";
+  static constexpr std::string_view error_text = "this callback gives up";
   static constexpr Duration linger_time = 25s;
   static constexpr Duration toil_time = 40ms;
 

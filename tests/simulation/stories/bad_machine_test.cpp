@@ -11,7 +11,7 @@ namespace {
 Scenario plain_job(std::size_t machines, Duration job_time) {
   Scenario scenario{
       .job = {.grid = {.blocks = 12}}, .declare = exchange_and_merge, .job_time = job_time};
-  scenario.hardware.worker_groups.assign(machines, 2);
+  scenario.hardware.workers_by_machine.assign(machines, 2);
   scenario.settings.machines = machines;
   return scenario;
 }
@@ -81,8 +81,9 @@ TEST(SlowMachine, ADeathWhileItsBlocksAreReplayedDoesNoHarm) {
   scenario.job_time = 4s;
   scenario.job.grid.blocks = 32;
   scenario.settings.save_bytes_per_second = 1;
-  scenario.faults = {{.kind = "slow-processor", .machine = 5},
-                     {.kind = "silent-death", .wait = 1h, .trigger = "move-by-replay", .lag = 3ms}};
+  scenario.faults = {
+      {.kind = "slow-processor", .machine = 5},
+      {.kind = "fail-silent", .wait = 1h, .trigger = "move-by-replay", .delay = 3ms}};
   run_seeds(scenario, [](const Record&, RunResult& outcome) {
     EXPECT_GT(outcome.events["move-by-replay"], 0);
   });

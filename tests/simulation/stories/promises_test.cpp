@@ -20,7 +20,7 @@ Scenario one_block_each(std::size_t machines, Declare declare, Duration job_time
                     .job = {.grid = {.blocks = static_cast<std::int64_t>(machines)}},
                     .declare = std::move(declare),
                     .job_time = job_time};
-  scenario.hardware.worker_groups.assign(machines, 1);
+  scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.settings.machines = machines;
   return scenario;
 }
@@ -97,7 +97,7 @@ void expect_progress_under(const std::function<Machine&(World&, int nth)>& choos
       world.timeline.at(Time() + nth * 8s, nullptr, [&, nth] {
         Machine& victim = choose_victim(world, nth);
         victim.lose_power();
-        world.timeline.after(100ms, [&victim] { victim.instance(); });
+        world.timeline.after(100ms, [&victim] { victim.boot(); });
       });
     }
     EXPECT_LE(finish(run).counters.recoveries, 15) << "seed " << scenario.seed;
@@ -200,7 +200,7 @@ TEST(Promise, OfTwoHalvesTheCoordinatorsGoesOn) {
   }
 }
 
-// In the order of their names, so that a rack's copies are outside it.
+// In the order of their names, so that a rack's replicas are outside it.
 TEST(Promise, AMachinesCopiesGoToAFewMachinesFarFromIt) {
   constexpr int machines = 32;
   struct Partners : Observer {
@@ -255,7 +255,7 @@ TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   world.timeline.at(Time() + 3s, nullptr, [&] {
     for (Machine& machine : world.machines) {
       machine.lose_power();
-      world.timeline.after(machine.index == 2 ? 8s : 1s, [&machine] { machine.instance(); });
+      world.timeline.after(machine.index == 2 ? 8s : 1s, [&machine] { machine.boot(); });
     }
   });
   world.timeline.at(Time() + 10s, nullptr,

@@ -10,7 +10,7 @@ namespace {
 
 Scenario plain_job(std::size_t machines, std::int64_t blocks) {
   Scenario scenario{.job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
-  scenario.hardware.worker_groups.assign(machines, 1);
+  scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.settings.machines = machines;
   return scenario;
 }
@@ -60,8 +60,8 @@ TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
 // journal/blocked-worker.md
 TEST(Story, AWorkerDeadlocksAsTheJobResumesAfterEveryMachineWasKilled) {
   Scenario scenario = job_with_one_commit(3, 12);
-  scenario.faults = {{.kind = "loud-death", .wait = 1s, .machine = 1, .lasts = 100ms},
-                     {.kind = "loud-death", .machine = 2, .lasts = 100ms},
+  scenario.faults = {{.kind = "fail-stop", .wait = 1s, .machine = 1, .lasts = 100ms},
+                     {.kind = "fail-stop", .machine = 2, .lasts = 100ms},
                      {.kind = "empty-disk", .machine = 0, .lasts = 150ms},
                      {.kind = "worker-deadlock", .wait = 101ms, .machine = 1, .lasts = 0s}};
   EXPECT_EQ(run_seeds(scenario, 20)["worker-blocked"], 20);
@@ -118,8 +118,8 @@ TEST(Story, TheOnlyTwoDisksThatWorkArePartitionedFromEachOther) {
   EXPECT_GT(run_seeds(scenario, 20)["transfer-timeout"], 0);
 }
 
-// A first run shows when the result would be left with one copy. In a second, the partition heals
-// just before the last try, when the machine behind it has been given up on.
+// A first run shows when the result would be left with one replica. In a second, the partition
+// heals just before the last try, when the machine behind it has been given up on.
 TEST(Story, APartitionHealsBeforeTheLastTryForASecondCopy) {
   Scenario scenario = plain_job(3, 6);
   int given_up = 0;
@@ -197,7 +197,7 @@ TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
   EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 2);
 }
 
-// A result with one copy is proposed beside a full disk, and lands after that has been freed.
+// A result with one replica is proposed beside a full disk, and lands after that has been freed.
 TEST(Story, AnOutcomeLandsLate) {
   struct : Observer {
     void on_record(const Record* before, const Record& after) override {
@@ -215,16 +215,17 @@ TEST(Story, AnOutcomeLandsLate) {
   EXPECT_GT(watcher.late_by, 1s);
 }
 
-// One holder dies, and the other's copy rots. A later checkpoint writes the same states again,
-// which makes that copy whole. It takes four faults, so this is the seed that found it.
-TEST(Story, ALaterCheckpointRepairsADamagedCopy) {
+// One holder dies, and the other's replica rots. A later checkpoint writes the same states again,
+// which makes that replica whole. It takes four faults, so this is the seed that found it.
+TEST(Story, ALaterCheckpointRepairsADamagedReplica) {
   const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
   EXPECT_FALSE(outcome.violation);
   EXPECT_TRUE(outcome.events.contains("replica-damaged"));
 }
 
 // Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
-// before it learns of the lag. Its next wait was three times one that the lag had stretched.
+// before it learns of the congestion. Its next wait was three times one that had been lengthened
+// for it.
 TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
   const RunResult outcome = sim::Run(draw_scenario(618537), false).finish();
   EXPECT_FALSE(outcome.violation);
@@ -271,7 +272,7 @@ TEST(Story, AReplayTakesAnotherWayThroughThePlan) {
   EXPECT_GT(run_seeds(scenario, 200)["rollback"], 0);
 }
 
-// Disks and links are slow enough for a fault to land while the pieces are under way.
+// Disks and links are slow enough for a fault to land while the chunks are under way.
 Scenario job_that_gathers(std::size_t machines, std::int64_t blocks) {
   Scenario scenario = plain_job(machines, blocks);
   scenario.job.gathers = true;
@@ -284,21 +285,21 @@ TEST(Story, AnyMachineDiesAtAnyMomentOfTheGathering) {
   Scenario scenario = job_that_gathers(6, 24);
   for (std::size_t machine = 0; machine < 6; ++machine) {
     EventCounts reached;
-    for (Duration lag = 0ms; lag < 400ms; lag += 10ms) {
-      scenario.faults = {{.kind = "silent-death",
+    for (Duration delay = 0ms; delay < 400ms; delay += 10ms) {
+      scenario.faults = {{.kind = "fail-silent",
                           .wait = 1h,
                           .trigger = "call:gather",
-                          .lag = lag,
+                          .delay = delay,
                           .machine = machine}};
       for (const auto& [event, count] : run_seeds(scenario, 3)) reached[event] += count;
     }
     EXPECT_GT(reached["replay"], 0) << "m" << machine;
-    EXPECT_LT(reached["replay"], reached["fault:silent-death"]) << "m" << machine;
+    EXPECT_LT(reached["replay"], reached["fault:fail-silent"]) << "m" << machine;
     EXPECT_EQ(reached["rollback"], 0) << "m" << machine;
   }
 }
 
-DeclaredJob job_with_one_piece(const JobShape& shape, Mischief& /*mischief*/) {
+DeclaredJob job_with_one_chunk(const JobShape& shape, Mischief& /*mischief*/) {
   Job<Tile> job(RunOptions{}, shape.grid);
   job.load([](const Block&) { return Tile{}; }, Rereadable{});
   job.gather(
@@ -308,23 +309,23 @@ DeclaredJob job_with_one_piece(const JobShape& shape, Mischief& /*mischief*/) {
 
 TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
   Scenario scenario = job_that_gathers(6, 24);
-  scenario.declare = job_with_one_piece;
+  scenario.declare = job_with_one_chunk;
   for (std::size_t machine = 2; machine < 6; ++machine) {
     scenario.faults = {
-        {.kind = "silent-death", .wait = 1h, .trigger = "result-made", .machine = machine}};
+        {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = machine}};
     EventCounts reached = run_seeds(scenario, 10);
-    EXPECT_EQ(reached["fault:silent-death"], 10);
+    EXPECT_EQ(reached["fault:fail-silent"], 10);
     EXPECT_EQ(reached["replay"], 0) << "m" << machine;
   }
 }
 
-TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
+TEST(Story, ChunksThatWereFetchedOutlastAReplay) {
   struct : Observer {
     void on_discard(const Machine& machine, Hash blob) override {
       if (fetched.contains({machine.index, blob}))
-        ADD_FAILURE() << machine.name << " let a piece go";
+        ADD_FAILURE() << machine.name << " let a chunk go";
     }
-    // What m0, the root's machine, has in common with m1 is pieces: nothing is committed.
+    // What m0, the root's machine, has in common with m1 is chunks: nothing is committed.
     void on_event(std::string_view event, Machine* /*machine*/) override {
       if (event != "replay") return;
       const auto& ours = world->machines[0].disk.contents();
@@ -336,7 +337,7 @@ TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
     std::set<std::pair<std::size_t, Hash>> fetched;
   } watcher;
   Scenario scenario = job_that_gathers(4, 32);
-  scenario.faults = {{.kind = "silent-death", .wait = 1h, .trigger = "result-made", .machine = 2}};
+  scenario.faults = {{.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = 2}};
   std::size_t fetched = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     sim::Run run(scenario, false);
@@ -350,11 +351,11 @@ TEST(Story, PiecesThatWereFetchedOutlastAReplay) {
 }
 
 // More machines and more bytes than one holder fetches from at once.
-TEST(Story, ALargeListIsGatheredAFewPiecesAtATime) {
+TEST(Story, ALargeListIsGatheredAFewChunksAtATime) {
   Scenario many = job_that_gathers(48, 192);
   many.faults = {
-      {.kind = "silent-death", .wait = 1h, .trigger = "result-made", .aim = Aim::coordinator}};
-  EXPECT_EQ(run_seeds(many, 3)["fault:silent-death"], 3);
+      {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .aim = Aim::coordinator}};
+  EXPECT_EQ(run_seeds(many, 3)["fault:fail-silent"], 3);
   Scenario large = job_that_gathers(6, 24);
   large.job.ballast_bytes = 3 << 20;
   EXPECT_EQ(run_seeds(large, 1)["result-made"], 1);
@@ -366,7 +367,7 @@ TEST(Story, LargeStatesWaitForTheDisk) {
   scenario.job.ballast_bytes = 1 << 20;
   scenario.settings.commit_every = 2;
   scenario.faults = {
-      {.kind = "silent-death", .wait = 1h, .trigger = "commit", .lag = 20ms, .lasts = 3s}};
+      {.kind = "fail-silent", .wait = 1h, .trigger = "commit", .delay = 20ms, .lasts = 3s}};
   EXPECT_EQ(run_seeds(scenario, 3)["call:restore"], 3);
 }
 

@@ -81,18 +81,18 @@ Manifest manifest_of(const std::vector<Bytes>& states) {
   return manifest;
 }
 
-// Returns the part's manifest.
+// Returns the shard's manifest.
 Hash add_shard(Blobs& blobs, const std::vector<Bytes>& states) {
   for (const Bytes& state : states) blobs.emplace(hash_of(state), state);
   const Bytes manifest = to_bytes(manifest_of(states));
   return blobs.emplace(hash_of(manifest), manifest).first->first;
 }
 
-// The replica manager's copy of the commit lacks a state. A block that has not changed is saved as
-// the same blob, so a later checkpoint brings that state back.
-class DamagedCopy : public testing::Test {
+// The replica manager's replica of the commit lacks a state. A block that has not changed is saved
+// as the same blob, so a later checkpoint brings that state back.
+class DamagedReplica : public testing::Test {
  protected:
-  DamagedCopy() {
+  DamagedReplica() {
     host.on_blob = [this](const BlobGiven& given) {
       replica_manager.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
     };
@@ -131,25 +131,25 @@ class DamagedCopy : public testing::Test {
   ReplicaManager replica_manager{context, [] {}};
 };
 
-TEST_F(DamagedCopy, IsRepairedByACheckpointThatItsOwnWorkersSave) {
+TEST_F(DamagedReplica, IsRepairedByACheckpointThatItsOwnWorkersSave) {
   ASSERT_FALSE(is_held_in_the_end());
   save_later_checkpoint();
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsFetched) {
+TEST_F(DamagedReplica, IsRepairedByACheckpointThatIsFetched) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsSavedWhileItIsBeingChecked) {
+TEST_F(DamagedReplica, IsRepairedByACheckpointThatIsSavedWhileItIsBeingChecked) {
   answer_one();  // its manifest
   save_later_checkpoint();
   EXPECT_TRUE(is_held_in_the_end());
 }
 
-TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsOnlyPartlyFetched) {
+TEST_F(DamagedReplica, IsRepairedByACheckpointThatIsOnlyPartlyFetched) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{add_shard(host.elsewhere, later), {other}}});
   host.elsewhere.erase(hash_of(later.back()));
@@ -157,7 +157,7 @@ TEST_F(DamagedCopy, IsRepairedByACheckpointThatIsOnlyPartlyFetched) {
 }
 
 // As when the other holder has come back with an empty disk.
-TEST_F(DamagedCopy, IsRepairedWhileARequestAsksForItInVain) {
+TEST_F(DamagedReplica, IsRepairedWhileARequestAsksForItInVain) {
   ASSERT_FALSE(is_held_in_the_end());
   replica_manager.on_replicate_requests({{committed, {other}}});
   ASSERT_FALSE(is_held_in_the_end());
@@ -167,9 +167,9 @@ TEST_F(DamagedCopy, IsRepairedWhileARequestAsksForItInVain) {
 
 // What a replica manager says that it holds must stay true for as long as the coordinator may count
 // on it.
-class HeldCopy : public testing::Test {
+class HeldReplica : public testing::Test {
  protected:
-  HeldCopy() {
+  HeldReplica() {
     host.on_blob = [this](const BlobGiven& given) {
       replica_manager.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
     };
@@ -187,10 +187,10 @@ class HeldCopy : public testing::Test {
   const std::shared_ptr<View> view = std::make_shared<View>();
 };
 
-// A node restarts on two parts that were never synced. Both pass their checks. The sync for the
+// A node restarts on two shards that were never synced. Both pass their checks. The sync for the
 // first fails, and takes a blob of the second with it. The sync for the second then has nothing to
 // do.
-TEST_F(HeldCopy, IsCheckedAgainIfASyncFailedBetweenItsCheckAndItsOwnSync) {
+TEST_F(HeldReplica, IsCheckedAgainIfASyncFailedBetweenItsCheckAndItsOwnSync) {
   const Hash first = add_shard(host.disk, {to_bytes(1)});
   const Hash second = add_shard(host.disk, {to_bytes(2)});
   host.lost_in_next_sync = {hash_of(to_bytes(2))};
@@ -202,10 +202,10 @@ TEST_F(HeldCopy, IsCheckedAgainIfASyncFailedBetweenItsCheckAndItsOwnSync) {
   EXPECT_FALSE(replica_manager.holds().contains(second));
 }
 
-// This machine fetched a part for a checkpoint, and was then evicted, which dropped the checkpoint.
-// It has yet to hear of that. The blocks have not changed, so the next checkpoint has the same
-// part.
-TEST_F(HeldCopy, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasDropped) {
+// This machine fetched a shard for a checkpoint, and was then evicted, which dropped the
+// checkpoint. It has yet to hear of that. The blocks have not changed, so the next checkpoint has
+// the same shard.
+TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasDropped) {
   const Hash manifest = add_shard(host.elsewhere, {to_bytes(1)});
   replica_manager.on_record({.generation = Generation(2), .view = view});
   replica_manager.on_replicate_requests({{manifest, {Address{"m1"}}}});

@@ -37,14 +37,14 @@ Scenario death_in_a_merge(std::uint32_t machines, const Coords& blocks, const Sc
   Scenario scenario{.seed = 1, .job = {.grid = {.blocks = blocks}}, .declare = exchange_and_merge};
   const std::uint32_t workers = blocks.product() / 16;
   for (std::uint32_t machine = 0; machine < machines; ++machine) {
-    scenario.hardware.worker_groups.push_back(workers / machines +
-                                              (machine < workers % machines ? 1 : 0));
+    scenario.hardware.workers_by_machine.push_back(workers / machines +
+                                                   (machine < workers % machines ? 1 : 0));
   }
   scenario.hardware.latency = 2ms;
   scenario.hardware.weigh = true;
   scenario.settings = {.machines = machines, .schedule = schedule, .commit_every = 2};
   scenario.job_time = 200ms;
-  scenario.faults = {{.kind = "silent-death", .wait = 1h, .round = Round(5), .aim = Aim::actor}};
+  scenario.faults = {{.kind = "fail-silent", .wait = 1h, .round = Round(5), .aim = Aim::actor}};
   return scenario;
 }
 
@@ -57,7 +57,7 @@ Loads measure(const Scenario& scenario) {
   Run run(scenario, false);
   const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
-  EXPECT_TRUE(outcome.events.contains("fault:silent-death"));
+  EXPECT_TRUE(outcome.events.contains("fault:fail-silent"));
 
   World& world = run.world();
   const Record& record = *world.ledger.record();

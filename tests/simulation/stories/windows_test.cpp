@@ -44,7 +44,7 @@ std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration windo
                     .job = {.grid = {.blocks = {windows, 3}, .windows = Windows()}},
                     .declare = windowed_job,
                     .job_time = windows * window_time};
-  scenario.hardware.worker_groups.assign(3, 1);
+  scenario.hardware.workers_by_machine.assign(3, 1);
   scenario.settings.machines = 3;
   scenario.settings.save_bytes_per_second = window_bytes / seconds_to_save_window;
   sim::Run run(scenario, false);

@@ -66,7 +66,7 @@ std::string show(const Saved& saved) {
   return format("saved g{} block {} {}{}", saved.generation.value, saved.block.value,
                 describe(saved.hash),
                 flag(saved.kind == Saved::Kind::result, "result") +
-                    flag(saved.kind == Saved::Kind::piece, "piece"));
+                    flag(saved.kind == Saved::Kind::result_chunk, "result-chunk"));
 }
 
 std::string show(const Emitted& emitted) {
@@ -92,7 +92,7 @@ std::string show(const Heartbeat& heartbeat) {
                 show(heartbeat.progress)) +
          (heartbeat.shards ? " saved" + list("", *heartbeat.shards, shards) : "") +
          flag(heartbeat.result.has_value(), "result") +
-         flag(heartbeat.pieces.has_value(), "result-chunks") + show(heartbeat.output) +
+         flag(heartbeat.result_chunks.has_value(), "result-chunks") + show(heartbeat.output) +
          list("holds", heartbeat.holds) + list("needs", heartbeat.needs) +
          list("unreachable", heartbeat.unreachable) +
          flag(heartbeat.coordinator_unreachable, "coordinator-unreachable") +

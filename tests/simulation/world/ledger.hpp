@@ -15,7 +15,7 @@ class LedgerService {
 
   // ---- Faults
   int down = 0;
-  int flaky = 0;  // some requests and some answers are lost, and some swaps land late
+  int flaky = 0;  // some requests and some answers are lost, and some compare-and-swaps land late
   // Breaks the assumption that it keeps what it acknowledged, so only a story does this.
   void go_back_to(Ledger::Entry old) { entry_ = std::move(old); }
 

@@ -10,7 +10,7 @@ Machine::Machine(World& world, std::size_t index)
 
 Time Machine::clock() const { return world_.now() + clock_offset_; }
 
-void Machine::instance() {
+void Machine::boot() {
   BW_REQUIRE(!up());
   powered_ = true;
   // A steady clock may start anywhere, also near zero.

@@ -28,7 +28,7 @@ class Machine {
   std::uint32_t defect_one_in = 1;  // of its callbacks
   std::vector<Action> on_repaired;  // wakes the workers that hang
   Duration queue{};                 // how long what other machines send to it waits at its link
-  Duration measured_lag{};          // the longest such wait of what it has sent
+  Duration measured_rtt{};          // the longest such wait of what it has sent
 
   Time clock() const;
   void jump_clock(Duration forward) { clock_offset_ += forward; }
@@ -38,7 +38,7 @@ class Machine {
   NodeProcess* node() { return nodes_.empty() ? nullptr : &nodes_.back(); }  // the latest
   std::deque<NodeProcess>& nodes() { return nodes_; }                        // the dead too
 
-  void instance();
+  void boot();
   // Its peers' connections break at once, and unsynced writes survive.
   void kill();
   // Nobody is told, and unsynced writes are at risk.

@@ -45,7 +45,7 @@ void Connection::pump() {
     }
     Packet packet = std::move(packets_.front());
     packets_.pop_front();
-    from_.machine.measured_lag = std::max(from_.machine.measured_lag, packet.queued);
+    from_.machine.measured_rtt = std::max(from_.machine.measured_rtt, packet.queued);
     receiver_->traffic.count(packet.bytes);
     receiver_->run([to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); });
   }

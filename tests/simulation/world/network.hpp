@@ -66,7 +66,7 @@ class Network {
 
   // Returns what heals it.
   Action partition(Partition drops);
-  std::size_t count_checkpoints() const { return partitions_.size(); }
+  std::size_t count_partitions() const { return partitions_.size(); }
   bool passes(const Process& from, const Machine& to, const Process* receiver) const;
 
   int congested = 0;

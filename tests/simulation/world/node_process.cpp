@@ -38,8 +38,8 @@ void NodeProcess::save_soon() {
 Time NodeProcess::now() { return machine.clock(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
 Congestion NodeProcess::take_measured_congestion() {
-  const Duration lag = std::exchange(machine.measured_lag, {});
-  return {static_cast<std::uint32_t>(lag / 1ms), lag > 0s};
+  const Duration rtt = std::exchange(machine.measured_rtt, {});
+  return {static_cast<std::uint32_t>(rtt / 1ms), rtt > 0s};
 }
 
 Store& NodeProcess::store() { return machine.disk; }
@@ -75,7 +75,7 @@ WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
   for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
   world_.trace("{} starts incarnation {}", name, describe(incarnation));
   WorkerGroup worker_group{incarnation};
-  for (std::uint16_t slot = 0; slot < world_.hardware.worker_groups[machine.index]; ++slot) {
+  for (std::uint16_t slot = 0; slot < world_.hardware.workers_by_machine[machine.index]; ++slot) {
     worker_group_.push_back(&workers_.emplace_back(world_, *this, incarnation, slot));
     worker_group.ports.push_back(static_cast<std::uint16_t>(workers_.size()));
     worker_group.pids.push_back(static_cast<std::int32_t>(workers_.size()));

@@ -25,7 +25,7 @@ class Observer {
  public:
   virtual ~Observer() = default;
 
-  // A swap took effect. `before` is null for the first.
+  // A compare-and-swap took effect. `before` is null for the first.
   virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
   virtual void on_proposal(const Record& /*next*/) {}
   virtual void on_status(const CoordinatorStatus& /*coordinator status*/) {}

@@ -10,7 +10,7 @@ World::World(std::uint64_t seed, Hardware hardware, Settings settings, bool trac
       settings(std::move(settings)),
       random(seed),
       tracing_(tracing) {
-  for (std::size_t index = 0; index < this->hardware.worker_groups.size(); ++index) {
+  for (std::size_t index = 0; index < this->hardware.workers_by_machine.size(); ++index) {
     machines.emplace_back(*this, index);
   }
 }

@@ -12,8 +12,8 @@ namespace bw::sim {
 
 // The machines that a job runs on.
 struct Hardware {
-  std::vector<std::uint16_t> worker_groups;  // how many workers each machine has
-  Duration latency = 1ms;                    // the most that a message usually takes
+  std::vector<std::uint16_t> workers_by_machine;  // how many workers each machine has
+  Duration latency = 1ms;                         // the most that a message usually takes
   Duration disk_latency = 2ms;
   Duration ledger_latency = 5ms;
   bool serialize = false;                 // pass every message through its bytes

@@ -26,7 +26,7 @@ TEST(FailureDetector, NamesTheSilentMachinesAndSaysWhetherToWaitForMore) {
         "m2"},
        {"congestion lengthens it",
         [&](TestCluster& c) {
-          c.context.congestion_here.lag_ms = 2000;
+          c.context.congestion_here.rtt_ms = 2000;
           silence({2}, 3s)(c);
         },
         ""},

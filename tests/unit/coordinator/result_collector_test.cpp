@@ -44,7 +44,7 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
        {"a block has not finished",
         on_two_machines([](TestCluster& c) { c.heartbeats[3].progress.finished = false; }), ""},
        {"both lack a chunk", on_two_machines([](TestCluster& c) {
-          c.heartbeats[3].pieces = {Hash{1, 1}, 10};
+          c.heartbeats[3].result_chunks = {Hash{1, 1}, 10};
         }),
         "m0<m3 m2<m3"},
        {"no other disk works", fill_other_disks, "last try"}},

@@ -29,9 +29,9 @@ struct DatasetDescription {
 };
 
 // Its calls throw JobFailed. If it is destroyed before it is published, it removes what it made.
-class ArrayDraft {
+class ArrayWriter {
  public:
-  virtual ~ArrayDraft() = default;
+  virtual ~ArrayWriter() = default;
 
   // `position` counts chunks along each axis. Threads may call it at once.
   virtual void write_chunk(std::size_t array, const Shape& position, const Bytes& encoded) = 0;
@@ -42,9 +42,9 @@ class ArrayDraft {
   virtual void publish(std::int64_t rows) = 0;
 };
 
-// The destination must outlive the draft.
-std::unique_ptr<ArrayDraft> open_draft(const Destination& destination,
-                                       DatasetDescription description);
+// The destination must outlive the writer.
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+                                               DatasetDescription description);
 
 // A whole chunk as write_chunk takes it.
 Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> values,

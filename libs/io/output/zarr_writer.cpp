@@ -1,7 +1,7 @@
 // A store is put together in a directory of its own, which gets its metadata last and is then
 // renamed. Zarr would read a missing chunk as fill values, so nothing less would be safe.
 
-#include "io/output/zarr_draft.hpp"
+#include "io/output/zarr_writer.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -38,17 +38,17 @@ bool may_replace(const fs::path& path) {
 
 constexpr const char* not_ours = "it exists and is not an earlier job's output; remove it";
 
-class ZarrDraft final : public ArrayDraft {
+class ZarrWriter final : public ArrayWriter {
  public:
-  ZarrDraft(const Destination& destination, DatasetDescription description)
+  ZarrWriter(const Destination& destination, DatasetDescription description)
       : destination_(destination),
         description_(std::move(description)),
-        root_(temporary_prefix(destination.path(), destination.draft_tag()) + random_word() +
+        root_(temporary_prefix(destination.path(), destination.writer_tag()) + random_word() +
               ".part") {
     destination_.check(::mkdir(root_.c_str(), 0777) == 0);
   }
 
-  ~ZarrDraft() override {
+  ~ZarrWriter() override {
     std::error_code ignored;
     remove_all(root_, ignored);
   }
@@ -124,7 +124,7 @@ class ZarrDraft final : public ArrayDraft {
     return made(description_.arrays[array].name) / key;
   }
 
-  // Never makes the root again: if another writer has removed it, this draft must fail.
+  // Never makes the root again: if another writer has removed it, this one must fail.
   fs::path made(const fs::path& dir) {
     const std::lock_guard lock(mutex_);
     if (!directories_.contains(dir)) {
@@ -134,7 +134,7 @@ class ZarrDraft final : public ArrayDraft {
     return root_ / dir;
   }
 
-  // An earlier store ends up under the draft's name, and is removed with that.
+  // An earlier store ends up under the temporary name, and is removed with that.
   void take_name() const {
     const fs::path target = behind_links(destination_.path());
     if (::rename(root_.c_str(), target.c_str()) != 0) {
@@ -161,9 +161,9 @@ class ZarrDraft final : public ArrayDraft {
 
 }  // namespace
 
-std::unique_ptr<ArrayDraft> open_zarr_draft(const Destination& destination,
-                                            DatasetDescription description) {
-  return std::make_unique<ZarrDraft>(destination, std::move(description));
+std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination,
+                                              DatasetDescription description) {
+  return std::make_unique<ZarrWriter>(destination, std::move(description));
 }
 
 void check_zarr_writable(const std::string& path) {

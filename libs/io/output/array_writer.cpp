@@ -1,12 +1,12 @@
-#include "io/output/array_draft.hpp"
+#include "io/output/array_writer.hpp"
 
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
 
 #include "io/output/compression.hpp"
-#include "io/output/netcdf_draft.hpp"
-#include "io/output/zarr_draft.hpp"
+#include "io/output/netcdf_writer.hpp"
+#include "io/output/zarr_writer.hpp"
 
 namespace bw {
 
@@ -20,9 +20,9 @@ ElementType element_type(DataType type) {
 
 namespace io {
 
-std::unique_ptr<ArrayDraft> open_draft(const Destination& destination,
-                                       DatasetDescription description) {
-  const auto open = destination.format() == Format::zarr ? open_zarr_draft : open_netcdf_draft;
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+                                               DatasetDescription description) {
+  const auto open = destination.format() == Format::zarr ? open_zarr_writer : open_netcdf_writer;
   return open(destination, std::move(description));
 }
 

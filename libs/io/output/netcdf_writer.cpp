@@ -1,6 +1,6 @@
 // The NetCDF library lays out the file, and then HDF5 takes chunks that are compressed already.
 
-#include "io/output/netcdf_draft.hpp"
+#include "io/output/netcdf_writer.hpp"
 
 #include <fcntl.h>
 #include <hdf5.h>
@@ -113,15 +113,15 @@ class Layout {
   std::map<std::string, int> dimensions_;
 };
 
-class NetcdfDraft final : public ArrayDraft {
+class NetcdfWriter final : public ArrayWriter {
  public:
-  NetcdfDraft(const Destination& destination, DatasetDescription description)
+  NetcdfWriter(const Destination& destination, DatasetDescription description)
       : destination_(destination),
         description_(std::move(description)),
-        draft_(destination.path(), destination.draft_tag()),
-        handle_(destination, draft_.name(), O_WRONLY) {}
+        temporary_(destination.path(), destination.writer_tag()),
+        handle_(destination, temporary_.name(), O_WRONLY) {}
 
-  ~NetcdfDraft() override {
+  ~NetcdfWriter() override {
     const std::lock_guard lock(libraries_mutex);
     close();
   }
@@ -131,9 +131,9 @@ class NetcdfDraft final : public ArrayDraft {
     std::uint64_t bytes = 0;
     for (const ArrayDescription& array : description_.arrays) bytes += array.values.size();
     reserve(bytes);
-    Layout(destination_, draft_.name()).write(description_);
+    Layout(destination_, temporary_.name()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
-    file_ = checked(H5Fopen(draft_.name().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    file_ = checked(H5Fopen(temporary_.name().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
     for (const ArrayDescription& array : description_.arrays) {
       arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
     }
@@ -175,7 +175,7 @@ class NetcdfDraft final : public ArrayDraft {
     if (!close()) destination_.fail("HDF5 could not close it");
     destination_.check(::ftruncate(handle_.fd(), size()) == 0);  // frees what was reserved
     handle_.sync();
-    draft_.publish();
+    temporary_.publish();
   }
 
  private:
@@ -216,7 +216,7 @@ class NetcdfDraft final : public ArrayDraft {
 
   const Destination& destination_;
   const DatasetDescription description_;
-  const TemporaryFile draft_;
+  const TemporaryFile temporary_;
   const OpenFile handle_;
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;
@@ -228,11 +228,11 @@ class NetcdfDraft final : public ArrayDraft {
 
 void check_netcdf_writable(const std::string& path) { check_writable(path); }
 
-std::unique_ptr<ArrayDraft> open_netcdf_draft(const Destination& destination,
-                                              DatasetDescription description) {
-  auto draft = std::make_unique<NetcdfDraft>(destination, std::move(description));
-  draft->begin();
-  return draft;
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+                                                DatasetDescription description) {
+  auto writer = std::make_unique<NetcdfWriter>(destination, std::move(description));
+  writer->begin();
+  return writer;
 }
 
 }  // namespace bw::io
