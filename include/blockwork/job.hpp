@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/detail/callbacks.hpp>
+#include <blockwork/detail/job_access.hpp>
 #include <blockwork/detail/output_steps.hpp>
 #include <blockwork/ghosts.hpp>
 
@@ -344,11 +345,9 @@ class Job {
     return detail::launch(plan_, options_, finish);
   }
 
-  // For bindings and the simulator.
-  detail::Plan& plan() { return plan_; }
-  static State& state(void* held) { return static_cast<Held*>(held)->state; }
-
  private:
+  friend struct detail::JobAccess;
+
   // A quiet round is cheap, and counting who is awake is a barrier, so it is done only now and
   // then.
   static constexpr std::int64_t rounds_between_counts = 4;
@@ -367,6 +366,7 @@ class Job {
       if ((flags & has_rows) != 0) archive(rows);
     }
   };
+  static State& state(void* held) { return static_cast<Held*>(held)->state; }
   static detail::RowNumbers& row_numbers(void* held) { return static_cast<Held*>(held)->rows; }
   static bool& awake(void* held) { return static_cast<Held*>(held)->awake; }
 

@@ -17,6 +17,9 @@ using Callback = const nb::callable&;
 struct Job : bw::Job<State> {
   using bw::Job<State>::Job;
 
+  bw::detail::Plan& plan() { return bw::detail::plan_of(*this); }
+  static State& state(void* held) { return bw::detail::JobAccess::state<bw::Job<State>>(held); }
+
   std::uint32_t slot_count = 0;  // see Slot
 };
 

@@ -48,7 +48,7 @@ Bytes filled_by(std::size_t count, const auto& fill) {
   job.merge_arrays<Element>(count, fill, std::plus());
   const MergedValues none;
   const Block block(job.decomposition(), BlockId(0), Round(1), PlanContext(none, 0));
-  const detail::Plan& plan = job.plan();
+  const detail::Plan& plan = detail::plan_of(job);
   return std::get<detail::Merge>(plan.steps.at(0)).value_of(plan.load(block).get(), block);
 }
 
@@ -93,7 +93,7 @@ TEST(Callbacks, AMergeOfAnotherJobIsNotTakenForThisOnes) {
   Job<int> second(RunOptions(), {.blocks = 2});
   const auto theirs = first.merge([](int& state) { return state; }, std::plus());
   const auto ours = second.merge([](int& state) { return state; }, std::plus());
-  const detail::Running running(second.plan());
+  const detail::Running running(detail::plan_of(second));
   MergedValues values;
   values.set(ours.index, to_bytes(7));
   EXPECT_EQ(values.get(ours), 7);
@@ -107,7 +107,7 @@ std::vector<detail::RoutedMessage> routed_from(const auto& send) {
   job.redistribute<int>(send, [](int&, Inbox<int>&) {});
   const MergedValues none;
   const Block block(job.decomposition(), BlockId(0), Round(1), PlanContext(none, 0));
-  const detail::Plan& plan = job.plan();
+  const detail::Plan& plan = detail::plan_of(job);
   return std::get<detail::Route>(plan.steps.at(0)).send(plan.load(block).get(), block);
 }
 

@@ -50,8 +50,8 @@ struct Spilling : testing::Test, Host, SpillHost {
     for (std::uint32_t i = 0; i < blocks.size(); ++i) {
       blocks[i].phase = Phase::sent;
       blocks[i].rank = i;
-      blocks[i].data.state.set(
-          job.plan().load(Block(job.decomposition(), BlockId(i), Round(), PlanContext(none, 0))));
+      blocks[i].data.state.set(detail::plan_of(job).load(
+          Block(job.decomposition(), BlockId(i), Round(), PlanContext(none, 0))));
     }
   }
 
@@ -74,7 +74,9 @@ struct Spilling : testing::Test, Host, SpillHost {
     spiller.make_room(blocks, [](const LocalBlock&, const auto& code) { return code(), true; });
   }
   bool is_spilled(int block) const { return blocks[block].data.state.if_spilled() != nullptr; }
-  Bytes state_of(int block) { return encode_block(job.plan(), {}, blocks[block].data.state.get()); }
+  Bytes state_of(int block) {
+    return encode_block(detail::plan_of(job), {}, blocks[block].data.state.get());
+  }
 
   Job<std::string> job{RunOptions{}, Grid{.blocks = 4}};
   std::map<std::uint64_t, Bytes> disk;
@@ -84,7 +86,7 @@ struct Spilling : testing::Test, Host, SpillHost {
   Duration time_to_free{};
   bool is_full = false;
   Time time{};
-  Spiller spiller{job.plan(), Settings(), *this, this};
+  Spiller spiller{detail::plan_of(job), Settings(), *this, this};
   std::vector<LocalBlock> blocks{4};
 };
 

@@ -73,7 +73,8 @@ Job<Tile> job_with_windows(std::int64_t ghost_along_time = 0) {
 }
 
 TEST(Windows, PlansThatWouldMissCellsAreRefused) {
-  EXPECT_THROW(check_plan(job_with_windows().plan(), {}), BadInput);
+  auto job_without_loop = job_with_windows();
+  EXPECT_THROW(check_plan(detail::plan_of(job_without_loop), {}), BadInput);
   EXPECT_THROW(job_with_windows(1).swap_ghosts(&Tile::heat), BadInput);
   EXPECT_THROW(Decomposition({.cells = 8, .periodic = {true}, .windows = Windows()}), BadInput);
   EXPECT_THROW(Decomposition({.cells = 8, .windows = {{.axis = 1}}}), BadInput);
@@ -84,9 +85,9 @@ TEST(Windows, PlansThatWouldMissCellsAreRefused) {
 TEST(Windows, AScheduleIsForTheWholeGridOrForOneWindow) {
   Job<Tile> job = job_with_windows();
   job.each_window([] {});
-  EXPECT_NO_THROW(check_plan(job.plan(), {.schedule = {3, 2, 2}}));
-  EXPECT_NO_THROW(check_plan(job.plan(), {.schedule = {2, 2}}));
-  EXPECT_THROW(check_plan(job.plan(), {.schedule = {2, 3}}), BadInput);
+  EXPECT_NO_THROW(check_plan(detail::plan_of(job), {.schedule = {3, 2, 2}}));
+  EXPECT_NO_THROW(check_plan(detail::plan_of(job), {.schedule = {2, 2}}));
+  EXPECT_THROW(check_plan(detail::plan_of(job), {.schedule = {2, 3}}), BadInput);
   EXPECT_EQ(fit_schedule({3, 2, 2}, 4), (Schedule{3, 2}));
   EXPECT_EQ(fit_schedule({16, 16}, 32), (Schedule{16, 2}));
   EXPECT_EQ(fit_schedule({2, 2, 1}, 4), (Schedule{2, 2, 1}));

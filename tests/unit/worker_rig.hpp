@@ -42,7 +42,7 @@ inline Envelope envelope_of(int round, int from, int to, std::string_view body =
 class WorkerRig : public testing::Test {
  protected:
   explicit WorkerRig(const Settings& settings = {})
-      : env{declare(job), settings, host, BlockOrder(job.plan())} {
+      : env{declare(job), settings, host, BlockOrder(detail::plan_of(job))} {
     set_view(Epoch(1), MachineId(1));
     blocks.on_epoch(env.view->placement, env.self, Epoch(), Round(1), LocalBlock::Phase::unloaded);
     scheduler.on_epoch(env.plan.decomposition);
@@ -98,7 +98,7 @@ class WorkerRig : public testing::Test {
   static const detail::Plan& declare(Job<int>& job) {
     job.load([](const Block&) { return 0; }, Rereadable{});
     job.repeat(100, [] {});
-    return job.plan();
+    return detail::plan_of(job);
   }
 };
 

@@ -75,7 +75,8 @@ class Author {
     if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(10)) affine_merge();
     if (shape_.flaw == Flaw::rolls_dice) merge_rolls();
     if (random_.one_in(5)) work();
-    if (shape_.writes_output && (job_.plan().outputs.empty() || random_.one_in(3))) write_table();
+    if (shape_.writes_output && (detail::plan_of(job_).outputs.empty() || random_.one_in(3)))
+      write_table();
     return finish();
   }
 
@@ -389,7 +390,7 @@ class Author {
         return Words(word % 3 == 0 ? 0 : word % 3 + tile.ballast.size() / sizeof word, word);
       });
     }
-    return {job_.plan(), merges_, rolls_};
+    return {detail::plan_of(job_), merges_, rolls_};
   }
 
   const JobShape& shape_;
@@ -439,7 +440,7 @@ DeclaredJob long_job(const JobShape& shape, Mischief& /*mischief*/) {
   };
   const Links links = Links::adjacent(job.decomposition(), Neighbors::faces);
   job.repeat(200, [&] { job.exchange<std::uint64_t>(links, send, receive); });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 }  // namespace bw::sim

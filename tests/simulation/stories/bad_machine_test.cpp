@@ -132,7 +132,7 @@ DeclaredJob job_with_slow_blocks(const JobShape& shape, Mischief& mischief) {
       for (int i = 0; i < 4 && block.id().value / 4 == 1; ++i) mischief.linger();
     });
   });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 TEST(BadMachine, BlocksThatAreSlowEverywhereCostOneRecovery) {

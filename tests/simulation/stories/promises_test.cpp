@@ -124,7 +124,7 @@ DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
   Job<Tile> job(RunOptions{}, shape.grid);
   job.load(loader(shape), Rereadable{});
   job.repeat(iterations, [&] { job.each([](Tile&) {}); });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 // For each commit, on average.

@@ -45,7 +45,7 @@ DeclaredJob unchanging_job(const JobShape& shape, Mischief& /*mischief*/) {
   };
   job.load(load, Rereadable{});
   job.repeat(15, [&] { job.each([](Tile&) {}); });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 TEST(Story, ACommitOfUnchangedBlocksLandsBeforeTheirOwnDiskAnswers) {
@@ -259,7 +259,7 @@ DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
                });
              });
   }
-  return {job.plan(), {{rolls.index, read}}, rolls};
+  return {detail::plan_of(job), {{rolls.index, read}}, rolls};
 }
 
 TEST(Story, AReplayTakesAnotherWayThroughThePlan) {
@@ -304,7 +304,7 @@ DeclaredJob job_with_one_chunk(const JobShape& shape, Mischief& /*mischief*/) {
   job.load([](const Block&) { return Tile{}; }, Rereadable{});
   job.gather(
       [](Tile&, const Block& block) { return std::vector<int>(block.id().value == 0 ? 1 : 0); });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {

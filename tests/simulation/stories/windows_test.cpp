@@ -28,7 +28,7 @@ DeclaredJob windowed_job(const JobShape& shape, Mischief& /*mischief*/) {
     job.repeat(exchanges_in_window, [&] { job.exchange<std::uint64_t>(links, send, receive); });
     job.each([](Tile& tile) { tile.ballast = {}; });
   });
-  return {job.plan()};
+  return {detail::plan_of(job)};
 }
 
 struct Commits : Observer {

@@ -50,7 +50,7 @@ TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
                             {{BlockId(1), BlockId(2)}, self, epoch}};
 
   Listener host;
-  Worker worker(job.plan(), Settings{.commit_every = 5}, incarnation, self.slot, host);
+  Worker worker(detail::plan_of(job), Settings{.commit_every = 5}, incarnation, self.slot, host);
   WorkerConfig config{
       view, Generation(2), std::nullopt, {}, Checkpoint{.stage = Checkpoint::Stage::asking}};
   worker.on_node_message(config);
@@ -83,7 +83,7 @@ TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   const auto view = view_of_one_worker(incarnation, 32);
 
   Listener host;
-  Worker worker(job.plan(), Settings{}, incarnation, 0, host);
+  Worker worker(detail::plan_of(job), Settings{}, incarnation, 0, host);
   worker.on_node_message(
       WorkerConfig{view,
                    Generation(1),
@@ -109,7 +109,7 @@ struct SlowCallbacks : testing::Test {
   }
 
   void run(std::uint32_t blocks, Checkpoint checkpoint, int steps) {
-    Worker worker(job.plan(), Settings{}, IncarnationId(1), 0, host);
+    Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
     worker.on_node_message(WorkerConfig{
         view_of_one_worker(IncarnationId(1), blocks), Generation(1), std::nullopt, {}, checkpoint});
     for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) worker.flush();
@@ -151,14 +151,14 @@ class RootRunsAgain : public testing::Test {
 
   void expect_survivor_to_wait_for_the_replay() {
     Listener host;
-    Worker survivor(job.plan(), Settings{}, IncarnationId(1), 0, host);
+    Worker survivor(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
     const auto begin_epoch = [&](Epoch epoch, MachineId home_of_root) {
       survivor.on_node_message(config(epoch, home_of_root));
       run(survivor);
     };
     const auto run_root = [&](Epoch epoch, MachineId home) {
       Listener its_host;
-      Worker root(job.plan(), Settings{}, IncarnationId(home.value + 1), 0, its_host);
+      Worker root(detail::plan_of(job), Settings{}, IncarnationId(home.value + 1), 0, its_host);
       root.on_node_message(config(epoch, home));
       do {
         for (PeerMessage& message : std::exchange(host.sent, {})) root.on_peer_message(message);
@@ -220,7 +220,7 @@ TEST(Story, AFailureThatSaysTooMuchKeepsItsBeginningAndItsEnd) {
   const IncarnationId incarnation(1);
 
   Listener host;
-  Worker worker(job.plan(), Settings(), incarnation, 0, host);
+  Worker worker(detail::plan_of(job), Settings(), incarnation, 0, host);
   worker.on_node_message(WorkerConfig{view_of_one_worker(incarnation, 1), Generation(1)});
   worker.step();
   worker.flush();

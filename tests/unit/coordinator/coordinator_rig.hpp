@@ -133,7 +133,7 @@ struct TestCluster {
   static const detail::Plan& declare(Job<int>& job) {
     job.load([](const Block&) { return 0; }, Rereadable{});
     job.merge([](const int& state) { return state; }, std::plus<>());
-    return job.plan();
+    return detail::plan_of(job);
   }
 
   Job<int> job{RunOptions{}, Grid{.blocks = 3 * machines}};
