@@ -99,6 +99,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
+| [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
 | [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
 
 ## The census

@@ -104,6 +104,7 @@ class Plan {
 
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
+    job_.name_steps("read, smooth and compute W");
     job_.read([this](Tile& tile, const bw::Block& block) {
       prefetch_next_batches(block);
       tile.boundary_cells = read_boundary_cells(source_, batch_of(block), block, ghost_links_);
@@ -128,6 +129,7 @@ class Plan {
   }
 
   void find_candidates_in_stages() {
+    job_.name_steps("read, smooth and compute W");
     job_.read([this](Tile& tile, const bw::Block& block) {
       prefetch_next_batches(block);
       tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
@@ -149,6 +151,7 @@ class Plan {
 
   // Sigma belongs to a slice, so only the blocks that share slices merge their moments.
   void pick_cores() {
+    job_.name_steps("pick the cores");
     if (criteria_.threshold) {
       return job_.each([this](Tile& tile, const bw::Block& block) {
         keep_cores(tile, block, [&] { return static_cast<float>(*criteria_.threshold); });
@@ -186,6 +189,7 @@ class Plan {
 
   // Steps 4 and 5 of census.md.
   void label() {
+    job_.name_steps("label and track");
     const bw::Labeller labeller(
         job_.decomposition(),
         {.min_cells = criteria_.min_cells,
@@ -202,12 +206,14 @@ class Plan {
   }
 
   void write_labels(const std::string& path) {
+    job_.name_steps("write the labels");
     job_.write_field(declare_labels(path, job_.decomposition(), geometry_.axes),
                      [](Tile& tile) { return tile.labelling.take_labels(); });
   }
 
   // Time is the first axis, so the blocks give their rows in the order of the ids.
   void list_eddies(const bw::TableOutput<Row>& catalog) {
+    job_.name_steps("write the catalog");
     job_.write_table(catalog, [this](Tile& tile) {
       std::vector<Row> rows;
       for (const bw::RegionTable& eddies : tile.labelling.take_regions()) {

@@ -56,6 +56,10 @@ class Job {
   // Machines and resumes that differ in it are refused.
   void add_to_fingerprint(std::string_view text) { plan_.identity += text; }
 
+  // Gives a name to the steps that are declared from here on, until the next call. `blockwork
+  // report` adds up their time under it. An empty name leaves them unnamed again.
+  void name_steps(std::string name) { plan_.step_name = std::move(name); }
+
   // Declares how each block gets its first state: `State make(const Block&)`. If the input is
   // Rereadable, a lost block is loaded again; otherwise all states are checkpointed before round 1.
   // Throws BadInput if it is called twice, or inside a loop or a condition.

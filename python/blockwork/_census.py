@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from . import _census_input, _engine, _node, _options
+from . import _census_input, _engine, _node, _notebook, _options
 from ._errors import BadInput, JobFailed
 
 if TYPE_CHECKING:
@@ -129,18 +129,25 @@ def _run(words: list[str], is_node: bool, prints: bool) -> dict[str, Any]:
     environment = dict(os.environ)
     if not is_node:  # a resume of the calling script is not a resume of this job
         environment.pop(_node.HANDOVER_VARIABLE, None)
+    if in_notebook := _notebook.is_in_notebook():
+        environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""
     with (subprocess.Popen([_command(), "census", *words], env=environment, text=True,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                            preexec_fn=_engine.die_with_parent) as job,
-          _passing_on_sigterm(job)):
+          _passing_on_sigterm(job), _notebook.ProgressBar() as bar):
         assert job.stdout and job.stderr
         try:
-            for said in job.stderr:
-                print(said, end="", file=sys.stderr)
+            for line in job.stderr:
+                if in_notebook and line.startswith("{"):
+                    bar.show(**json.loads(line))
+                else:
+                    print(said := line, end="", file=sys.stderr)
             printed = job.stdout.read()
         except BaseException:
             job.terminate()
+            if in_notebook:  # where nothing can be resumed, so there is no point in waiting for it to save
+                _stop_at_once(job)
             raise
     if prints:
         print(printed, end="", flush=True)
@@ -148,6 +155,16 @@ def _run(words: list[str], is_node: bool, prints: bool) -> dict[str, Any]:
         reason = said.strip().removeprefix("blockwork: ")
         raise (BadInput if job.returncode == 2 else JobFailed)(reason)
     return json.loads(printed)
+
+
+def _stop_at_once(job: subprocess.Popen) -> None:
+    """A second signal lets the census remove its temporary files and wait for its workers."""
+    job.send_signal(signal.SIGINT)
+    try:
+        job.wait(1.5)
+    except subprocess.TimeoutExpired:
+        job.kill()
+        job.wait()
 
 
 @contextlib.contextmanager

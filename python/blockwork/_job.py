@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import operator
 import os
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
@@ -6,8 +7,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _options, _outputs, _pickling,
-               _sources, _state)
+from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _outputs,
+               _pickling, _sources, _state)
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
 from ._dimensions import names_of
 from ._errors import BadInput
@@ -34,6 +35,17 @@ class Result:
         self.blocks_moved: int = result.blocks_moved
         self.notes: dict[str, str | int | float] = {}
         """The script's own fields for the outcome that --json prints; set them in `finish`."""
+
+    def __repr__(self) -> str:
+        return _notebook.listing("blockwork.Result: read its values with get()", self._summary())
+
+    def _repr_html_(self) -> str:
+        return _notebook.table("blockwork.Result: read its values with get()", self._summary())
+
+    def _summary(self) -> list[tuple[str, Any]]:
+        return [("blocks", f"{self._grid.block_count:,}"), ("reading", f"{self.read_seconds:.2f} s"),
+                ("commits", self.commits), ("recoveries", self.recoveries), ("blocks moved", self.blocks_moved),
+                *self.notes.items()]
 
     def get(self, merged: Merged[T] | Answer[T]) -> T:
         """The last result of a merge, a gathered list, or the answer of one of the library's steps."""
@@ -119,6 +131,30 @@ class Job(StatisticsSteps):
         Then run() refuses a --memory that has no room for it, and says how much is needed.
         """
         self._plan.block_memory(operator.index(nbytes))
+
+    def name_steps(self, name: str) -> None:
+        """Names the steps that are declared from here on, for `blockwork report`, until the next call.
+
+        Without a name, or after an empty one, a step is known by the name of its function.
+        """
+        self._plan.name_steps(name)
+
+    def __repr__(self) -> str:
+        return _notebook.listing("blockwork.Job", self._summary())
+
+    def _repr_html_(self) -> str:
+        return _notebook.table("blockwork.Job", self._summary())
+
+    def _summary(self) -> list[tuple[str, Any]]:
+        grid = self.grid
+        names = grid._dimensions.declared or [f"axis {axis}" for axis in range(len(grid.cells))]
+        rows = [(str(name), f"{cells:,} cells" + (f" in {blocks:,} blocks" if blocks > 1 else "")
+                 + (f", with a ghost layer of {ghost}" if ghost else ""))
+                for name, cells, blocks, ghost in zip(names, grid.cells, grid.blocks, grid.ghost)]
+        if grid.windows:
+            rows.append(("windows", grid.window_count))
+        steps = [name for name, _ in itertools.groupby(self._plan.step_names()) if name != "condition"]
+        return [*rows, ("steps", ", ".join(steps) or "none yet")]
 
     def add_to_fingerprint(self, text: str) -> None:
         """Adds to the fingerprint, which covers the script, its arguments and the plan already.
@@ -496,7 +532,9 @@ class Job(StatisticsSteps):
             _state.save_with_states(self.grid._dimensions.axis_of)
 
         _forking.flush_streams()
-        self._plan.run(run_options, identity, rereadable, start_worker, deliver)
+        with _notebook.ProgressBar() as bar:
+            self._plan.run(run_options, identity, rereadable, start_worker, deliver,
+                           bar.show if _notebook.is_in_notebook() else None)
         return results[0]
 
     def _check_may_write_field(self, path: str | os.PathLike) -> None:
@@ -521,6 +559,9 @@ class Job(StatisticsSteps):
 
     def _callback(self, callback: Callable, others: int) -> Callable:
         self._variables.check(callback)
+        if getattr(callback, "__name__", "").isidentifier() and getattr(callback, "__globals__", {}).get(
+                "__package__") != __package__:
+            self._plan.name_next_step(callback.__name__)
         return self._generators.seeded(with_block(callback, self.grid, others))
 
     def _combiner(self, combine: Callable) -> Callable:

@@ -4,6 +4,7 @@
 // life.
 
 #include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
@@ -34,7 +35,8 @@ struct ReadyToFork {
 // `finish` returns the notes for --json. It keeps the result that it is given, so that whatever
 // Python decodes from it is freed under the GIL.
 void run(Job& job, const bw::RunOptions& options, const std::string& identity,
-         const bw::Rereadable& input, nb::handle start_worker, nb::handle finish) {
+         const bw::Rereadable& input, nb::handle start_worker, nb::handle finish,
+         const std::optional<nb::callable>& show_progress) {
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;
   if (plan.rereadable) plan.rereadable = input;
@@ -47,6 +49,13 @@ void run(Job& job, const bw::RunOptions& options, const std::string& identity,
     PyOS_AfterFork_Child();
     call_back(start_worker, threads);
   };
+  if (show_progress) {
+    plan.on_progress = [&show_progress](float fraction, const std::string& text) {
+      const nb::gil_scoped_acquire gil;
+      if (PyErr_CheckSignals() != 0) throw nb::python_error();
+      (*show_progress)(fraction, text);
+    };
+  }
   const nb::gil_scoped_release waiting;
   bw::detail::launch(plan, options, [finish](bw::Result& result) {
     const nb::gil_scoped_acquire gil;
@@ -82,7 +91,17 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("commits", &bw::Result::commits)
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
-  job.def("run", run);
+  job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
+  job.def("name_steps", &Job::name_steps);
+  job.def("name_next_step", [](Job& self, const std::string& name) {
+    self.plan().step_names.try_emplace(self.plan().steps.size(), name);
+  });
+  job.def("step_names", [](Job& self) {
+    Words names;
+    for (std::uint32_t step = 0; step < self.plan().steps.size(); ++step)
+      names.push_back(self.plan().name_of_step(step));
+    return names;
+  });
   module.def("die_with_parent", [] { prctl(PR_SET_PDEATHSIG, SIGKILL); });
 }
 

@@ -90,6 +90,17 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
+std::string Plan::name_of_step(std::uint32_t index) const {
+  if (index >= steps.size()) return "gather";
+  if (step_names.contains(index)) return step_names.at(index);
+  const Step& step = steps[index];
+  if (const auto* work = std::get_if<Work>(&step)) return work->reads ? "read" : "each";
+  if (const auto* merge = std::get_if<Merge>(&step)) return merge->scan ? "scan" : "merge";
+  if (std::holds_alternative<Exchange>(step)) return "exchange";
+  if (std::holds_alternative<Route>(step)) return "redistribute";
+  return std::holds_alternative<GroupMerge>(step) ? "merge_along" : "condition";
+}
+
 bool Plan::reads_after_loading() const {
   return has_windows() || std::ranges::any_of(steps, [](const Step& step) {
            return std::holds_alternative<Work>(step) && std::get<Work>(step).reads;

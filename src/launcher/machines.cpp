@@ -9,6 +9,8 @@
 
 #include <csignal>
 
+#include "protocol/plan_checks.hpp"
+#include "runtime/machine/input_host.hpp"
 #include "runtime/thread_pools.hpp"
 #include "transport/sockets.hpp"
 #include "transport/tls.hpp"
@@ -56,6 +58,10 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
         .profiles = &profiles_,
         .marks = profiles_.marks().subspan(i * file.processes, file.processes)};
   }
+  for (std::uint32_t step = 0; step <= plan.steps.size(); ++step) {
+    profile_.steps.push_back({step_number(plan, step), plan.name_of_step(step)});
+  }
+  profile_.steps.push_back({0, "load"});
   // The workers of a dead node become our children, so that we can see them out.
   prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -104,6 +110,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     }
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
+  sampler_.emplace(profiles_, machines_.size(), job.plan.steps.size());
   measure_memory();
 }
 
@@ -119,6 +126,7 @@ void Machines::measure_memory() {
     if (!machine.node_gauge) machine.node_gauge.emplace(machine.node);
     memory.claim_for_node_and_launcher(machine.node_gauge->read(memory).bytes +
                                        own_bytes / machines_.size());
+    machine.peak_bytes = std::max(machine.peak_bytes, memory.claimed_bytes());
   }
   constexpr int rest_per_measurement = 20;
   next_measurement_ = start + (Clock::now() - start) * rest_per_measurement;
@@ -185,12 +193,19 @@ bool Machines::await(pollfd& events, std::chrono::milliseconds timeout) {
 }
 
 void Machines::write_profile() {
-  if (!events_) return;  // they were never started
+  if (!sampler_) return;  // they were never started
+  const ActivitySampler::Totals totals = sampler_->totals();
   profile_.seconds = profiles_.seconds();
   profile_.machines.clear();
-  for (const Machine& machine : machines_) {
-    profile_.machines.push_back({machine.setup.name, slowest_of(machine.setup.marks)});
+  for (std::size_t i = 0; i < machines_.size(); ++i) {
+    const MachineSetup& setup = machines_[i].setup;
+    profile_.machines.push_back({setup.name, slowest_of(setup.marks), totals.by_machine[i],
+                                 std::max(machines_[i].peak_bytes, setup.memory->claimed_bytes()),
+                                 setup.memory->limit_bytes(), setup.memory->spilled_bytes()});
   }
+  for (std::size_t i = 0; i < profile_.steps.size(); ++i)
+    profile_.steps[i].seconds = totals.by_step[i];
+  profile_.input_counts = total_input_counts(input_counters());
   profile_.costs.clear();
   for (std::uint32_t block = 0; block < profiles_.block_seconds().size(); ++block) {
     const float seconds = profiles_.block_seconds()[block].load(std::memory_order_relaxed);

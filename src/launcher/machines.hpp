@@ -30,6 +30,7 @@ class Machines {
 
   const detail::InputCounters& input_counters() const { return profiles_.input_counters(); }
 
+  Completion completion() const { return profiles_.completion(); }
   std::uint64_t spilled_bytes() const;
 
   bool any_running();
@@ -41,6 +42,7 @@ class Machines {
     MachineSetup setup;
     pid_t node = 0;  // 0 once reaped
     std::optional<ProcessGauge> node_gauge;
+    std::uint64_t peak_bytes = 0;
   };
 
   void inflict(const Fault& fault, std::atomic<bool>& done) const;
@@ -56,6 +58,7 @@ class Machines {
   ProcessGauge launcher_gauge_{getpid()};
   Clock::time_point next_measurement_{};
   WorkerProfiles profiles_;
+  std::optional<ActivitySampler> sampler_;  // once the nodes have started
   Profile profile_;
   fs::path logs_;
   std::vector<pid_t> orphans_;

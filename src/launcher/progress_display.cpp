@@ -4,6 +4,8 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 namespace bw {
 namespace {
 
@@ -36,6 +38,18 @@ std::string where(const Decomposition& decomposition, const BlockRange& blocks) 
   return fmt::format("[{}]", fmt::join(spans, ", "));
 }
 
+std::string decimal_size(std::int64_t bytes) {
+  const auto megabytes = static_cast<double>(bytes) / 1e6;
+  return megabytes < 1000 ? fmt::format("{:.0f} MB", megabytes)
+                          : fmt::format("{:.1f} GB", megabytes / 1000);
+}
+
+std::string rough_time(Seconds time) {
+  if (time < 100s) return fmt::format("{:.0f} s", std::ceil(time.count()));
+  return time < 100min ? fmt::format("{:.0f} min", time / 1min)
+                       : fmt::format("{:.1f} h", time / 1h);
+}
+
 std::size_t terminal_columns() {
   winsize size{};
   return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
@@ -43,8 +57,14 @@ std::size_t terminal_columns() {
 
 }  // namespace
 
-ProgressDisplay::ProgressDisplay(const Decomposition& decomposition, const JobDir& dir)
-    : decomposition_(decomposition), dir_(dir), terminal_(isatty(STDERR_FILENO) != 0) {}
+ProgressDisplay::ProgressDisplay(const detail::Plan& plan, const JobDir& dir)
+    : plan_(plan), dir_(dir), style_(style_for(plan)) {}
+
+ProgressDisplay::Style ProgressDisplay::style_for(const detail::Plan& plan) {
+  if (plan.on_progress) return Style::hook;
+  if (std::getenv("BLOCKWORK_PROGRESS_AS_JSON") != nullptr) return Style::json;
+  return isatty(STDERR_FILENO) != 0 ? Style::bar : Style::lines;
+}
 
 ProgressDisplay::~ProgressDisplay() {
   if (bar_drawn_) std::fputc('\n', stderr);
@@ -55,11 +75,13 @@ void ProgressDisplay::announce(std::string_view line) {
   say(line);
 }
 
-void ProgressDisplay::show(const Status& status) {
+void ProgressDisplay::show(const Status& status, const Completion& completion,
+                           const detail::InputCounters& input) {
   if (health_news_.is_awaiting_retry(status, Clock::now())) return;
   if (status.state != JobState::failed) announce_changes(status);
-  if (terminal_) {
-    draw_bar(status);
+  if (style_ != Style::lines) {
+    advance(status, completion);
+    draw_bar(details(status, completion, input));
   } else if (const std::string line = summary(status);
              line != last_line_ &&
              (status.state != shown_.state || Clock::now() >= next_line_at_)) {
@@ -99,20 +121,49 @@ void ProgressDisplay::announce_pause(const Status& status) {
   announce(fmt::format("paused: no live copy of blocks {}, which were held by {}",
                        describe(status.missing), fmt::join(status.missing_holders, ", ")));
   for (const BlockRange& range : status.missing | std::views::take(max_places)) {
-    if (range.end.value > decomposition_.block_count()) continue;
+    if (range.end.value > plan_.decomposition.block_count()) continue;
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
-                         where(decomposition_, range)));
+                         where(plan_.decomposition, range)));
   }
   announce("the job goes on when a copy returns; or, to load the input again: blockwork restart " +
            dir_.path().string());
 }
 
-void ProgressDisplay::draw_bar(const Status& status) {
-  constexpr int width = 20;
-  const float progress = status.progress > 0 ? std::min(status.progress, 1.0F) : 0;
+void ProgressDisplay::advance(const Status& status, const Completion& completion) {
+  if (status.counters.recoveries > shown_.counters.recoveries) fraction_ = 0;
+  fraction_ =
+      status.state == JobState::done ? 1 : std::clamp(completion.fraction, fraction_, 0.99F);
+  if (!start_ && completion.blocks > 0)
+    start_ = {Clock::now(), status.committed_round ? fraction_ : 0};
+}
+
+std::string ProgressDisplay::details(const Status& status, const Completion& completion,
+                                     const detail::InputCounters& input) const {
+  const bool is_running = status.state == JobState::running;
+  std::string text = is_running ? "" : summary(status);
+  if (is_running) text = fmt::format("{}/{} blocks", completion.blocks_done, completion.blocks);
+  if (const std::int64_t bytes = input.bytes_used; bytes > 0)
+    text += fmt::format(", {} read", decimal_size(bytes));
+  if (!is_running) return text;
+  if (start_ && Clock::now() - start_->first > 1s && fraction_ - start_->second > 0.01F) {
+    const Seconds elapsed = Clock::now() - start_->first;
+    text += fmt::format(", {} left",
+                        rough_time(elapsed * (1 - fraction_) / (fraction_ - start_->second)));
+  }
+  return text + "; " + summary(status);
+}
+
+void ProgressDisplay::draw_bar(const std::string& text) {
+  if (style_ == Style::hook) return plan_.on_progress(fraction_, text);
+  if (style_ == Style::json) {
+    std::fputs((nlohmann::json{{"fraction", fraction_}, {"text", text}}.dump() + "\n").c_str(),
+               stderr);
+    return;
+  }
+  constexpr int width = 10;
   std::string line = fmt::format("[{:-<{}}] {:3.0f}% {}",
-                                 std::string(static_cast<std::size_t>(progress * width), '#'),
-                                 width, 100 * progress, summary(status));
+                                 std::string(static_cast<std::size_t>(fraction_ * width), '#'),
+                                 width, 100 * fraction_, text);
   line.resize(std::min(line.size(), terminal_columns() - 1));
   std::fputs((erase_line + line).c_str(), stderr);
   bar_drawn_ = true;

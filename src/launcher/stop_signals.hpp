@@ -2,6 +2,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstdint>
 
 namespace bw {
 
@@ -9,7 +10,12 @@ namespace bw {
 // Only a person's impatience counts twice: a scheduler may send SIGTERM by several routes at once.
 class StopSignals {
  public:
-  StopSignals();
+  enum class Sigint : std::uint8_t {
+    count,
+    leave,  // to the caller's handler
+  };
+
+  explicit StopSignals(Sigint sigint = Sigint::count);
   StopSignals(const StopSignals&) = delete;
   ~StopSignals();
 

@@ -30,7 +30,9 @@ class Watch {
         ledger_(ledger),
         outputs_(outputs),
         log_(log),
-        display_(job.setup.plan.decomposition, job.dir) {}
+        signals_(job.setup.plan.on_progress ? StopSignals::Sigint::leave
+                                            : StopSignals::Sigint::count),
+        display_(job.setup.plan, job.dir) {}
 
   void until_ended() {
     // A node says when the job ends. Hundreds of launchers must not keep one ledger busy.
@@ -44,7 +46,7 @@ class Watch {
       if (notice.record) ledger_.learn(std::move(*notice.record));
       if (job_.etcd) job_.etcd->supervise();
       const Status status = look();
-      display_.show(status);
+      display_.show(status, machines_.completion(), machines_.input_counters());
       if (ledger_.latest().ended()) return;
       if (Clock::now() >= next_profile) {
         machines_.write_profile();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/worker/block_runner.hpp"
+#include "protocol/worker/completion.hpp"
 #include "protocol/worker/state_receiver.hpp"
 
 namespace bw {
@@ -34,6 +35,10 @@ class Worker {
 
   // The last round that every block here has finished, if there are any blocks.
   std::optional<Round> slowest() const { return reporter_.slowest(); }
+  Completion completion() const {
+    const bool has_begun = execution_ && execution_->sequence;
+    return completion_of(env_.plan, blocks_, has_begun ? &*execution_->sequence : nullptr);
+  }
   // Whether nothing more will run in this epoch.
   bool has_stopped() const { return is_halted(execution_) || blocks_.all_finished(); }
   // Passes on the time that each block has used since the last call.

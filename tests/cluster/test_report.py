@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 
+import netCDF4
 import pytest
 
 from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, wait_until
@@ -23,14 +24,19 @@ const colors = (id) => {
   return new Set(new Uint32Array(pixels.buffer).filter((pixel) => pixel)).size;
 };
 const box = $("by-machine").getBoundingClientRect();
-$("by-machine").dispatchEvent(new MouseEvent("mousemove", {clientX: box.left + 1, clientY: box.bottom - 1}));
+// An event's coordinates are truncated to whole pixels, and the map may begin between two.
+const corner = {clientX: Math.ceil(box.left), clientY: Math.ceil(box.bottom) - 1};
+$("by-machine").dispatchEvent(new MouseEvent("mousemove", corner));
 const cells = (row) => [...row.cells].map((cell) => cell.textContent);
 add(document.body, "output", JSON.stringify({
   drawn: document.body.dataset.drawn, state: $("state").textContent, notices: $("notices").textContent,
-  tip: $("tip").textContent, mapWidth: box.width, pageHeight: document.body.scrollHeight,
+  causes: $("causes").textContent, tip: $("tip").textContent,
+  mapWidth: box.width, pageHeight: document.body.scrollHeight,
   machineColors: colors("by-machine"), costColors: colors("by-cost"),
   marks: [...$("timeline").querySelectorAll("[class]")].map((mark) => mark.getAttribute("class")),
-  ...Object.fromEntries(["slowest", "merges", "machines"].map((id) => [id, [...$(id).rows].slice(1).map(cells)])),
+  seconds: job.seconds,
+  ...Object.fromEntries(["slowest", "merges", "machines", "steps"].map(
+      (id) => [id, [...$(id).rows].slice(1).map(cells)])),
 }));
 </script>"""
 
@@ -84,6 +90,46 @@ def test_the_slowest_block_and_the_time_of_a_merge(jobs, look):
     seen = look(job.dir)
     assert seen["slowest"][0][:2] == ["5", "[5:6]"] and seen["slowest"][0][3].endswith(" s")
     assert re.fullmatch(r"[\d.,]+ .?s", seen["merges"][0][-1])
+
+
+def seconds_by_step(seen):
+    names = ["all", "reading", "callbacks", "messages", "saving", "waiting", "not running"]
+    return [(row[1], dict(zip(names, map(float, row[2:])))) for row in seen["steps"]]
+
+
+def test_the_time_of_the_steps_adds_up_to_that_of_the_job_through_a_death(jobs, look):
+    job = jobs.start("census --synthetic 24,4,600,900 -o c.csv --machines 3 --processes 2 --freeze m1@9")
+    job.outcome()
+    seen = look(job.dir)
+    *steps, (_, total) = seconds_by_step(seen)
+    rounding = 0.01 * len(steps)
+    assert total["all"] <= seen["seconds"] + rounding
+    assert sum(seconds["all"] for _, seconds in steps) == pytest.approx(total["all"], abs=rounding)
+    assert sum(total.values()) == pytest.approx(2 * total["all"], abs=0.04)
+    assert dict(steps)["read, smooth and compute W"]["callbacks"] > 0 and total["not running"] > 0
+    assert all(re.fullmatch(r"[\d.]+ MB of [\d.,]+ .B", row[3]) for row in seen["machines"])
+
+
+def test_a_machine_that_is_busy_while_the_others_wait_is_named(jobs, look):
+    job = jobs.start("slow-block --machines 2 --processes 1", program=BLOCKWORK.parent / "flawed_job")
+    job.outcome()
+    seen = look(job.dir)
+    assert seen["causes"].startswith(f"{seen['slowest'][0][2]} was busy for")
+    assert seconds_by_step(seen)[-1][1]["waiting"] > 0
+
+
+@pytest.mark.parametrize("options, fights", [("", False), ("--blocks 1,1,16,1 --read-cache 0", True)])
+def test_blocks_that_fight_the_chunks_are_named(jobs, look, options, fights):
+    with netCDF4.Dataset(jobs.folder / "flow.nc", "w") as file:
+        for name, length in ("y", 2000), ("x", 2000):
+            file.createDimension(name, length)
+            file.createVariable(name, "f8", name)[:] = range(length)
+            file[name].units = "m"
+        for name in "uv":
+            file.createVariable(name, "f4", ("y", "x"), zlib=True, chunksizes=(2000, 2000))[:] = 1
+    job = jobs.start("census flow.nc -o c.csv --processes 2", options)
+    job.outcome()
+    assert ("fight the chunks" in look(job.dir)["causes"]) == fights
 
 
 def test_a_job_that_runs_is_stopped_and_is_resumed(jobs, look):

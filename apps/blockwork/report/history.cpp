@@ -80,12 +80,12 @@ void add_events(Json& history, const Logs& logs, double origin) {
 void add_machines(Json& history, const bw::Status& status, const Logs& logs, double origin) {
   std::map<std::string, Json> launches;
   for (const bw::Profile& profile : logs.profiles) {
-    for (const auto& [name, marks] : profile.machines) {
+    for (const bw::Profile::Machine& machine : profile.machines) {
       Json points = Json::array();
-      for (const auto [seconds, round] : marks) {
+      for (const auto [seconds, round] : machine.marks) {
         points.push_back({rounded(profile.launched_at - origin + seconds), round});
       }
-      launches[name].push_back(std::move(points));
+      launches[machine.name].push_back(std::move(points));
     }
   }
   history["machines"] = history["unheard"] = Json::array();
@@ -98,6 +98,58 @@ void add_machines(Json& history, const bw::Status& status, const Logs& logs, dou
          {"alive", member.alive},
          {"workers", member.worker_group.pids.size()},
          {"launches", launches.contains(name) ? launches[name] : Json::array()}});
+  }
+}
+
+Json rounded(const bw::ActivitySeconds& seconds) {
+  Json list = Json::array();
+  for (const double one : seconds) list.push_back(rounded(one));
+  return list;
+}
+
+void add_to(bw::ActivitySeconds& total, const bw::ActivitySeconds& more) {
+  std::ranges::transform(total, more, total.begin(), std::plus());
+}
+
+// What each machine's workers did, and its memory, over all the launches.
+void add_usage(Json& history, const Logs& logs) {
+  std::map<std::string, bw::Profile::Machine> totals;
+  for (const bw::Profile& profile : logs.profiles) {
+    for (const bw::Profile::Machine& machine : profile.machines) {
+      bw::Profile::Machine& total = totals[machine.name];
+      add_to(total.seconds, machine.seconds);
+      total.peak_bytes = std::max(total.peak_bytes, machine.peak_bytes);
+      total.limit_bytes = machine.limit_bytes;
+      total.spilled_bytes += machine.spilled_bytes;
+    }
+  }
+  for (Json& machine : history["machines"]) {
+    const bw::Profile::Machine& total = totals[machine["name"]];
+    machine.update({{"activities", rounded(total.seconds)},
+                    {"peak_bytes", total.peak_bytes},
+                    {"limit_bytes", total.limit_bytes},
+                    {"spilled_bytes", total.spilled_bytes}});
+  }
+}
+
+// The seconds of all workers in each step of the plan, the load first, and what reading cost them.
+void add_steps(Json& history, const Logs& logs) {
+  std::vector<bw::Profile::Step> steps;
+  std::map<std::string, std::int64_t> input;
+  for (const bw::Profile& profile : logs.profiles) {
+    steps.resize(profile.steps.size());
+    for (std::size_t i = 0; i < steps.size(); ++i) {
+      const bw::ActivitySeconds before = std::exchange(steps[i], profile.steps[i]).seconds;
+      add_to(steps[i].seconds, before);
+    }
+    for (const auto& [name, count] : profile.input_counts) input[name] += count;
+  }
+  if (!steps.empty()) std::ranges::rotate(steps, steps.end() - 1);
+  history["input"] = input;
+  history["steps"] = Json::array();
+  for (const auto& [number, name, seconds] : steps) {
+    history["steps"].push_back(
+        {{"number", number}, {"name", name}, {"activities", rounded(seconds)}});
   }
 }
 
@@ -164,6 +216,8 @@ Json history_of(const std::vector<std::string>& dirs) {
                   {"seconds", times.empty() ? 0 : *times.rbegin() - origin}};
   add_events(history, logs, origin);
   add_machines(history, status, logs, origin);
+  add_usage(history, logs);
+  add_steps(history, logs);
   add_blocks(history, status, logs);
   add_merges(history, status, logs);
   return history;

@@ -14,17 +14,27 @@ const ROWS = [
 const ROUTINE = ["node-started", "round", "checkpoint", "commit", "connection-broke"];
 const RAMP = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253, 231, 37]];
 const UNKNOWN = "#d5d9df";
+// In the order in which they are shown, each with its number in bw::detail::Activity.
+const ACTIVITIES = [
+  {name: "reading", index: 1, color: "#2f7ed8"}, {name: "callbacks", index: 2, color: "#1a7f4b"},
+  {name: "messages", index: 3, color: "#7a4cc2"}, {name: "saving", index: 5, color: "#c0322b"},
+  {name: "waiting", index: 4, color: "#e8b84a"}, {name: "not running", index: 0, color: UNKNOWN},
+];
+const [ABSENT, WAITING] = [0, 4];
 
 // ---- Words and elements
 
 const count = (number) => number.toLocaleString("en-US");
 const figure = (number) => count(Number(number.toPrecision(3)));
 
+const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+const size = (bytes) => bytes >= 1e9 ? `${figure(bytes / 1e9)} GB` : `${figure(bytes / 1e6)} MB`;
+
 function duration(seconds) {
   if (seconds === 0) return "0";
-  const [size, unit] = [[3600, "h"], [60, "min"], [1, "s"], [1e-3, "ms"]]
-      .find(([size]) => seconds >= size * (size > 1 ? 2 : 1)) ?? [1e-6, "µs"];
-  return `${figure(seconds / size)} ${unit}`;
+  const [length, unit] = [[3600, "h"], [60, "min"], [1, "s"], [1e-3, "ms"]]
+      .find(([length]) => seconds >= length * (length > 1 ? 2 : 1)) ?? [1e-6, "µs"];
+  return `${figure(seconds / length)} ${unit}`;
 }
 
 function add(parent, tag, text = "", attributes = {}) {
@@ -39,7 +49,7 @@ function fillTable(id, heads, rows) {
   for (const text of heads) add(head, "th", text);
   for (const cells of rows) {
     const row = add($(id), "tr");
-    for (const text of cells) add(row, "td", text);
+    for (const content of cells) add(row, "td").append(content);
   }
 }
 
@@ -59,13 +69,14 @@ function costColor(fraction) {
 
 // ---- The head of the page
 
+const notice = (text) => add($("notices"), "div", text);
+
 function showSummary() {
   const status = job.status;
   const stopped = !status.running && !["done", "failed"].includes(status.state);
   $("state").textContent = $("state").className = stopped ? "stopped" : status.state;
   $("command").textContent = job.command.join(" ");
 
-  const notice = (text) => add($("notices"), "div", text);
   if (status.reason) notice(status.reason);
   if (stopped) notice("Nothing is running. Continue with: blockwork resume DIR");
   if (status.missing_blocks.length) {
@@ -85,6 +96,89 @@ function showSummary() {
     const fact = add($("facts"), "div");
     add(fact, "b", value);
     fact.append(label);
+  }
+}
+
+// ---- Where the time went
+
+// `full` is the number of seconds that would fill it.
+function activityBar(seconds, full) {
+  const bar = Object.assign(document.createElement("div"), {className: "bar"});
+  for (const {name, index, color} of ACTIVITIES) {
+    add(bar, "i", "", {style: `background: ${color}; width: ${100 * seconds[index] / full}%`,
+                       title: `${name}: ${duration(seconds[index])}`});
+  }
+  return bar;
+}
+
+// Consecutive steps of one name make one row.
+function showSteps() {
+  const workers = sum(job.machines.filter((one) => sum(one.activities) > 0).map((one) => one.workers)) || 1;
+  const groups = [];
+  for (const {number, name, activities} of job.steps) {
+    if (groups.at(-1)?.name !== name) groups.push({name, first: number, seconds: activities.map(() => 0)});
+    groups.at(-1).last = number;
+    activities.forEach((seconds, index) => { groups.at(-1).seconds[index] += seconds / workers; });
+  }
+  // The time of a worker that is not running belongs to no step.
+  const absent = {name: "starting, dead or hung", seconds: ACTIVITIES.map(() => 0)};
+  for (const {seconds} of groups) absent.seconds[ABSENT] += seconds.splice(ABSENT, 1, 0)[0];
+  groups.push(absent);
+  const used = groups.filter((group) => sum(group.seconds) > 0);
+  const all = ACTIVITIES.map((_, index) => sum(used.map((group) => group.seconds[index])));
+  const row = (numbers, name, seconds) => [numbers, name, sum(seconds).toFixed(2),
+    ...ACTIVITIES.map(({index}) => seconds[index].toFixed(2)), activityBar(seconds, sum(all))];
+  fillTable("steps", ["step", "name", "seconds", ...ACTIVITIES.map(({name}) => name), ""], [
+    ...used.map(({first, last, name, seconds}) => row(first < last ? `${first}–${last}` : first || "", name, seconds)),
+    row("", "all", all)]);
+  for (const {name, color} of ACTIVITIES) addKey("activity-legend", color, name);
+}
+
+const busySeconds = ({activities, workers}) => (sum(activities) - activities[ABSENT] - activities[WAITING]) / workers;
+
+function showMachines() {
+  const blocks = job.machines.map(() => 0);
+  job.placement?.forEach(([end, machine], i) => { blocks[machine] += end - (i ? job.placement[i - 1][0] : 0); });
+  const quarantined = job.status.quarantined.map(({name}) => name);
+  const longest = Math.max(...job.machines.map((machine) => sum(machine.activities) / machine.workers));
+  fillTable("machines", ["machine", "workers", "blocks", "memory, at most", "spilled", "each worker was busy for", ""],
+            job.machines.map((machine, index) => [
+    machine.name + (quarantined.includes(machine.name) ? " (quarantined)" : machine.alive ? "" : " (lost)"),
+    machine.workers, count(blocks[index]),
+    machine.peak_bytes ? `${size(machine.peak_bytes)} of ${size(machine.limit_bytes)}` : "–",
+    machine.spilled_bytes ? size(machine.spilled_bytes) : "–",
+    sum(machine.activities) ? duration(busySeconds(machine)) : "–",
+    activityBar(machine.activities.map((seconds) => seconds / machine.workers), longest)]));
+}
+
+// The usual reasons for a slow job. Each is named only if it cost a second or some tens of megabytes.
+function showCauses() {
+  const cause = (text) => add($("causes"), "div", text);
+  for (const {name, reason} of job.status.quarantined) cause(`${name} is quarantined: ${reason}.`);
+  for (const {detail} of job.events.filter((note) => note.event === "move-by-replay").slice(0, 3)) {
+    cause(`A slow machine was evicted, and its blocks were run again elsewhere: ${detail}.`);
+  }
+  const measured = job.machines.filter((machine) => machine.alive && sum(machine.activities) > 0)
+      .sort((a, b) => busySeconds(b) - busySeconds(a));
+  if (measured.length > 1) {
+    const [most, usual] = [measured[0], measured[Math.floor(measured.length / 2)]].map(busySeconds);
+    if (most > 1.5 * usual && most > usual + 1) {
+      cause(`${measured[0].name} was busy for ${duration(most)}, and a typical machine for ${duration(usual)}. ` +
+            "It is slower than the others, or its blocks cost more: see the map by cost.");
+    }
+  }
+  const spilled = sum(job.machines.map((machine) => machine.spilled_bytes));
+  if (spilled > 2e7) cause(`${size(spilled)} of block states went through the disk. More --memory would spare that.`);
+
+  const {bytes_used: used, bytes_inflated: inflated, bytes_spilled: parked, bytes_fetched: fetched} = job.input;
+  const signs = [
+    [inflated - used, `${size(inflated)} were inflated to get ${size(used)} of cells`],
+    [parked, `${size(parked)} of inflated chunks had to wait on the disk`],
+    [fetched, `${size(fetched)} of cells were fetched from the machines that had inflated them`],
+  ].filter(([bytes]) => bytes > Math.max(used / 3, 2e7));
+  if (signs.length) {
+    cause(`The blocks fight the chunks of the input: ${signs.map(([, text]) => text).join(", and ")}. ` +
+          "Leave the blocks to the library, align them with the chunks, or give more --read-cache.");
   }
 }
 
@@ -235,21 +329,8 @@ function showBlocks() {
 
   fillTable("slowest", ["block", "cells", "machine", "time", "× median"], ranked.slice(0, 12).map((block) =>
     [block, cellsOf(block), holder(block), duration(seconds[block]), figure(seconds[block] / quantile(0.5))]));
-  showMachines(holders, seconds);
-}
-
-function showMachines(holders, seconds) {
-  const loads = job.machines.map((machine) => ({...machine, blocks: 0, seconds: 0}));
-  holders.forEach((machine, block) => {
-    if (machine < 0) return;
-    loads[machine].blocks += 1;
-    loads[machine].seconds += seconds[block];
-  });
-  loads.slice(0, 24).forEach((machine, index) => addKey("machine-legend", machineColor(index), machine.name));
-  if (loads.length > 24) $("machine-legend").append(`and ${loads.length - 24} more`);
-  fillTable("machines", ["machine", "workers", "blocks", "time for each worker"], loads.map((machine) => [
-    machine.name + (machine.alive ? "" : " (lost)"), machine.workers, count(machine.blocks),
-    machine.seconds ? duration(machine.seconds / machine.workers) : "–"]));
+  job.machines.slice(0, 24).forEach((machine, index) => addKey("machine-legend", machineColor(index), machine.name));
+  if (job.machines.length > 24) $("machine-legend").append(`and ${job.machines.length - 24} more`);
 }
 
 // ---- The tables at the foot
@@ -274,6 +355,9 @@ function showEvents() {
 }
 
 showSummary();
+showCauses();
+showSteps();
+showMachines();
 drawTimeline();
 if (job.block_ns) showBlocks(); else $("blocks").hidden = true;
 showMerges();

@@ -117,7 +117,10 @@ struct Plan {
   explicit Plan(Grid grid) : decomposition(std::move(grid)) {}
 
   void check_may_load() const;  // BadInput for a second load, or one in a loop or a condition
-  void add(auto step) { steps.emplace_back(std::move(step)); }
+  void add(auto step) {
+    steps.emplace_back(std::move(step));
+    if (!step_name.empty()) step_names[steps.size() - 1] = step_name;
+  }
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
   // Returns its index. `list_of` gives a block's serialized list, or nothing if that is empty.
@@ -134,6 +137,9 @@ struct Plan {
   std::uint32_t open_when(Condition holds);
   std::uint32_t open_every(std::int64_t period);  // BadInput outside a loop, or if period < 1
   void close_when(std::uint32_t scope);
+
+  // As the report shows it, such as "smooth" or "exchange". The index after the last is the gather.
+  std::string name_of_step(std::uint32_t index) const;
 
   bool reads_after_loading() const;
   bool has_windows() const;  // a loop over them
@@ -155,6 +161,8 @@ struct Plan {
   std::function<State(Reader&)> restore;
 
   std::vector<Step> steps;
+  std::map<std::uint32_t, std::string> step_names;  // by index, for those that have one
+  std::string step_name;                            // for the steps that are added from now on
   std::uint32_t merge_count = 0;
   // If set, it follows the last step: a block's chunk of the result, which may be empty.
   Gather gather;
@@ -166,6 +174,9 @@ struct Plan {
   // many threads the worker may use.
   std::function<void(const std::function<void()>& fork_nodes)> around_forks;
   std::function<void(int threads)> on_worker_start;
+  // For a notebook. If set, the launcher calls it a few times a second in place of drawing a bar,
+  // and leaves SIGINT to the interpreter. What it throws ends the job at once.
+  std::function<void(float fraction, const std::string& text)> on_progress;
   std::optional<int> threads;  // for OpenMP and BLAS in each worker; by default, its share of cores
 };
 

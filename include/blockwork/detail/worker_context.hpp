@@ -20,6 +20,7 @@ struct InputCounters {
   Counter reads;
   Counter bytes_read;
   Counter bytes_mapped;  // seen in the system's page cache, and not read
+  Counter bytes_used;    // of the cells that were handed to callbacks, as they are stored
   Counter chunks_inflated;
   Counter bytes_inflated;
   Counter bytes_spilled;      // inflated, and kept on the local disk for want of memory

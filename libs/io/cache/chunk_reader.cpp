@@ -1,5 +1,7 @@
 #include "io/cache/chunk_reader.hpp"
 
+#include <blockwork/detail/activity.hpp>
+
 #include "io/codecs.hpp"
 #include "io/file_index.hpp"
 
@@ -75,6 +77,7 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
                                  Afterwards afterwards, const Visit& visit) {
+  const detail::ActivityScope activity(detail::Activity::reading);
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
@@ -96,6 +99,7 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
     const auto done = std::erase_if(pending, [&](Pending& one) {
       std::optional<Piece> piece = try_get(planner, one, began_at);
       if (!piece) return false;
+      detail::input_counters().bytes_used += piece->box.cells() * piece->encoding->cell_bytes();
       visit(one.position, std::move(*piece));
       while (const auto node = to_release.extract(key_of(one.part->chunk))) {
         release(planner, node.mapped());

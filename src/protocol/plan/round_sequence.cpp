@@ -92,6 +92,13 @@ float RoundSequence::fraction(Round round) const {
   return effort.total > 0 ? static_cast<float>(effort.done / effort.total) : 0;
 }
 
+float RoundSequence::fraction_after_sending(Round round) const {
+  const auto steps = static_cast<std::uint32_t>(plan_.steps.size());
+  const Effort effort = effort_of(plan_, 0, steps, at(round).cursor, 0);
+  return effort.total > 0 ? static_cast<float>(std::min((effort.done + 0.5) / effort.total, 1.0))
+                          : 1;
+}
+
 double RoundSequence::iterations_left(Round round) const {
   const Cursor& cursor = at(round).cursor;
   double iterations = 0;

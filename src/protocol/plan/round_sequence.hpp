@@ -55,6 +55,7 @@ class RoundSequence {
                 Round done, PlanState plan_state);
 
   const RoundSpec& at(Round round) const { return specs_[round.value - first_.value]; }
+  bool has(Round round) const { return first_ <= round && round <= last(); }
   Round last() const { return first_ + (specs_.size() - 1); }
 
   // Adds the round after the last. If the last is a broadcast, `value` is what it gave out.
@@ -72,6 +73,8 @@ class RoundSequence {
 
   // An estimate of the fraction of the plan that comes before `round`.
   float fraction(Round round) const;
+  // The same, with the local steps of `round`, and half of the step in which it sends.
+  float fraction_after_sending(Round round) const;
   // An estimate of how many iterations are still to come in the loops that `round` is in.
   double iterations_left(Round round) const;
 

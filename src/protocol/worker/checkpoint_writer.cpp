@@ -1,6 +1,7 @@
 #include "protocol/worker/checkpoint_writer.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/activity.hpp>
 
 #include "core/require.hpp"
 
@@ -95,6 +96,7 @@ CheckpointWriter::Gate CheckpointWriter::save_block(Saving& saving, LocalBlock& 
   BW_REQUIRE(block.round - 1 == window_end_.value_or(request_.round));
   if (unwritten_bytes_ > env_.settings.max_unwritten_bytes) return Gate::wait;
 
+  const detail::ActivityScope activity(detail::Activity::saving);
   const std::uint64_t unwritten_before = unwritten_bytes_;
   const auto allocate = [this](std::size_t bytes) { return env_.host.buffer_to_save(bytes); };
   send_to_node(block.id, blocks_.encode(block, allocate), Saved::Kind::state);

@@ -26,6 +26,7 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
                                       {"reads", &Counters::reads},
                                       {"bytes_read", &Counters::bytes_read},
                                       {"bytes_mapped", &Counters::bytes_mapped},
+                                      {"bytes_used", &Counters::bytes_used},
                                       {"chunks_inflated", &Counters::chunks_inflated},
                                       {"bytes_inflated", &Counters::bytes_inflated},
                                       {"bytes_spilled", &Counters::bytes_spilled},

@@ -23,11 +23,15 @@ class SpillToDisk final : public SpillHost {
     gauge_.measure_again();
   }
   SpillExtent write(const Bytes& bytes) override {
+    const detail::ActivityScope activity(detail::Activity::saving);
     const SpillExtent extent = file_.write(bytes);
     memory_.count_spilled(extent.bytes);
     return extent;
   }
-  Bytes read(SpillExtent extent) override { return file_.read(extent); }
+  Bytes read(SpillExtent extent) override {
+    const detail::ActivityScope activity(detail::Activity::saving);
+    return file_.read(extent);
+  }
   void release(SpillExtent extent) override { file_.release(extent); }
 
   bool has_room_for_log(std::uint64_t bytes) const { return gauge_.has_room_for_log(bytes); }

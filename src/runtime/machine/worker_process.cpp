@@ -49,7 +49,8 @@ class WorkerProcess final : public WorkerHost {
         log_pool_(memory_bytes() / 8, machine.log_claims, machine.first_worker + slot,
                   [] { return half_of_memory_is_free(); }),
         spill_(job, machine, slot, heap_),
-        profiler_(*machine.profiles, machine.marks[slot]),
+        status_(machine.profiles->workers()[machine.first_worker + slot]),
+        profiler_(*machine.profiles, machine.marks[slot], status_),
         staging_(std::move(sockets.staging)),
         node_(std::make_shared<Channel>(io_)),
         remote_(io_, job.secret, gauge, worker_name(incarnation, slot), std::move(sockets.remote),
@@ -67,9 +68,12 @@ class WorkerProcess final : public WorkerHost {
   }
 
   void run() {
+    detail::shown_activity = &status_.activity;
+    show(detail::Activity::engine);
     for (std::uint64_t turn = 1; !io_.stopped(); ++turn) {
       liveness_.loop_turns.store(turn, std::memory_order_relaxed);
       const Clock::time_point start = Clock::now();
+      profiler_.count_blocks(worker_);
       const bool more = input_.run_blocks([this] { return worker_.step(slice); });
       const bool had_long_callback = Clock::now() - start > 2 * slice;
       if (had_long_callback) earned_spin_ = {};
@@ -130,13 +134,18 @@ class WorkerProcess final : public WorkerHost {
     liveness_.round.store(round, std::memory_order_relaxed);
     liveness_.serial.store(++callbacks_entered_, std::memory_order_relaxed);
     liveness_.in_callback.store(true, std::memory_order_release);
+    show(detail::Activity::callback);
   }
 
   void enter_step(std::uint32_t step) override {
     liveness_.step.store(step, std::memory_order_relaxed);
+    status_.step.store(step, std::memory_order_relaxed);
   }
 
-  void leave_callback() override { liveness_.in_callback.store(false, std::memory_order_release); }
+  void leave_callback() override {
+    liveness_.in_callback.store(false, std::memory_order_release);
+    show(detail::Activity::engine);
+  }
 
   bool has_room_for_log(std::uint64_t bytes) override {
     return log_pool_.claim(bytes) && spill_.has_room_for_log(bytes);
@@ -150,11 +159,16 @@ class WorkerProcess final : public WorkerHost {
   }
 
  private:
+  void show(detail::Activity activity) {
+    status_.activity.store(activity, std::memory_order_relaxed);
+  }
+
   // Waits until saved states and output have been sent to the node. Nothing is sent during a
   // callback, so a checkpoint would otherwise wait for several of them. The wait is short, since a
   // node reads its sockets whatever its disk is doing. Returns true if it may have handled events.
   bool finish_saving() {
     if (!std::exchange(is_saving_, false)) return false;
+    const detail::ActivityScope activity(detail::Activity::saving);
     while (node_->queued_bytes() > 0 && !io_.stopped()) io_.run_one();
     return true;
   }
@@ -169,6 +183,7 @@ class WorkerProcess final : public WorkerHost {
 
   void await_event(Time wake) {
     if (wake <= now()) return;
+    const detail::ActivityScope activity(detail::Activity::waiting);
     const Clock::time_point end = Clock::now() + min_spin + earned_spin_;
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
       if (!local_.poll() && io_.poll_one() == 0) continue;
@@ -235,6 +250,7 @@ class WorkerProcess final : public WorkerHost {
   EventLog log_;
   LogPool log_pool_;
   SpillToDisk spill_;
+  WorkerStatus& status_;
   WorkerProfiler profiler_;
   std::uint32_t callbacks_entered_ = 0;
   Clock::duration earned_spin_{};
@@ -250,11 +266,14 @@ class WorkerProcess final : public WorkerHost {
   Worker worker_;
 };
 
-void start_beating(WorkerLiveness& liveness) {
-  std::thread([&liveness] {
+void start_beating(WorkerLiveness& liveness, const WorkerProfiles& profiles, WorkerStatus& status) {
+  status.activity = detail::Activity::absent;
+  status.show({});
+  std::thread([&] {
     liveness.beating_thread = thread_id();
     while (true) {
       liveness.beats.fetch_add(1, std::memory_order_relaxed);
+      status.alive_at.store(profiles.seconds(), std::memory_order_relaxed);
       std::this_thread::sleep_for(Timeouts::worker_beat);
     }
   }).detach();
@@ -292,7 +311,8 @@ void run_worker(const JobSetup& job, const MachineSetup& machine, IncarnationId 
   liveness.in_callback = true;  // A failure while the worker starts then counts as a crash.
   // This is for libraries that a callback loads. It must come before there is a second thread.
   setenv("OMP_NUM_THREADS", std::to_string(job.threads()).c_str(), /*replace=*/0);
-  start_beating(liveness);
+  start_beating(liveness, *machine.profiles,
+                machine.profiles->workers()[machine.first_worker + slot]);
   yield_to_nodes(job.workers_per_core);
   unshare_file_offsets();
   reseed_c_generators();

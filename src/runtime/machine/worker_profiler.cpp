@@ -16,10 +16,35 @@ constexpr double marks_across_a_chart = 200;
 WorkerProfiles::WorkerProfiles(std::uint32_t blocks, std::size_t workers)
     : block_seconds_(blocks),
       marks_(map_shared(workers * sizeof(Marks))),
+      statuses_(workers),
       workers_(workers),
       launched_at_(
           std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch())
               .count()) {}
+
+void WorkerStatus::show(const Completion& completion) {
+  fraction_ = completion.fraction;
+  blocks_ = completion.blocks;
+  round_ = completion.round;
+  blocks_done_ = completion.blocks_done;
+}
+
+bool WorkerProfiles::is_alive(const WorkerStatus& worker, double now) {
+  return Seconds(now - worker.alive_at.load(std::memory_order_relaxed)) < 4 * Timeouts::worker_beat;
+}
+
+Completion WorkerProfiles::completion() const {
+  const double now = seconds();
+  Completion total;
+  for (const WorkerStatus& worker : workers()) {
+    if (is_alive(worker, now)) combine(total, worker.completion());
+  }
+  return total;
+}
+
+void WorkerProfiler::count_blocks(const Worker& worker) {
+  if (status_.completion().blocks == 0 && worker.slowest()) status_.show(worker.completion());
+}
 
 void WorkerProfiler::read(Worker& worker) {
   const double now = profiles_.seconds();
@@ -31,6 +56,7 @@ void WorkerProfiler::read(Worker& worker) {
 
   if (just_stopped || now >= next_costs_seconds_) {
     next_costs_seconds_ = now + costs_interval_seconds;
+    status_.show(worker.completion());
     worker.take_costs([&](BlockId block, float seconds) {
       profiles_.block_seconds()[block.value].fetch_add(seconds, std::memory_order_relaxed);
     });

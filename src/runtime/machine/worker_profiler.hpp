@@ -5,10 +5,13 @@
 // killed.
 
 #include <atomic>
+#include <blockwork/detail/activity.hpp>
 #include <blockwork/detail/worker_context.hpp>
 #include <blockwork/ids.hpp>
 #include <vector>
 
+#include "protocol/health.hpp"
+#include "protocol/worker/completion.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
@@ -31,6 +34,23 @@ struct Marks {
   std::array<Mark, 4095> all;
 };
 
+// What one worker is doing now. The fields are read without a lock, so they may be of different
+// instants.
+struct alignas(64) WorkerStatus {
+  std::atomic<detail::Activity> activity;
+  std::atomic<std::uint32_t> step = CallSite::loading;  // the last one that it entered
+  std::atomic<double> alive_at;                         // in seconds since the launch
+
+  void show(const Completion& completion);
+  Completion completion() const { return {fraction_, blocks_, round_, blocks_done_}; }
+
+ private:
+  std::atomic<float> fraction_;
+  std::atomic<std::uint32_t> blocks_;
+  std::atomic<Round> round_;
+  std::atomic<std::uint32_t> blocks_done_;
+};
+
 // The measurements of all the workers on this host. Pages that nobody writes to take no memory.
 class WorkerProfiles {
  public:
@@ -38,6 +58,10 @@ class WorkerProfiles {
 
   std::span<std::atomic<float>> block_seconds() const { return block_seconds_.all(); }
   std::span<Marks> marks() const { return {static_cast<Marks*>(marks_.get()), workers_}; }
+  std::span<WorkerStatus> workers() const { return statuses_.all(); }
+  // What a worker last showed counts only while it gives signs of life.
+  static bool is_alive(const WorkerStatus& worker, double now);
+  Completion completion() const;  // of all the live workers
   detail::InputCounters& input_counters() const { return input_counters_[0]; }
 
   double launched_at() const { return launched_at_; }  // in seconds since 1970
@@ -46,6 +70,7 @@ class WorkerProfiles {
  private:
   SharedArray<std::atomic<float>> block_seconds_;
   std::shared_ptr<void> marks_;
+  SharedArray<WorkerStatus> statuses_;
   SharedArray<detail::InputCounters> input_counters_{1};
   std::size_t workers_;
   Clock::time_point start_ = Clock::now();
@@ -55,15 +80,18 @@ class WorkerProfiles {
 // Records one worker's measurements.
 class WorkerProfiler {
  public:
-  WorkerProfiler(const WorkerProfiles& profiles, Marks& marks)
-      : profiles_(profiles), marks_(marks) {}
+  WorkerProfiler(const WorkerProfiles& profiles, Marks& marks, WorkerStatus& status)
+      : profiles_(profiles), marks_(marks), status_(status) {}
 
+  // Call before the worker runs blocks. They then count as unfinished during its first callback.
+  void count_blocks(const Worker& worker);
   // Call before the worker reports, since it may be killed as soon as it says that it has finished.
   void read(Worker& worker);
 
  private:
   const WorkerProfiles& profiles_;
   Marks& marks_;
+  WorkerStatus& status_;
   std::uint64_t round_ = Mark::no_blocks;
   bool was_stopped_ = false;
   double next_mark_seconds_ = 0;

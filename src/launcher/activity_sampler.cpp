@@ -1,0 +1,66 @@
+#include "launcher/activity_sampler.hpp"
+
+#include "protocol/timeouts.hpp"
+
+namespace bw {
+namespace {
+
+// A short job gets a few hundred samples of each worker, and a long one costs next to nothing.
+constexpr double min_interval_seconds = 0.003;
+constexpr double max_interval_seconds = 0.05;
+constexpr double samples_so_far = 200;
+
+}  // namespace
+
+ActivitySampler::ActivitySampler(const WorkerProfiles& profiles, std::size_t machines,
+                                 std::size_t plan_steps)
+    : profiles_(profiles),
+      unconfirmed_(profiles.workers().size()),
+      totals_{std::vector<ActivitySeconds>(plan_steps + 2), std::vector<ActivitySeconds>(machines)},
+      thread_([this](const std::stop_token& stop) {
+        std::unique_lock lock(mutex_);
+        while (!stop.stop_requested()) {
+          sample();
+          const Seconds interval(
+              std::clamp(sampled_at_ / samples_so_far, min_interval_seconds, max_interval_seconds));
+          stopped_.wait_for(lock, stop, interval, [] { return false; });
+        }
+      }) {}
+
+ActivitySampler::Totals ActivitySampler::totals() {
+  const std::scoped_lock lock(mutex_);
+  sample();
+  return totals_;
+}
+
+void ActivitySampler::sample() {
+  const double now = profiles_.seconds();
+  const double elapsed = now - std::exchange(sampled_at_, now);
+  const std::span<const WorkerStatus> workers = profiles_.workers();
+  for (std::size_t i = 0; i < workers.size(); ++i) {
+    const WorkerStatus& worker = workers[i];
+    auto& [alive_at, samples] = unconfirmed_[i];
+    const double latest = worker.alive_at.load(std::memory_order_relaxed);
+    if (std::exchange(alive_at, latest) != latest) samples.clear();
+
+    const std::size_t step = std::min<std::size_t>(worker.step.load(std::memory_order_relaxed),
+                                                   totals_.by_step.size() - 1);
+    samples.push_back({step, worker.activity.load(std::memory_order_relaxed), elapsed});
+    charge(i, samples.back());
+    if (WorkerProfiles::is_alive(worker, now)) continue;
+    for (const Sample& wrong : std::exchange(samples, {})) {
+      charge(i, {wrong.step, wrong.activity, -wrong.seconds});
+      charge(i, {wrong.step, detail::Activity::absent, wrong.seconds});
+    }
+  }
+}
+
+void ActivitySampler::charge(std::size_t worker, const Sample& sample) {
+  const std::size_t machine = worker / (unconfirmed_.size() / totals_.by_machine.size());
+  const auto activity = static_cast<std::size_t>(sample.activity);
+  for (ActivitySeconds* total : {&totals_.by_step[sample.step], &totals_.by_machine[machine]}) {
+    (*total)[activity] = std::max((*total)[activity] + sample.seconds, 0.0);
+  }
+}
+
+}  // namespace bw
