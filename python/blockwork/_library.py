@@ -41,7 +41,9 @@ def _is_same_coordinate(a: Any, b: Any) -> bool:
     if a.equals(b):
         return True
     a, b = np.asarray(a), np.asarray(b)
-    return a.dtype.kind == b.dtype.kind == "f" and np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
+    if {a.dtype.name, b.dtype.name} != {"float32", "float64"}:
+        return False
+    return np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
 
 
 class Fields(Mapping[str, Any]):

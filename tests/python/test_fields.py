@@ -81,6 +81,8 @@ def test_fields_are_matched_by_name_and_broadcast(folder):
     (lambda d: LibraryCall({"field": d.u[:0]}), "has no cells"),
     (lambda d: LibraryCall({"u": d.u, "v": d.v[:, :, 1:]}), "v has 36 cells along lon, but u has 37"),
     (lambda d: LibraryCall({"u": d.u[1:], "v": d.v[:-1]}), "different coordinates along time"),
+    (lambda d: LibraryCall({name: d[name].assign_coords(time=1.7e9 + start + 1024.0 * np.arange(d.time.size))
+                            for name, start in [("u", 0), ("v", 30)]}), "different coordinates along time"),
     (lambda d: LibraryCall({"u": d.u}, periodic="x"), "`periodic` names 'x'.*time, lat, lon"),
     (lambda d: LibraryCall({"u": d.u}, blocks={"x": 2}), "`blocks` names 'x'"),
     (lambda d: LibraryCall({"u": d.u}, blocks=(2, 2, 2)), "by the names of dimensions"),
