@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <blockwork/detail/worker_context.hpp>
 #include <cerrno>
@@ -42,23 +43,29 @@ FileMapping::~FileMapping() {
   munmap(pages_.data(), pages_.size());
 }
 
+// The blocks of a row lie in the same pages, and going over a page again costs almost as much as
+// mapping it. So only the gaps between the stretches that are ready are populated.
 bool FileMapping::prepare(std::int64_t offset, std::int64_t bytes) {
   const std::int64_t begin = offset + (data_ - pages_.data());
-  const std::int64_t end = begin + bytes;
-  if (begin >= prepared_begin_ && end <= prepared_end_) return true;
-  // The next block of a row adds only a few bytes, and going over the rest again is not free.
-  const bool extends = begin >= prepared_begin_ && begin <= prepared_end_;
-  const bool precedes = end >= prepared_begin_ && end <= prepared_end_;
-  const std::int64_t first = page_start(extends ? prepared_end_ : begin);
-  const std::int64_t last = precedes ? prepared_begin_ : end;
-  if (madvise(&pages_[first], last - first, populate_read) != 0 && errno != EINVAL) return false;
-
-  const std::int64_t common = std::min(end, prepared_end_) - std::max(begin, prepared_begin_);
-  detail::input_counters().bytes_mapped += bytes - std::max<std::int64_t>(common, 0);
-  // Blocks of one row come one after another, so only the latest stretch is remembered.
-  prepared_begin_ = common >= 0 ? std::min(begin, prepared_begin_) : begin;
-  prepared_end_ = common >= 0 ? std::max(end, prepared_end_) : end;
+  Stretch joined{begin, begin + bytes};
+  const auto first = std::ranges::lower_bound(ready_, joined.begin, {}, &Stretch::end);
+  const auto last = std::ranges::upper_bound(ready_, joined.end, {}, &Stretch::begin);
+  std::int64_t next = begin;
+  for (const Stretch& ready : std::span(first, last)) {
+    if (!populate({next, ready.begin})) return false;
+    next = ready.end;
+    joined = {std::min(joined.begin, ready.begin), std::max(joined.end, ready.end)};
+  }
+  if (!populate({next, joined.end})) return false;
+  ready_.insert(ready_.erase(first, last), joined);
   return true;
+}
+
+bool FileMapping::populate(Stretch stretch) {
+  if (stretch.begin >= stretch.end) return true;
+  detail::input_counters().bytes_mapped += stretch.end - stretch.begin;
+  const std::int64_t first = page_start(stretch.begin);
+  return madvise(&pages_[first], stretch.end - first, populate_read) == 0 || errno == EINVAL;
 }
 
 bool FileMapping::install_guard() {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstddef>
 #include <memory>
+#include <vector>
 
 #include "io/input_file.hpp"
 
@@ -32,15 +33,21 @@ class FileMapping {
   bool prepare(std::int64_t offset, std::int64_t bytes);
 
  private:
+  // Of bytes, counted from the first page.
+  struct Stretch {
+    std::int64_t begin;
+    std::int64_t end;
+  };
+
   FileMapping() = default;
+  bool populate(Stretch stretch);
   bool install_guard();
   static void on_bus_error(int signal, siginfo_t* info, void* context);
 
   std::shared_ptr<const InputFile> file_;
   std::span<std::byte> pages_;
   const std::byte* data_ = nullptr;
-  std::int64_t prepared_begin_ = 0;
-  std::int64_t prepared_end_ = 0;
+  std::vector<Stretch> ready_;  // in order, and none touches the next
   std::atomic<const FileMapping*>* slot_ = nullptr;
 };
 
