@@ -10,7 +10,7 @@ constexpr std::size_t max_plans = 1 << 13;
 // A range of a chunk is read by itself, and never along with its neighbors.
 constexpr std::int64_t min_spared_bytes = 128 << 10;
 
-constexpr std::uint32_t max_blocks_aside = 16;
+constexpr std::int64_t max_samples_in_row = 8;
 
 }  // namespace
 
@@ -35,17 +35,18 @@ ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
   if (bounds_ && known_->map.learn_margin(*bounds_, box)) known_->plans.clear();
 }
 
-std::int64_t ChunkPlanner::blocks_side_by_side() const {
-  if (!block_) return 1;
-  const Coords& blocks = worker_->decomposition().blocks();
-  const auto in_row = static_cast<std::uint32_t>(blocks[blocks.size() - 1]);
-  const std::uint32_t place = block_->value % in_row;
+// The sample reaches into the rows before and after, so that the ends of a long range count too.
+bool ChunkPlanner::has_half_a_row() const {
+  if (!block_) return false;
+  const Decomposition& decomposition = worker_->decomposition();
+  const std::int64_t in_row = decomposition.blocks()[decomposition.blocks().size() - 1];
+  const std::int64_t samples = std::min(in_row, max_samples_in_row);
   std::int64_t count = 0;
-  for (std::uint32_t i = place - std::min(place, max_blocks_aside);
-       i < std::min(place + max_blocks_aside, in_row); ++i) {
-    count += i == place || worker_->has_block(BlockId(block_->value - place + i)) ? 1 : 0;
+  for (std::int64_t i = 1 - samples; i < samples; ++i) {
+    const std::int64_t id = block_->value + i * in_row / samples;
+    count += id >= 0 && id < decomposition.block_count() && worker_->has_block(BlockId(id)) ? 1 : 0;
   }
-  return count;
+  return 2 * count >= samples;
 }
 
 std::int64_t ChunkPlanner::window() const {

@@ -31,8 +31,8 @@ class ChunkPlanner {
 
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
-  // How many blocks this worker has among the nearest to that one along the last axis, or 1.
-  std::int64_t blocks_side_by_side() const;
+  // Whether this worker has about half as many blocks near that one as lie along the last axis.
+  bool has_half_a_row() const;
   std::int64_t window() const;  // of the box
   // `is_whole_step` says that the box is all that the block will read of the variable in one step.
   Lifetime lifetime(const ChunkPart& part, bool is_whole_step = false) const;

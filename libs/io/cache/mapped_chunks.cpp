@@ -18,9 +18,9 @@ constexpr std::size_t max_released_count = 64;
 
 }  // namespace
 
-bool MappedChunks::is_wide_enough(const ChunkPart& part, std::int64_t parts) {
+bool MappedChunks::is_wide_enough(const ChunkPart& part) {
   const std::int64_t used_bytes = part.box.cells() * part.chunk.array->encoding().cell_bytes();
-  return part.span_bytes() <= max_mapped_per_used_byte * used_bytes * parts;
+  return part.span_bytes() <= max_mapped_per_used_byte * used_bytes;
 }
 
 Cells MappedChunks::find(const ChunkPart& part) {

@@ -16,8 +16,8 @@ class MappedChunks {
   // `share_bytes` is this worker's part of the cache's budget, which mapped chunks keep to as well.
   explicit MappedChunks(std::int64_t share_bytes) : share_bytes_(share_bytes) {}
 
-  // Whether mapping pays for a worker that has this many such parts side by side.
-  static bool is_wide_enough(const ChunkPart& part, std::int64_t parts);
+  // Whether mapping pays even for a worker that reads no other part of these rows.
+  static bool is_wide_enough(const ChunkPart& part);
 
   // Both return null if the chunk has to be read instead.
   Cells find(const ChunkPart& part);
