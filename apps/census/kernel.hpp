@@ -34,11 +34,19 @@ inline float* aligned(float* values) {
   return values + -(reinterpret_cast<std::uintptr_t>(values) / sizeof(float)) % lanes;
 }
 
+inline constexpr std::int64_t cache_line_bytes = 64;
+
+// Input is rarely aligned, so a row usually lies in one more line than its length would fill.
+inline std::int64_t count_cache_lines(const void* first, std::int64_t bytes) {
+  const auto before =
+      static_cast<std::int64_t>(reinterpret_cast<std::uintptr_t>(first) % cache_line_bytes);
+  return (before + bytes + cache_line_bytes - 1) / cache_line_bytes;
+}
+
 // Asks for memory that will be wanted soon. Always inlined, as GCC drops calls that have no effect.
 [[gnu::always_inline]] inline void prefetch(const std::byte* from, std::int64_t bytes) {
-  constexpr std::int64_t line_bytes = 64;
-  for (std::int64_t byte = 0; byte < bytes; byte += line_bytes)
-    __builtin_prefetch(from + byte, 0, 2);
+  for (std::int64_t line = 0; line < count_cache_lines(from, bytes); ++line)
+    __builtin_prefetch(from + line * cache_line_bytes, 0, 2);
 }
 
 constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "census/kernel.hpp"
+
 namespace census {
 
 // Cache lines that the next step of a sweep will read. Its rows lie too far apart for the processor
@@ -31,12 +33,11 @@ class PrefetchQueue {
   void clear() { count_ = 0; }
 
   void add(const void* first, std::int64_t bytes) {
-    constexpr std::int64_t line_bytes = 64;
-    const std::int64_t lines = (bytes + line_bytes - 1) / line_bytes;
+    const std::int64_t lines = count_cache_lines(first, bytes);
     if (std::ssize(lines_) < count_ + lines + burst) lines_.resize(2 * (count_ + lines + burst));
     const std::byte** const out = &lines_[count_];
     for (std::int64_t i = 0; i < lines; ++i)
-      out[i] = static_cast<const std::byte*>(first) + i * line_bytes;
+      out[i] = static_cast<const std::byte*>(first) + i * cache_line_bytes;
     count_ += lines;
   }
 

@@ -28,10 +28,13 @@ Rect Rect::intersect(const Rect& other) const {
 
 void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
                std::int64_t out_stride_bytes) {
-  constexpr std::int64_t rows_ahead = 16;  // short rows far apart cost a wait for memory each
-  for (std::int64_t j = 0; j < rows; ++j) {
-    if (j + rows_ahead < rows) prefetch(from.row(j + rows_ahead), 1);
-    std::memcpy(out + j * out_stride_bytes, from.row(j), row_bytes);
+  // Rows that lie far apart would cost a wait for memory each. The processor foresees the rest of a
+  // long row by itself.
+  constexpr std::int64_t rows_ahead = 16;
+  const std::int64_t start_bytes = std::min(row_bytes, 4 * cache_line_bytes);
+  for (std::int64_t j = -rows_ahead; j < rows; ++j) {
+    if (j + rows_ahead < rows) prefetch(from.row(j + rows_ahead), start_bytes);
+    if (j >= 0) std::memcpy(out + j * out_stride_bytes, from.row(j), row_bytes);
   }
 }
 
