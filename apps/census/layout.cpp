@@ -15,7 +15,10 @@ namespace {
 // They need several blocks each to even out their loads. And one block collects each snapshot, so a
 // window with few snapshots would end with most workers waiting.
 constexpr std::int64_t stripes_per_worker = 8;
-constexpr std::int64_t workers_per_snapshot = 4;
+constexpr std::int64_t max_workers_per_snapshot = 4;
+// Workers that share a slice wait for each other in every batch. So they share less if that keeps a
+// window within this size, which takes two or three seconds. See journal/window-length.md.
+constexpr std::int64_t max_window_cells_per_worker = 1 << 28;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
 constexpr std::int64_t computed_batch_cells_per_worker = 1 << 23;  // which are never all in memory
@@ -87,15 +90,26 @@ class Chooser {
     const std::int64_t worker_cells =
         resources_.over_network ? window_cells_per_networked_worker : window_cells_per_worker;
     const std::int64_t snapshots =
-        round_up(std::max(divide_up(workers_, workers_per_snapshot),
+        round_up(std::max(divide_up(workers_, max_workers_per_snapshot),
                           divide_up(workers_ * worker_cells, per_snapshot(cells_))),
                  chunk_[time_axis]);
     const std::int64_t rows =
         std::min(all_rows,
-                 std::max({divide_up(snapshots, longest),
+                 std::max({divide_up(snapshots, longest), rows_to_share_less(),
                            divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
                            wants_whole_rows() ? resources_.machines * rows_in_chunk(longest) : 1}));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
+  }
+
+  // Compressed input would need too large a cache for this, and a network has a rule of its own.
+  // When a machine falls silent, the others work on only until the end of the window. So where
+  // there are several, it is twice as long, and each worker has slices of its own.
+  std::int64_t rows_to_share_less() const {
+    if (is_compressed() || resources_.over_network) return 1;
+    const std::int64_t sharers =
+        std::max<std::int64_t>(resources_.machines > 1 ? 1 : 2,
+                               divide_up(per_snapshot(cells_), max_window_cells_per_worker));
+    return divide_up(workers_, sharers * grid_.blocks[depth_axis]);
   }
 
   std::int64_t rows_in_chunk(std::int64_t row_snapshots) const {
@@ -152,7 +166,9 @@ class Chooser {
     const std::int64_t all_rows = std::ssize(edges) - 1;
     const std::int64_t fewest = std::min(portion.rows, all_rows);
     if (memory_.splits_chunks(portion)) return fewest;
-    const std::int64_t most = std::min(all_rows, fewest + std::max(fewest, chunk_[time_axis]));
+    // A window never has more blocks than were asked for, since --schedule is for those.
+    const std::int64_t most = std::min(request_.blocks ? grid_.blocks[time_axis] : all_rows,
+                                       fewest + std::max(fewest, chunk_[time_axis]));
     const auto cost_of = [&](std::int64_t rows) {
       double split_chunks = 0;
       for (std::int64_t row = rows; chunk_[time_axis] > 1 && row < all_rows; row += rows) {
@@ -203,9 +219,14 @@ class Chooser {
   }
 
   // Blocks wait for their neighbors in every batch, so the busiest worker sets the pace. A worker
-  // with few blocks gets them one or two at a time, which lets their weights be evened out.
+  // with few blocks gets them one or two at a time, which lets their weights be evened out. But
+  // one range is better if it is a whole slice, or whole rows of a file that can then be mapped.
   std::uint32_t stripe_for(const Portion& portion) const {
     const std::int64_t blocks_each = portion.rows * per_snapshot(grid_.blocks) / workers_;
+    constexpr std::uint32_t one_range = UINT32_MAX;
+    const bool maps_rows = !source_.computes_cells() && !is_compressed() &&
+                           grid_.blocks[x_axis] > 2 && blocks_each >= 2 * grid_.blocks[x_axis];
+    if (maps_rows || portion.rows * grid_.blocks[depth_axis] % workers_ == 0) return one_range;
     return blocks_each > 4 * stripes_per_worker ? 0 : divide_up(blocks_each, stripes_per_worker);
   }
 
