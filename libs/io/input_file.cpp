@@ -158,8 +158,13 @@ InputFile::InputFile(std::string path, int descriptor)
   }
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
+  device_ = status.st_dev;
   static const bool is_spread = has_several_hosts();
-  may_be_a_copy_ = is_spread && !OpenFiles::of_process().is_shared(status.st_dev, descriptor_);
+  may_be_a_copy_ = is_spread && !is_on_shared_file_system();
+}
+
+bool InputFile::is_on_shared_file_system() const {
+  return OpenFiles::of_process().is_shared(device_, descriptor_);
 }
 
 InputFile::~InputFile() { close(descriptor_); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <blockwork/input.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -36,6 +38,7 @@ class InputFile {
   FileStamp stamp() const { return stamp_; }
   std::int64_t size() const { return stamp_.bytes; }
   bool is_directory() const { return is_directory_; }
+  bool is_on_shared_file_system() const;  // of a kind that is known to be
   // Whether the job has several hosts, and this is not on a file system that is known to be shared.
   bool may_be_a_copy() const { return may_be_a_copy_; }
 
@@ -61,6 +64,7 @@ class InputFile {
   std::string path_;
   int descriptor_;
   FileStamp stamp_;
+  dev_t device_ = 0;
   bool is_directory_ = false;
   bool may_be_a_copy_ = false;
 };

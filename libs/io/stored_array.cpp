@@ -118,6 +118,15 @@ bool StoredArray::is_in_one_file() const {
   return !std::holds_alternative<ZarrChunks>(storage_.chunks);
 }
 
+bool StoredArray::is_on_shared_file_system() const noexcept {
+  if (is_in_memory() || !is_in_one_file()) return false;
+  try {
+    return InputFile::open_cached(file_->path, file_->stamp)->is_on_shared_file_system();
+  } catch (const std::exception&) {  // which its reader will meet
+    return false;
+  }
+}
+
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
     return locate_zarr_chunk(storage_.directory, *zarr, position, id_);

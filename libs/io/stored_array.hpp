@@ -53,6 +53,8 @@ class StoredArray {
   bool is_in_memory() const;
   // False for a Zarr array, whose chunks are files.
   bool is_in_one_file() const;
+  // Whether it is in one file that all machines read from the same server. It may open the file.
+  bool is_on_shared_file_system() const noexcept;
 
   // Throws if its file has changed. It does not look at the chunks of a Zarr array.
   void check_unchanged() const;

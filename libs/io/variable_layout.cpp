@@ -37,6 +37,10 @@ std::int64_t ChunkPart::span_bytes() const {
   return bytes;
 }
 
+ChunkPart ChunkPart::in_whole_chunk() const {
+  return {{chunk.array, chunk.index}, box, offset + chunk.range_offset, strides};
+}
+
 Piece ChunkPart::piece(std::shared_ptr<const std::byte> cells) const {
   const std::byte* first = cells.get();
   return {box, first, strides, &chunk.array->encoding(),

@@ -27,6 +27,8 @@ struct ChunkPart {
 
   std::int64_t span_bytes() const;  // from its first cell to the end of its last
 
+  ChunkPart in_whole_chunk() const;  // the same cells, if `chunk` is only a range
+
   // `cells` points to its first cell, and keeps them all alive.
   Piece piece(std::shared_ptr<const std::byte> cells) const;
 };

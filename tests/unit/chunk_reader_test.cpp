@@ -34,6 +34,7 @@ struct LoneWorker final : detail::WorkerContext {
   std::uint16_t machine_of(BlockId) const override { return 0; }
   bool has_block(BlockId) const override { return true; }
   detail::Peer peer_on(std::uint16_t other) const override { return {other, 0}; }
+  std::span<const BlockId> own_blocks() const override { return {}; }
   void send(detail::Peer, Bytes header, Bytes payload) override {
     if (std::holds_alternative<CellsGiven>(from_bytes<ChunkMessage>(header)))
       answers.push_back(payload);

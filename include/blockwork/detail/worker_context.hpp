@@ -75,6 +75,8 @@ class WorkerContext {
   virtual std::uint16_t machine() const = 0;
   virtual std::uint16_t machine_of(BlockId block) const = 0;
   virtual bool has_block(BlockId block) const = 0;  // on this very worker
+  // This worker's, in the order in which it is likely to run them. Valid until the next poll().
+  virtual std::span<const BlockId> own_blocks() const = 0;
   // The worker of that machine which this one should ask, so that connections are few.
   virtual Peer peer_on(std::uint16_t machine) const = 0;
 

@@ -22,11 +22,21 @@ void take_in(std::optional<Box>& hull, const Box& box) {
   }
 }
 
+// From the box's first cell to its last, in the C order of the chunk.
+std::int64_t cells_spanned(const Box& box, const Box& chunk) {
+  std::int64_t cells = 0;
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    cells = cells * chunk.shape()[axis] + box.shape()[axis] - 1;
+  }
+  return cells + 1;
+}
+
 // What the blocks of one machine read of a chunk.
 struct Share {
   std::int64_t own_cells = 0;
   std::int64_t cells_read = 0;
   std::int64_t cells_read_by_owners = 0;  // leaves out blocks that have only a margin in it
+  std::optional<Box> hull;
 };
 
 // Those with a large share take turns, so that a machine at the chunk's edge does not send it all.
@@ -112,28 +122,31 @@ std::int64_t BlockMap::cells_read(const Box& bounds, const Box& chunk) const {
 ChunkPlan BlockMap::plan(const Box& chunk, std::optional<std::uint64_t> turn, std::uint16_t self,
                          const MachineOf& machine_of) const {
   std::map<std::uint16_t, Share> shares;
-  std::optional<Box> box_here;
   std::set<std::pair<BlockId, std::int64_t>> counted;  // with its window
   for (const Box& part : wrapped(grown(chunk))) {
     for (const auto& [id, bounds] : blocks_meeting(part)) {
       if (!counted.emplace(id, last_window(bounds)).second) continue;
       const std::int64_t own = bounds.intersect(chunk).cells();
       const std::int64_t read = cells_read(bounds, chunk);
-      if (machine_of(id) == self) {
-        for (const Box& cells : with_margin(bounds, bounds))
-          take_in(box_here, cells.intersect(chunk));
-      }
       Share& share = shares[machine_of(id)];
+      for (const Box& cells : with_margin(bounds, bounds))
+        take_in(share.hull, cells.intersect(chunk));
       share.own_cells += own;
       share.cells_read += read;
       share.cells_read_by_owners += own > 0 ? read : 0;
     }
   }
-  ChunkPlan plan{.reader = turn ? pick_reader(shares, *turn) : std::nullopt, .box_here = box_here};
+  ChunkPlan plan{.reader = turn ? pick_reader(shares, *turn) : std::nullopt};
+  std::int64_t spanned = 0;
   for (const auto& [machine, share] : shares) {
-    if (machine == self) plan.cells_here = share.cells_read;
+    if (machine == self) {
+      plan.cells_here = share.cells_read;
+      plan.box_here = share.hull;
+    }
+    if (share.hull) spanned += cells_spanned(*share.hull, chunk);
     plan.cells_at_reader += machine == plan.reader ? share.cells_read : share.cells_read_by_owners;
   }
+  plan.reads_per_cell = static_cast<double>(spanned) / static_cast<double>(chunk.cells());
   return plan;
 }
 

@@ -13,6 +13,8 @@ struct ChunkPlan {
   std::int64_t cells_at_reader = 0;     // its own blocks', and those that it sends to others
   std::int64_t cells_here = 0;          // of this machine's blocks
   std::optional<Box> box_here{};        // the smallest that holds those
+  // If each machine reads the chunk from its first cell to its last, how often a cell is read.
+  double reads_per_cell = 1;
 };
 
 // How the blocks of a job lie on a variable that has the shape of the job's grid. A block is
@@ -40,6 +42,7 @@ class BlockMap {
   std::vector<Box> with_margin(const Box& bounds, const Box& box) const;
   // The block's cells with all of their margin, as far as that lies within the variable.
   Box widened(const Box& bounds) const;
+  Box within_variable(const Box& box) const { return box.intersect(variable_); }
   std::int64_t cells_read(const Box& bounds, const Box& chunk) const;
 
   // `turn` counts the chunks, so that the machines which share them take turns at reading them.

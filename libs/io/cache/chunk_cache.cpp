@@ -379,8 +379,10 @@ bool ChunkCache::allocate_for(Read& read) {
 
 void ChunkCache::load_directly(const Read& read) {
   huge_pages_.prepare(read.entry->cells, shared_.trims);
+  const Clock::time_point start = Clock::now();
   read.chunk->load(read.entry->cells);
   const Lock lock(shared_.monitor);
+  read.entry->cost = Clock::now() - start;
   settle(*read.entry, State::ready);
 }
 

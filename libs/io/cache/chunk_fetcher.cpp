@@ -37,6 +37,7 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
   const auto now = std::chrono::steady_clock::now();
   policy_.on_epoch(worker_.epoch(), now);
+  if (std::getenv("BLOCKWORK_TRIAL_ALONE")) return false;
   return policy_.pays(now) && !policy_.is_silent(machine);
 }
 
@@ -61,24 +62,60 @@ std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::ask(Order order) {
   wanted.offset = order.part.offset;
   wanted.strides = order.part.strides;
   wanted.shape = order.part.box.shape();
-  worker_.send(worker_.peer_on(order.machine), to_bytes(ChunkMessage(wanted)), {});
 
   const auto fetch = std::make_shared<Fetch>(Fetch{.order = order, .epoch = worker_.epoch()});
-  kept_[wanted.serial] = unanswered_[wanted.serial] = fetch;
+  kept_[wanted.serial] = unsent_[wanted.serial] = fetch;
   serials_.emplace(wanted.chunk, wanted.serial);
   bytes_ += bytes_of(order.part);
+  send_what_may_go();
   return fetch;
 }
 
+void ChunkFetcher::hurry(const Fetch& fetch) {
+  if (const auto found = unsent_.find(fetch.order.wanted.serial); found != unsent_.end())
+    send(found);
+}
+
+void ChunkFetcher::send(Fetches::iterator unsent) {
+  Fetch& fetch = *unsent->second;
+  unanswered_.insert(unsent_.extract(unsent));
+  unanswered_bytes_ += bytes_of(fetch.order.part);
+  fetch.sent_at = std::chrono::steady_clock::now();
+  worker_.send(worker_.peer_on(fetch.order.machine), to_bytes(ChunkMessage(fetch.order.wanted)),
+               {});
+}
+
+// What has been sent cannot be called off, but the rest can.
+void ChunkFetcher::send_what_may_go() {
+  if (!policy_.pays(std::chrono::steady_clock::now())) {
+    policy_.start_slowly();
+    for (const auto& [serial, fetch] : std::exchange(unsent_, {})) {
+      abandon(*fetch);
+      on_called_off_(fetch->order);
+    }
+  }
+  while (!unsent_.empty() && unanswered_bytes_ < policy_.max_unanswered_bytes())
+    send(unsent_.begin());
+}
+
 // Blocks go through their cells in order, so one that has released the last cell needs no others.
-void ChunkFetcher::release(BlockId block, const ChunkPart& part) {
+bool ChunkFetcher::release(BlockId block, const ChunkPart& part) {
+  bool was_fetched = false;
   for (auto [at, end] = serials_.equal_range(key_of(part.chunk)); at != end;) {
     const auto fetch = kept_.find(at++->second);
     const Order& order = fetch->second->order;
     if (order.block != block || order.part.box.upper.size() != part.box.upper.size()) continue;
     const Box common = order.part.box.intersect(part.box);
-    if (common.cells() > 0 && common.upper == order.part.box.upper) forget(fetch);
+    if (common.cells() == 0) continue;
+    was_fetched = was_fetched || fetch->second->state != State::abandoned;
+    if (common.upper == order.part.box.upper) forget(fetch);
   }
+  return was_fetched;
+}
+
+void ChunkFetcher::decline(std::uint16_t machine, const CellsDeclined& declined) {
+  if (policy_.is_silent(machine)) return;
+  worker_.send(worker_.peer_on(machine), to_bytes(ChunkMessage(declined)), {});
 }
 
 void ChunkFetcher::forget_windows_before(std::int64_t window) {
@@ -103,22 +140,29 @@ void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const By
   if (std::ssize(cells) == bytes_of(fetch.order.part)) {
     detail::input_counters().bytes_fetched += std::ssize(cells);
     const Duration saved(std::llround(fetch.order.share * static_cast<double>(given.cost_ns)));
-    const Duration taken = std::chrono::steady_clock::now() - fetch.asked_at;
-    policy_.on_cells(saved, taken - std::min(taken, Duration(given.held_ns)));
+    const Duration taken = std::chrono::steady_clock::now() - fetch.sent_at;
+    policy_.on_cells(std::ssize(cells), saved, taken - std::min(taken, Duration(given.held_ns)));
     fetch.cells = cells;
     fetch.state = State::arrived;
   } else {
     abandon(fetch);
   }
+  unanswered_bytes_ -= bytes_of(fetch.order.part);
   unanswered_.erase(found);
+  send_what_may_go();
 }
 
 void ChunkFetcher::on_lost(std::uint16_t machine) {
   policy_.on_lost(machine);
-  std::erase_if(unanswered_, [&](const auto& entry) {
+  const auto is_abandoned = [&](const auto& entry) {
     if (entry.second->order.machine == machine) abandon(*entry.second);
     return entry.second->state == State::abandoned;
-  });
+  };
+  std::erase_if(unanswered_, is_abandoned);
+  std::erase_if(unsent_, is_abandoned);
+  unanswered_bytes_ = 0;
+  for (const auto& [serial, fetch] : unanswered_) unanswered_bytes_ += bytes_of(fetch->order.part);
+  send_what_may_go();
 }
 
 void ChunkFetcher::on_waited(Duration time) {

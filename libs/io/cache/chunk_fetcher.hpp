@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/detail/worker_context.hpp>
+#include <functional>
 #include <map>
 
 #include "io/cache/chunk_cache.hpp"
@@ -32,14 +33,17 @@ class ChunkFetcher {
     Order order;
     State state = State::asked;
     std::uint32_t epoch = 0;  // in which it was asked for
-    std::chrono::steady_clock::time_point asked_at = std::chrono::steady_clock::now();
+    std::chrono::steady_clock::time_point sent_at{};
     Bytes cells{};
 
     Piece piece(const Box& box) const;  // once it has arrived; `box` lies within the order's
   };
 
-  ChunkFetcher(detail::WorkerContext& worker, std::int64_t max_bytes)
-      : worker_(worker), max_bytes_(max_bytes) {}
+  // `on_called_off` is told of each order that is not sent after all, since the network is too
+  // slow.
+  ChunkFetcher(detail::WorkerContext& worker, std::int64_t max_bytes,
+               std::function<void(const Order&)> on_called_off)
+      : worker_(worker), max_bytes_(max_bytes), on_called_off_(std::move(on_called_off)) {}
 
   bool is_worth_asking(std::uint16_t machine);
   bool has_room_for(const ChunkPart& part) const;
@@ -47,10 +51,13 @@ class ChunkFetcher {
   // An earlier fetch that takes in these cells, or null. One that was abandoned does not count in
   // a later epoch, which may have given the chunk another reader.
   std::shared_ptr<const Fetch> find(const ChunkPart& part) const;
-  // Forgets the oldest fetches if that is needed to make room.
+  // Forgets the oldest fetches if that is needed to make room. The request waits its turn to be
+  // sent, unless it is hurried.
   std::shared_ptr<const Fetch> ask(Order order);
-  // The block has finished with these cells of a chunk.
-  void release(BlockId block, const ChunkPart& part);
+  void hurry(const Fetch& fetch);
+  // The block has finished with these cells of a chunk. Returns whether they were fetched.
+  bool release(BlockId block, const ChunkPart& part);
+  void decline(std::uint16_t machine, const CellsDeclined& declined);
   void forget_windows_before(std::int64_t window);
 
   void on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells);
@@ -62,14 +69,19 @@ class ChunkFetcher {
   using Fetches = std::map<std::uint64_t, std::shared_ptr<Fetch>>;  // by serial number
 
   void forget(Fetches::iterator fetch);
+  void send(Fetches::iterator fetch);
+  void send_what_may_go();
   void abandon(Fetch& fetch);
 
   detail::WorkerContext& worker_;
   std::int64_t max_bytes_;
+  std::function<void(const Order&)> on_called_off_;
   std::int64_t bytes_ = 0;
+  std::int64_t unanswered_bytes_ = 0;
   std::uint64_t next_serial_ = 1;
   Fetches kept_;
   std::multimap<ChunkKey, std::uint64_t> serials_;  // of those that are kept
+  Fetches unsent_;
   Fetches unanswered_;
   FetchPolicy policy_{worker_.failure_timeout()};
 };

@@ -12,14 +12,21 @@ constexpr std::int64_t min_spared_bytes = 128 << 10;
 
 constexpr std::int64_t max_samples_in_row = 8;
 
+constexpr double max_reads_per_cell = 1.1;
+
+// A worker reads this far ahead for a job that gives no hints, but at least one block.
+constexpr std::int64_t predicted_cells = 4 << 20;
+constexpr std::int64_t max_predicted_blocks = 64;
+
 }  // namespace
 
 ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
-                           const VariableLayout& variable, const Box& box)
+                           const VariableLayout& variable, const Box& box,
+                           std::optional<BlockId> block)
     : worker_(worker), variable_(variable), box_(box) {
   if (variable.segments_in(box).empty()) return;  // and it throws for a box that is outside
   if (worker == nullptr || !BlockMap::fits(variable.shape, worker->decomposition())) return;
-  block_ = worker->running_block();
+  block_ = block ? block : worker->running_block();
   if (!block_) return;
 
   std::vector<std::int64_t> key(variable.shape.begin(), variable.shape.end());
@@ -73,7 +80,7 @@ std::vector<ChunkPart> ChunkPlanner::parts_in(const Box& box) {
 void ChunkPlanner::narrow(ChunkPart& part) {
   const ChunkPlan& planned = plan(part);
   const bool is_shared = planned.cells_here < planned.cells_at_reader;
-  if (!is_shared || !planned.box_here) return;
+  if (!is_shared || !planned.box_here || planned.reader == worker_->machine()) return;
   // The plan may have been made for another view of the same array.
   const Box box = planned.box_here->intersect(whole_chunk(part));
   if (box.intersect(part.box) != part.box) return;
@@ -85,8 +92,15 @@ void ChunkPlanner::narrow(ChunkPart& part) {
   part.offset -= needed.offset;
 }
 
+std::optional<ChunkPlanner::Reader> ChunkPlanner::reader_elsewhere(const ChunkPart& part) {
+  const ChunkPlan& planned = plan(part);
+  if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
+  if (!bounds_ || bounds_->intersect(whole_chunk(part)).cells() == 0) return std::nullopt;
+  return Reader{*planned.reader, planned.cells_at_reader};
+}
+
 std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part) {
-  if (!known_ || !part.chunk.array->is_compressed()) return std::nullopt;
+  if (!known_) return std::nullopt;
   const ChunkPlan planned = plan(part);
   if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
 
@@ -104,6 +118,20 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   order.share =
       static_cast<double>(cells) / static_cast<double>(std::max(cells, planned.cells_here));
   return order;
+}
+
+std::vector<ChunkPlanner::BlockBox> ChunkPlanner::predict_reads() {
+  if (!bounds_ || box_.intersect(*bounds_) != known_->map.within_variable(*bounds_)) return {};
+  const Decomposition& decomposition = worker_->decomposition();
+  const std::int64_t depth =
+      std::clamp<std::int64_t>(predicted_cells / box_.cells(), 1, max_predicted_blocks);
+  std::vector<BlockBox> reads;
+  for (const auto [block, in_window] : known_->predictor.on_read(
+           {*block_, window()}, worker_->own_blocks(), decomposition.window_count(), depth)) {
+    const Box bounds = decomposition.in_window(in_window).bounds(block);
+    if (bounds.cells() > 0) reads.push_back({block, known_->map.widened(bounds)});
+  }
+  return reads;
 }
 
 std::vector<ChunkPart> ChunkPlanner::released_parts() {
@@ -136,11 +164,19 @@ const ChunkPlan& ChunkPlanner::plan(const ChunkPart& part) {
   const ChunkKey key{part.chunk.array->id(), part.chunk.index};
   if (const auto found = plans.find(key); found != plans.end()) return found->second;
 
-  // Uncompressed cells cost less to read again than to send.
-  std::optional<std::uint64_t> turn;
-  if (part.chunk.array->is_compressed()) turn = key.array + key.index;
-  return plans[key] = known_->map.plan(whole_chunk(part), turn, worker_->machine(),
-                                       [this](BlockId id) { return worker_->machine_of(id); });
+  const auto plan_with = [&](std::optional<std::uint64_t> turn) {
+    return known_->map.plan(whole_chunk(part), turn, worker_->machine(),
+                            [this](BlockId id) { return worker_->machine_of(id); });
+  };
+  // Uncompressed cells cost less to read again than to send, unless machines would read the same
+  // rows from the same server.
+  const StoredArray& array = *part.chunk.array;
+  if (!array.is_compressed()) {
+    const ChunkPlan alone = plan_with(std::nullopt);
+    if (alone.reads_per_cell <= max_reads_per_cell || !array.is_on_shared_file_system())
+      return plans[key] = alone;
+  }
+  return plans[key] = plan_with(key.array + key.index);
 }
 
 }  // namespace bw::io

@@ -5,6 +5,7 @@
 
 #include "io/cache/block_map.hpp"
 #include "io/cache/chunk_fetcher.hpp"
+#include "io/cache/read_predictor.hpp"
 
 namespace bw::io {
 
@@ -20,14 +21,20 @@ class ChunkPlanner {
       BlockMap map;
       std::uint32_t epoch = 0;
       std::map<ChunkKey, ChunkPlan> plans{};
+      ReadPredictor predictor{};
     };
     // By the variable's first array and its shape.
     std::map<std::vector<std::int64_t>, std::shared_ptr<OfVariable>> variables_;
   };
 
-  // `worker` may be null.
+  struct BlockBox {
+    BlockId block;
+    Box box;
+  };
+
+  // `worker` may be null. The call is for the running block, unless another is named.
   ChunkPlanner(detail::WorkerContext* worker, Memo& memo, const VariableLayout& variable,
-               const Box& box);
+               const Box& box, std::optional<BlockId> block = {});
 
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
@@ -40,8 +47,17 @@ class ChunkPlanner {
   // As VariableLayout::chunks_in, but of an uncompressed chunk a machine takes only what it needs.
   std::vector<ChunkPart> parts_in(const Box& box);
 
+  // Nothing if this machine reads the chunk, or the block has no cell of its own in it.
+  struct Reader {
+    std::uint16_t machine = 0;
+    std::int64_t demand_cells = 0;
+  };
+  std::optional<Reader> reader_elsewhere(const ChunkPart& part);
   // Nothing if this machine reads the chunk. The order has all that the block will want of it.
   std::optional<ChunkFetcher::Order> order_for(const ChunkPart& part);
+
+  // If the box has all of the block's cells: what this worker's next blocks will probably read.
+  std::vector<BlockBox> predict_reads();
 
   // What counts as released once the caller has finished with the box.
   std::vector<ChunkPart> released_parts();

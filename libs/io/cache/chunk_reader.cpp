@@ -72,7 +72,8 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
   const auto max_fetched_bytes =
       static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
   network_.emplace(
-      Network{{*worker, max_fetched_bytes}, {*worker, cache_, read_ahead_, decoders_}});
+      Network{{*worker, max_fetched_bytes, [this](const auto& order) { read_here(order); }},
+              {*worker, cache_, read_ahead_, decoders_}});
 }
 
 void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
@@ -81,7 +82,9 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
+  std::vector<ChunkPlanner::BlockBox> predicted;
   if (afterwards == Afterwards::release) {
+    predicted = planner.predict_reads();
     for (const ChunkPart& part : planner.released_parts()) {
       to_release.emplace(key_of(part.chunk), part);
     }
@@ -94,6 +97,10 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
       const std::size_t end = std::min(parts.size(), next + lookahead(parts[next]) - old);
       for (; next < end; ++next) pending.push_back({next, &parts[next]});
       request(planner, std::span(pending).subspan(old), Need::now, /*queue=*/parts.size() > 1);
+    }
+    if (next == parts.size()) {  // so that they are read after this box
+      for (const auto& read : std::exchange(predicted, {}))
+        prefetch(variable, read.box, read.block);
     }
     const std::uint64_t version = cache_.version();
     const auto done = std::erase_if(pending, [&](Pending& one) {
@@ -111,8 +118,9 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
   for (const auto& [key, part] : to_release) release(planner, part);
 }
 
-void ChunkReader::prefetch(const VariableLayout& variable, const Box& box) {
-  ChunkPlanner planner(worker_, memo_, variable, box);
+void ChunkReader::prefetch(const VariableLayout& variable, const Box& box,
+                           std::optional<BlockId> block) {
+  ChunkPlanner planner(worker_, memo_, variable, box, block);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::vector<Pending> pending;
   for (const ChunkPart& part : parts) pending.push_back({.part = &part});
@@ -128,7 +136,13 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   cache_.release(part.chunk, part.box.cells(), planner.demand(part));
   if (!planner.block()) return;
   mapped_.release(part.chunk);
-  network_->fetcher.release(*planner.block(), part);
+  const bool was_fetched = network_->fetcher.release(*planner.block(), part.in_whole_chunk());
+  if (!was_fetched && may_use_network() && cache_.state(part.chunk) != State::absent) {
+    if (const auto reader = planner.reader_elsewhere(part)) {
+      network_->fetcher.decline(reader->machine,
+                                {key_of(part.chunk), part.box.cells(), reader->demand_cells});
+    }
+  }
   const std::pair place(worker_->epoch(), planner.window());
   if (std::exchange(epoch_and_window_, place) == place) return;
   cache_.reach_window(worker_->epoch(), planner.window());
@@ -168,15 +182,17 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
 bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need need) {
   if (!planner.block()) return false;
   ChunkFetcher& fetcher = network_->fetcher;
-  if (const Fetch earlier = fetcher.find(*pending.part)) {
+  if (const Fetch earlier = fetcher.find(pending.part->in_whole_chunk())) {
+    if (need == Need::now) fetcher.hurry(*earlier);
     if (earlier->state != FetchState::abandoned) pending.fetch = earlier;
     return pending.fetch != nullptr;
   }
-  std::optional<ChunkFetcher::Order> order = planner.order_for(*pending.part);
+  std::optional<ChunkFetcher::Order> order = planner.order_for(pending.part->in_whole_chunk());
   if (!order || !fetcher.is_worth_asking(order->machine)) return false;
   if (cache_.state(pending.part->chunk) != State::absent) return false;
   if (need == Need::now || fetcher.has_room_for(order->part))
     pending.fetch = fetcher.ask(std::move(*order));
+  if (need == Need::now) fetcher.hurry(*pending.fetch);
   return true;
 }
 
@@ -197,6 +213,17 @@ std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pendin
   if (!cells) return std::nullopt;
   if (cache_.version() != version) serve();  // that may have taken a while
   return part.piece(std::move(cells));
+}
+
+// The network has turned out too slow for these cells. Of an uncompressed chunk, the block will
+// read only its own rows.
+void ChunkReader::read_here(const ChunkFetcher::Order& order) {
+  const Chunk& chunk = order.part.chunk;
+  if (!chunk.array->is_compressed()) return;
+  if (cache_.want(chunk, order.wanted.lifetime, read_ahead_.is_available()) != State::queued)
+    return;
+  decoders_.start();
+  read_ahead_.add({chunk}, Need::later);
 }
 
 bool ChunkReader::may_use_network() const { return worker_ != nullptr && worker_->can_poll(); }
@@ -229,6 +256,9 @@ void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes
   const auto message = from_bytes<ChunkMessage>(header);
   if (const auto* wanted = std::get_if<CellsWanted>(&message)) {
     return network_->server.on_request(from, *wanted);
+  }
+  if (const auto* declined = std::get_if<CellsDeclined>(&message)) {
+    return network_->server.on_declined(*declined);
   }
   network_->fetcher.on_heard(from.machine);
   if (const auto* given = std::get_if<CellsGiven>(&message)) {

@@ -18,6 +18,7 @@ namespace bw::io {
 //   Decoders                  the threads that decode them, if there are cores to spare
 //   MappedChunks              uncompressed chunks that the system has in memory, and need no copy
 //   ChunkPlanner, BlockMap    which machine reads a chunk, and when it is no longer needed
+//   ReadPredictor             which blocks will read next, if the job does not say
 //   ChunkFetcher, ChunkServer the two ends of a request between machines
 //
 // Any thread may call it, but only a callback's own thread gets cells from other machines.
@@ -35,9 +36,11 @@ class ChunkReader final : public detail::InputService {
   ChunkReader(Buffer memory, detail::WorkerContext* worker);
 
   // Calls `visit` for each part of `variable.chunks_in(box)`, in the order in which they are ready.
+  // If it releases all of a block's cells, it also reads ahead for the blocks that come next.
   void for_each_piece(const VariableLayout& variable, const Box& box, Afterwards afterwards,
                       const Visit& visit);
-  void prefetch(const VariableLayout& variable, const Box& box);
+  // For the running block, unless another of this worker's is named.
+  void prefetch(const VariableLayout& variable, const Box& box, std::optional<BlockId> block = {});
   void release(const VariableLayout& variable, const Box& box);
 
   ChunkCache& cache() { return cache_; }
@@ -58,6 +61,7 @@ class ChunkReader final : public detail::InputService {
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
   std::optional<Piece> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
+  void read_here(const ChunkFetcher::Order& order);
   bool serve();
   void wait(std::span<const Pending> parts, std::uint64_t known_version);
   void release(ChunkPlanner& planner, const ChunkPart& part);

@@ -61,6 +61,11 @@ void ChunkServer::on_request(detail::Peer from, const CellsWanted& wanted) {
   searched_version_.reset();
 }
 
+void ChunkServer::on_declined(const CellsDeclined& declined) {
+  const Chunk chunk{cache_.find_array(declined.chunk.array), declined.chunk.index};
+  if (chunk.array) cache_.release(chunk, declined.released_cells, {declined.demand_cells, false});
+}
+
 void ChunkServer::on_lost(std::uint16_t machine) {
   std::erase_if(requests_, [&](const Request& request) { return request.from.machine == machine; });
 }

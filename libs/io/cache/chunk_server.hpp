@@ -18,6 +18,7 @@ class ChunkServer {
       : worker_(worker), cache_(cache), read_ahead_(read_ahead), decoders_(decoders) {}
 
   void on_request(detail::Peer from, const CellsWanted& wanted);
+  void on_declined(const CellsDeclined& declined);
   void on_lost(std::uint16_t machine);
 
   // Answers all that it can, decoding one chunk at most. Returns whether it answered any.

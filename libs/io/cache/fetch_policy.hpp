@@ -39,6 +39,11 @@ class FetchPolicy {
   // good.
   bool pays(Time now) const { return waited_ <= grace_ + saved_ + (now - began_at_) / 20; }
 
+  // As in TCP's slow start, little is asked for at first, and twice as much with each round trip
+  // that pays. So a slow network is found out before it is filled with requests.
+  std::int64_t max_unanswered_bytes() const { return max_unanswered_bytes_; }
+  void start_slowly() { max_unanswered_bytes_ = initial_unanswered_bytes; }
+
   // The worker has had nothing to do for this long but wait for cells. That counts against every
   // machine that owes it some, so that several dead ones cost no more than one.
   void on_waited(Duration time, const auto& owing_machines) {
@@ -49,16 +54,20 @@ class FetchPolicy {
   void on_lost(std::uint16_t machine) { silence_[machine] = max_silence_; }
   // Cells have come that would have taken this worker `saved` to read and decode. The request and
   // the answer were `in_transit` for so long; the rest of the wait was for the reader's storage.
-  void on_cells(Duration saved, Duration in_transit) {
+  void on_cells(std::int64_t bytes, Duration saved, Duration in_transit) {
     saved_ += saved;
     waited_ += std::min(std::exchange(latest_wait_, {}), in_transit);
+    if (waited_ <= saved_ + grace_ / 4) max_unanswered_bytes_ += bytes;
   }
 
  private:
+  static constexpr std::int64_t initial_unanswered_bytes = 1 << 20;
+
   Duration max_silence_;
   Duration grace_;
   std::uint32_t epoch_ = 0;
   std::map<std::uint16_t, Duration> silence_;
+  std::int64_t max_unanswered_bytes_ = initial_unanswered_bytes;
   Time began_at_;
   Duration latest_wait_{};  // since cells last came
   Duration waited_{};       // before that, for the network

@@ -33,6 +33,13 @@ struct CellsGiven {
 // The reader is getting on with its chunks, though those that were asked for are not ready.
 struct StillReading {};
 
-using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading>;
+// The sender has read these cells for itself, so the chunk need not be kept for it.
+struct CellsDeclined {
+  ChunkKey chunk;
+  std::int64_t released_cells = 0;
+  std::int64_t demand_cells = 0;
+};
+
+using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading, CellsDeclined>;
 
 }  // namespace bw::io

@@ -86,6 +86,7 @@ bool InputHost::run_deferred() {
 
 void InputHost::on_view(std::shared_ptr<const View> view) {
   const std::shared_ptr<const View> before = std::exchange(view_, std::move(view));
+  own_blocks_.reset();
   machine_ = view_->find_alive(incarnation_).value_or(machine_);
   for (std::size_t i = 0; before && i < before->members.size(); ++i) {
     const Member& was = before->members[i];
@@ -151,6 +152,18 @@ bool InputHost::has_block(BlockId block) const {
 detail::Peer InputHost::peer_on(std::uint16_t machine) const {
   const std::size_t workers = view_->member(MachineId(machine)).worker_group.ports.size();
   return {machine, static_cast<std::uint16_t>(slot_ % workers)};
+}
+
+// Blocks are loaded in the order of their ids, and without windows that is when they read.
+std::span<const BlockId> InputHost::own_blocks() const {
+  if (own_blocks_) return *own_blocks_;
+  std::vector<BlockId> ids;
+  for (const Placement::Range& range : view_->placement.ranges) {
+    if (range.worker != WorkerId{machine_, slot_}) continue;
+    for (BlockId id = range.blocks.first; id < range.blocks.end; id = id + 1) ids.push_back(id);
+  }
+  if (decomposition().grid().windows) ids = morton_order(decomposition(), std::move(ids));
+  return own_blocks_.emplace(std::move(ids));
 }
 
 void InputHost::send(detail::Peer to, Bytes header, Bytes payload) {

@@ -80,6 +80,7 @@ class InputHost final : public detail::WorkerContext {
   std::uint16_t machine_of(BlockId block) const override;
   bool has_block(BlockId block) const override;
   detail::Peer peer_on(std::uint16_t machine) const override;
+  std::span<const BlockId> own_blocks() const override;
   void send(detail::Peer to, Bytes header, Bytes payload) override;
   bool poll(Duration timeout) override;
   bool can_poll() const override { return running_block() && view_->members.size() > 1; }
@@ -100,6 +101,7 @@ class InputHost final : public detail::WorkerContext {
   std::thread::id thread_ = std::this_thread::get_id();
   std::shared_ptr<const View> view_;  // may be newer than the protocol's
   MachineId machine_;
+  mutable std::optional<std::vector<BlockId>> own_blocks_;  // in that view, once they are asked for
   bool is_running_blocks_ = false;
   std::vector<std::function<void()>> deferred_;
   std::vector<InputMessage> from_later_epochs_;
