@@ -114,7 +114,7 @@ TEST_F(ChunkTableTest, ReadingAheadLeavesAnEighthAndEvictsNothingThatIsWanted) {
 
 TEST_F(ChunkTableTest, ChunksOfWindowsLongPastNeedNoRelease) {
   for (int window = 0; window < 50; ++window) {
-    table.reach_window(/*worker=*/1, /*epoch=*/1, window);
+    table.reach_window(/*worker=*/1, window);
     load(window, Priority::now, window);
     if (window > 0) {
       EXPECT_TRUE(has(window - 1));
@@ -124,14 +124,25 @@ TEST_F(ChunkTableTest, ChunksOfWindowsLongPastNeedNoRelease) {
 }
 
 TEST_F(ChunkTableTest, ButTheyWaitForTheSlowestWorkerOfTheEpoch) {
-  table.reach_window(/*worker=*/1, /*epoch=*/1, 0);
+  table.reach_window(/*worker=*/1, 0);
   load(0);
-  table.reach_window(2, 1, 5);
+  table.reach_window(2, 5);
   load(5, Priority::now, 5);
   EXPECT_TRUE(has(0));
-  table.reach_window(2, 2, 6);
+  table.on_epoch(1);
+  table.reach_window(2, 6);
   table.trim();
   EXPECT_TRUE(!has(0) && has(5));
+}
+
+TEST_F(ChunkTableTest, AReplayIsReadAheadThoughItMeetsNoDemand) {
+  for (int chunk = 0; chunk < 30; ++chunk) table.release(entry(chunk), 10, {10, false});
+  table.on_epoch(1);
+  for (int chunk = 0; chunk < 30; ++chunk) {
+    ASSERT_TRUE(load(chunk, Priority::ahead));
+    table.release(entry(chunk), 3, {10, false});
+  }
+  EXPECT_TRUE(has(28) && has(29));
 }
 
 TEST_F(ChunkTableTest, TheIndexIsBounded) {

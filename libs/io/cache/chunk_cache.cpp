@@ -65,6 +65,7 @@ struct ChunkCache::Shared {
 
   SharedMonitor monitor{};
   ChunkTable table;
+  std::atomic<std::uint64_t> read_steps = 0;
   std::atomic<std::uint32_t> trims = 0;
 };
 
@@ -128,9 +129,15 @@ void ChunkCache::release(const Chunk& chunk, std::int64_t cells, Demand demand) 
   if (entry != nullptr) shared_.table.release(*entry, cells, demand);
 }
 
-void ChunkCache::reach_window(std::uint32_t epoch, std::int64_t window) {
+void ChunkCache::on_epoch(std::uint32_t epoch) {
+  if (epoch_.exchange(epoch) == epoch) return;
   const Lock lock(shared_.monitor);
-  shared_.table.reach_window(getpid(), epoch, window);
+  shared_.table.on_epoch(epoch);
+}
+
+void ChunkCache::reach_window(std::int64_t window) {
+  const Lock lock(shared_.monitor);
+  shared_.table.reach_window(getpid(), window);
 }
 
 Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t known_version) {
@@ -399,7 +406,7 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   }
   const Clock::time_point start = Clock::now();
   try {
-    first.file->read(first.offset, buffers);
+    read_in_steps(*first.file, first.offset, buffers);
   } catch (...) {
     if (reads.size() == 1) return fail(*reads.front().entry, std::current_exception());
     for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
@@ -413,6 +420,26 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   }
   shared_.monitor.announce_arrivals(static_cast<int>(reads.size()));
 }
+
+// One large chunk may take longer than other machines wait without a sign of progress.
+void ChunkCache::read_in_steps(const InputFile& file, std::int64_t offset, std::span<Buffer> buffers) {
+  constexpr std::size_t step_bytes = 4 << 20;
+  while (!buffers.empty()) {
+    std::vector<Buffer> step;
+    std::size_t bytes = 0;
+    while (!buffers.empty() && bytes < step_bytes) {
+      step.push_back(buffers[0].first(std::min(buffers[0].size(), step_bytes - bytes)));
+      bytes += step.back().size();
+      buffers[0] = buffers[0].subspan(step.back().size());
+      if (buffers[0].empty()) buffers = buffers.subspan(1);
+    }
+    file.read(offset, step);
+    offset += static_cast<std::int64_t>(bytes);
+    ++shared_.read_steps;
+  }
+}
+
+std::uint64_t ChunkCache::progress() const { return version() + shared_.read_steps; }
 
 std::uint64_t ChunkCache::version() const { return shared_.monitor.changes().count(); }
 

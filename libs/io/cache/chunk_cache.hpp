@@ -47,7 +47,8 @@ class ChunkCache {
   // The same for a chunk that is ready, and then returns that range of it; or else null.
   Cells want_if_ready(const Chunk& chunk, ByteRange range, Lifetime lifetime);
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
-  void reach_window(std::uint32_t epoch, std::int64_t window);
+  void on_epoch(std::uint32_t epoch);  // cheap if it is not new
+  void reach_window(std::int64_t window);
 
   // Returns that range of the chunk's bytes, and reads and decodes it as far as need be. It returns
   // null if the caller has to wait: the chunk is queued, another thread is at it, or room is being
@@ -75,6 +76,7 @@ class ChunkCache {
 
   // The version rises whenever a chunk that was claimed is given up.
   std::uint64_t version() const;
+  std::uint64_t progress() const;  // rises with that, and also in the course of a long read
   // Sleeps through most changes to chunks other than these.
   void wait_for_change(std::uint64_t known_version, std::span<const ChunkKey> chunks,
                        std::chrono::nanoseconds timeout);
@@ -104,11 +106,13 @@ class ChunkCache {
   bool allocate_for(Read& read);
   void load_directly(const Read& read);
   void finish_reads(std::span<const Read> reads);
+  void read_in_steps(const InputFile& file, std::int64_t offset, std::span<Buffer> buffers);
 
   Shared& shared_;
   SpilledChunks spilled_;
   FindArray find_array_;
   HugePageMapper huge_pages_;
+  std::atomic<std::uint32_t> epoch_ = 0;
   bool is_abandoned_ = false;
 };
 

@@ -145,12 +145,14 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   }
   const std::pair place(worker_->epoch(), planner.window());
   if (std::exchange(epoch_and_window_, place) == place) return;
-  cache_.reach_window(worker_->epoch(), planner.window());
+  cache_.on_epoch(worker_->epoch());
+  cache_.reach_window(planner.window());
   network_->fetcher.forget_windows_before(planner.window() - 1);
 }
 
 // Sees to it that each part is mapped, asked of another machine, or wanted from the cache.
 void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need need, bool queue) {
+  if (planner.block()) cache_.on_epoch(worker_->epoch());
   const bool may_map = need == Need::now && planner.block();
   std::vector<Chunk> coming;
   for (Pending& pending : parts) {
@@ -255,6 +257,7 @@ void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_versi
 void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes& payload) {
   const auto message = from_bytes<ChunkMessage>(header);
   if (const auto* wanted = std::get_if<CellsWanted>(&message)) {
+    cache_.on_epoch(worker_->epoch());
     return network_->server.on_request(from, *wanted);
   }
   if (const auto* declined = std::get_if<CellsDeclined>(&message)) {

@@ -121,7 +121,8 @@ void ChunkServer::answer(const Request& request, const Cells& decoded) {
 void ChunkServer::reassure_askers() {
   const auto now = std::chrono::steady_clock::now();
   if (now - reassured_at_ < worker_.failure_timeout() / 8) return;
-  if (std::exchange(reassured_version_, cache_.version()) == cache_.version()) return;
+  const std::uint64_t progress = cache_.progress();
+  if (std::exchange(reassured_progress_, progress) == progress) return;
   reassured_at_ = now;
   std::set<detail::Peer> askers;
   for (const Request& request : requests_) askers.insert(request.from);

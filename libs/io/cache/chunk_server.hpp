@@ -42,7 +42,7 @@ class ChunkServer {
   Decoders& decoders_;
   std::list<Request> requests_;                    // as many as the askers have memory for
   std::optional<std::uint64_t> searched_version_;  // of the cache, when none could be answered
-  std::uint64_t reassured_version_ = 0;
+  std::uint64_t reassured_progress_ = 0;
   std::chrono::steady_clock::time_point reassured_at_;
 };
 

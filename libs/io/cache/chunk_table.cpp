@@ -5,6 +5,11 @@
 #include <ranges>
 
 namespace bw::io {
+namespace {
+
+constexpr std::size_t max_searched_chunks = 256;  // for one that can make room
+
+}  // namespace
 
 ChunkTable::ChunkTable(Buffer index, Buffer buffers, std::size_t disk_bytes)
     : pool_(index),
@@ -72,6 +77,7 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
     if (victim == nullptr && is_within_limit) {
       if (const Buffer buffer = arena_.grow(bytes); !buffer.empty()) return buffer;
     }
+    if (victim == nullptr) victim = oldest_replayed();
     if (victim == nullptr) {
       if (priority != Priority::at_any_cost || wanted_.empty()) return {};
       victim = wanted_.front();
@@ -81,7 +87,6 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
 }
 
 ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
-  constexpr std::size_t max_searched_chunks = 256;
   if (!can_spill()) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
@@ -145,6 +150,7 @@ void ChunkTable::unpin(Entry& entry) {
 
 void ChunkTable::want(Entry& entry, Lifetime lifetime) {
   entry.is_reused_ = entry.is_reused_ || entry.is_finished_;
+  if (entry.is_finished_) entry.is_replayed_ = entry.finished_in_epoch_ < epoch_;
   entry.is_finished_ = false;
   // A block that is being replayed wants chunks of a window that the others have left.
   entry.last_window_ = std::max(lifetime.last_window, window_);
@@ -156,13 +162,17 @@ void ChunkTable::release(Entry& entry, std::int64_t cells, Demand demand) {
   entry.released_cells_ += cells;
   if (entry.released_cells_ < demand.cells) return;
   entry.released_cells_ = 0;  // for a later pass over the same chunk
+  entry.finished_in_epoch_ = epoch_;
   entry.is_finished_ = !(demand.is_guess && entry.is_reused_);
   requeue(entry);
 }
 
-void ChunkTable::reach_window(int worker, std::uint32_t epoch, std::int64_t window) {
+void ChunkTable::on_epoch(std::uint32_t epoch) {
   if (epoch > epoch_) windows_.clear();
   epoch_ = std::max(epoch_, epoch);
+}
+
+void ChunkTable::reach_window(int worker, std::int64_t window) {
   window_ = windows_[worker] = window;
   for (const auto& [other, its_window] : windows_) window_ = std::min(window_, its_window);
 }
@@ -180,6 +190,17 @@ bool ChunkTable::is_finished(const Entry& entry) const {
 ChunkTable::Entry* ChunkTable::oldest_finished() const {
   if (!finished_.empty()) return finished_.front();
   return !wanted_.empty() && is_finished(*wanted_.front()) ? wanted_.front() : nullptr;
+}
+
+// Only the lost blocks read a chunk again, so its demand is never met. They go through the chunks
+// together, so once some have finished with one, it is the best to give up.
+ChunkTable::Entry* ChunkTable::oldest_replayed() const {
+  const auto searched = wanted_ | std::views::take(max_searched_chunks);
+  const auto found = std::ranges::find_if(searched, [](const Entry* entry) {
+    return entry->is_replayed_ && entry->state_ == State::ready && entry->released_cells_ > 0 &&
+           !entry->is_long_lived_;
+  });
+  return found == searched.end() ? nullptr : *found;
 }
 
 ChunkTable::Entry::Queue& ChunkTable::queue_for(const Entry& entry) {

@@ -86,6 +86,8 @@ class ChunkTable {
     SpilledChunks::Place place_on_disk_;  // of no bytes if it has none
     bool is_finished_ = false;
     bool is_reused_ = false;
+    bool is_replayed_ = false;  // it had been finished before a recovery
+    std::uint32_t finished_in_epoch_ = 0;
     Queue* queue_ = nullptr;  // null while it is pinned
     Queue::iterator place_;
     Queue::iterator place_among_stored_;
@@ -132,8 +134,10 @@ class ChunkTable {
   // Once the released cells meet the demand the chunk is finished, and the first to be evicted.
   void release(Entry& entry, std::int64_t cells, Demand demand);
   // Chunks of windows that every worker has long left count as finished, since after a recovery
-  // their demand may never be met. A new epoch forgets the workers, as some may have no blocks now.
-  void reach_window(int worker, std::uint32_t epoch, std::int64_t window);
+  // their demand may never be met.
+  void reach_window(int worker, std::int64_t window);
+  // A new epoch forgets the workers' windows, as some may have no blocks now.
+  void on_epoch(std::uint32_t epoch);
 
   // Drops the finished chunks, and gives unused pages back to the system.
   void trim();
@@ -144,6 +148,7 @@ class ChunkTable {
   void requeue(Entry& entry);
   bool is_finished(const Entry& entry) const;
   Entry* oldest_finished() const;
+  Entry* oldest_replayed() const;
   bool find_place_on_disk(Entry& entry);
   void free_place_on_disk(Entry& entry);
 
