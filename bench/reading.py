@@ -1,7 +1,7 @@
-"""The census on files as users keep them, beside the floor: each chunk read and inflated once.
+"""The census and an analyst's own job on files as users keep them, beside the floor: each chunk read and inflated once.
 
-BENCH_READING_SHAPES ("4,21,2400,3600 228,6,536,800") and BENCH_READING_LOG (a CSV file that gets
-every run) may be set. The rows on slow storage need FUSE.
+BENCH_READING_SHAPES ("4,21,2400,3600 228,6,536,800"), BENCH_READING_JOBS ("census C++ Python") and
+BENCH_READING_LOG (a CSV file that gets every run) may be set. The rows on slow storage need FUSE.
 """
 import contextlib
 import csv
@@ -10,24 +10,40 @@ import json
 import math
 import os
 import resource
+import shutil
 import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import NamedTuple
 
+import netCDF4
 import numpy
 
 from eddies import ocean
 from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed
 
 SHAPES = os.environ.get("BENCH_READING_SHAPES", "4,21,2400,3600 228,6,536,800").split()
+JOBS = os.environ.get("BENCH_READING_JOBS", "census C++ Python").split()
 LOG = Path(os.environ.get("BENCH_READING_LOG", SCRATCH / "reading.csv"))
 FLOOR = Path(BLOCKWORK).parent / "read_floor"
+ANALYSTS_JOBS = {"C++": [Path(BLOCKWORK).parent / "fast_cells"],
+                 "Python": [ROOT / "build/venv/bin/python", ROOT / "bench/input/fast_cells.py"]}
 ONE_MACHINE, FOUR_MACHINES = "--processes 16", "--machines 4 --processes 4"
+CONTIGUOUS = ("contiguous", "none")
 COUNTS = ["opens", "reads", "bytes_read", "bytes_mapped", "bytes_inflated", "bytes_fetched", "fetches_abandoned"]
 
 # Milliseconds for an open and for a read, and MB/s: of one link for all, or of each machine's own.
 SLOW, SLOW_FOR_EACH_MACHINE = "2 2 500", "2 2 125 per-machine"
+
+
+class Case(NamedTuple):
+    job: str
+    blocks: str  # empty for the default
+    layout: str
+
+    def __str__(self):
+        return f"{self.job}, {f'`--blocks {self.blocks}`' if self.blocks else 'default blocks'}, `{self.layout}`"
 
 
 def snapshots(shape):
@@ -35,24 +51,32 @@ def snapshots(shape):
 
 
 def storages(shape):
-    """Chunks and codec. NetCDF's default for a fixed axis of 1,024 snapshots is the long one."""
-    long = [("57,1,134,200", "zlib")] if snapshots(shape) >= 57 else [("default", "zlib"), ("slice", "zstd")]
-    return [("slice", "zlib"), *long]
+    """Chunks, codec and format. NetCDF's default for a fixed axis of 1,024 snapshots is the long one."""
+    if snapshots(shape) >= 57:
+        return [("slice", "zlib", "nc"), ("57,1,134,200", "zlib", "nc"), ("8,3,268,400", "zlib", "zarr")]
+    return [("slice", "zlib", "nc"), ("default", "zlib", "nc"), ("slice", "zstd", "nc")]
 
 
-def decompositions(shape):
-    return ["", f"{snapshots(shape)},1,8,8", "1,1,8,8"]
+def across_chunks(shape):
+    return f"{snapshots(shape)},1,8,8"
+
+
+def cases_of(jobs, shape):
+    return [Case(job, blocks, layout) for job in jobs for blocks in ("", across_chunks(shape), "1,1,8,8")
+            for layout in (ONE_MACHINE, FOUR_MACHINES)]
 
 
 @contextlib.contextmanager
-def stored_as(shape, chunks, codec):
+def stored_as(shape, chunks, codec, suffix="nc"):
     if chunks == "contiguous":
         yield ocean(shape)
         return
-    file = SCRATCH / "stored.nc"
+    file = SCRATCH / f"stored.{suffix}"
     timed([sys.executable, ROOT / "bench/input/store_as.py", ocean(shape), file, chunks, codec])
-    yield file
-    file.unlink()
+    try:
+        yield file
+    finally:
+        shutil.rmtree(file) if file.is_dir() else file.unlink()
 
 
 @functools.cache
@@ -106,13 +130,24 @@ def expected_catalog(shape):
     return read_catalog(SCRATCH / "expected.csv")
 
 
-class Input:
-    """One file, and the runs on it."""
+@functools.cache
+def expected_fast_cells(shape):
+    with netCDF4.Dataset(ocean(shape)) as file:
+        file.set_auto_mask(False)
+        return sum(numpy.count_nonzero(u * u + v * v > numpy.float32(0.01)) for u, v in zip(file["u"], file["v"]))
 
-    def __init__(self, shape, chunks, codec, file, speed=""):
+
+def processor_seconds():
+    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+
+
+class Input:
+    """One file or store, and the runs on it."""
+
+    def __init__(self, shape, storage, file, speed=""):
         self.shape, self.file, self.speed = shape, file, speed
-        self.name = f"{shape}, {chunks}" + (f", {codec}" if codec != "none" else "")
-        self.codecs = {"zlib": ["libdeflate", "isal"], "zstd": ["zstd"], "none": ["read"]}[codec][:1 if speed else None]
+        self.name = ", ".join([shape, *(word for word in storage if word not in ("none", "nc"))])
+        self.codec = {"zlib": "libdeflate", "zstd": "zstd", "none": "read"}[storage[1]]
         self.runs = {}
 
     def log(self, what, **figures):
@@ -124,75 +159,85 @@ class Input:
             table.writerow({"input": self.name, "storage": self.speed or "page cache", "run": what, **figures})
 
     def floor(self):
-        """With the quicker codec."""
-        times = []
-        for codec in self.codecs:
-            with seen_through(self.file, self.speed) as path:
-                self.sizes = json.loads(timed([FLOOR, codec, 16, self.file, path])[1])
-            times.append(self.sizes["seconds"])
-            self.log(f"floor, {codec}", seconds=round(times[-1], 3))
-        return min(times)
-
-    def census(self, decomposition, layout, meanwhile=None):
-        expected, catalog = expected_catalog(self.shape), SCRATCH / "catalog.csv"
-        words = ["--smooth", 8, "-o", catalog, *layout.split(), *(["--blocks", decomposition] if decomposition else [])]
+        """With libdeflate, which is quicker than ISA-L on all of these."""
         with seen_through(self.file, self.speed) as path:
-            before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-            seconds, outcome = run_job(["census", path, *words], meanwhile)
-            used = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
-        expect(is_same_catalog(read_catalog(catalog), expected), f"the catalog of {self.name}")
+            before = processor_seconds()
+            self.sizes = json.loads(timed([FLOOR, self.codec, 16, self.file, path])[1])
+            self.log("floor", seconds=round(self.sizes["seconds"], 3),
+                     processor_seconds=round(processor_seconds() - before, 2))
+        return self.sizes["seconds"]
+
+    def run(self, case, meanwhile=None):
+        catalog = SCRATCH / "catalog.csv"
+        with seen_through(self.file, self.speed) as path:
+            if case.job == "census":
+                command = [BLOCKWORK, "census", path, "--smooth", 8, "-o", catalog,
+                           *(["--blocks", case.blocks] if case.blocks else [])]
+            else:
+                command = [*ANALYSTS_JOBS[case.job], path, *case.blocks.replace(",", " ").split()]
+            before = processor_seconds()
+            seconds, outcome = run_job([*command[1:], *case.layout.split()], meanwhile, program=command[0])
+            used = processor_seconds() - before
+        expect(is_same_catalog(read_catalog(catalog), expected_catalog(self.shape)) if case.job == "census"
+               else outcome["fast_cells"] == expected_fast_cells(self.shape), f"the answer of {self.describe(case)}")
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         figures = {"seconds": round(seconds, 3), "processor_seconds": round(used, 2), **outcome["input"]}
-        self.runs.setdefault((decomposition, layout, bool(meanwhile)), []).append(figures)
-        self.log(f"{decomposition or 'default decomposition'} {layout}{', a death' if meanwhile else ''}", **figures)
+        self.runs.setdefault((case, bool(meanwhile)), []).append(figures)
+        self.log(f"{case}{', a death' if meanwhile else ''}".replace("`", ""), **figures)
         return seconds
 
-    def worst(self, figure, decomposition, layout, death=False):
-        return max(run[figure] for run in self.runs[decomposition, layout, death])
+    def worst(self, figure, case, death=False):
+        return max(run[figure] for run in self.runs[case, death])
 
-    def describe(self, decomposition, layout):
-        return f"{self.name}; {f'`--blocks {decomposition}`' if decomposition else 'default decomposition'}, `{layout}`"
+    def describe(self, case):
+        return f"{'slow storage, ' if self.speed else ''}{self.name}; {case}"
 
     def compare(self, cases):
-        """The floor's figures, and those of each decomposition and layout."""
-        floor, *runs = alternate(self.floor, *(functools.partial(self.census, *case) for case in cases))
+        """The floor's figures, and those of each case."""
+        floor, *runs = alternate(self.floor, *(functools.partial(self.run, case) for case in cases))
         return floor, zip(cases, runs)
 
 
+def report_time(file, case, figures, floor, allowed):
+    ratio = figures.worst / floor.median
+    row(file.describe(case), f"{figures}; floor {floor}; at worst {ratio:.2f} times", f"{allowed} times",
+        ratio <= allowed)
+
+
 def report_counts(file, cases):
-    read = max(file.worst("bytes_read", *case) for case in cases) / file.sizes["stored_bytes"]
-    inflated = max(file.worst("bytes_inflated", *case) for case in cases) / file.sizes["decoded_bytes"]
-    mapped = max(file.worst("bytes_mapped", *case) for case in cases) / file.sizes["stored_bytes"]
+    read = max(file.worst("bytes_read", case) for case in cases) / file.sizes["stored_bytes"]
+    inflated = max(file.worst("bytes_inflated", case) for case in cases) / file.sizes["decoded_bytes"]
+    mapped = max(file.worst("bytes_mapped", case) for case in cases) / file.sizes["stored_bytes"]
     row(f"{file.name}: bytes read and inflated, over the input's",
         f"at worst {read:.2f} and {inflated:.2f}; all workers together mapped {mapped:.2f}", "1.1",
         max(read, inflated) <= 1.1)
-    opens = max(file.worst("opens", *case) for case in cases)
-    row(f"{file.name}: opens, by 16 workers", f"at worst {opens}", "2 each, and 1 inspection", opens <= 33)
+    opens = max(file.worst("opens", case) for case in cases)
+    if file.file.is_dir():  # each chunk is a file, which one worker reads
+        files = sum(path.is_file() for path in file.file.rglob("*"))
+        row(f"{file.name}: opens of its {files} files", f"at worst {opens}", "2 each", opens <= 2 * files)
+    else:
+        row(f"{file.name}: opens, by 16 workers", f"at worst {opens}", "2 each, and 1 inspection", opens <= 33)
 
 
 def compressed():
     for shape in SHAPES:
-        cases = [(decomposition, layout) for decomposition in decompositions(shape)
-                 for layout in (ONE_MACHINE, FOUR_MACHINES)]
+        cases = cases_of(JOBS, shape)
         for storage in storages(shape):
             with stored_as(shape, *storage) as path:
-                file = Input(shape, *storage, path)
+                file = Input(shape, storage, path)
                 floor, runs = file.compare(cases)
-            for (decomposition, layout), figures in runs:
-                ratio, allowed = figures.worst / floor.median, 2 if decomposition else 1.5
-                row(file.describe(decomposition, layout), f"{figures}; floor {floor}; at worst {ratio:.2f} times",
-                    f"{allowed} times", ratio <= allowed)
-            report_counts(file, cases)
+                for case, figures in runs:
+                    report_time(file, case, figures, floor, 2 if case.blocks else 1.5)
+                report_counts(file, cases)
 
 
 def uncompressed():
     for shape in SHAPES:
-        file = Input(shape, "contiguous", "none", ocean(shape))
-        cases = [(decomposition, layout) for decomposition in decompositions(shape)
-                 for layout in (ONE_MACHINE, FOUR_MACHINES)]
+        file = Input(shape, CONTIGUOUS, ocean(shape))
+        cases = cases_of(["census"], shape)
         for case, figures in file.compare(cases)[1]:
-            cost = 1e9 * file.worst("processor_seconds", *case) / math.prod(map(int, shape.split(",")))
-            row(file.describe(*case), f"{figures}; at worst {cost:.1f} ns of processor time for a cell",
+            cost = 1e9 * file.worst("processor_seconds", case) / math.prod(map(int, shape.split(",")))
+            row(file.describe(case), f"{figures}; at worst {cost:.1f} ns of processor time for a cell",
                 "7 ns", cost <= 7)
         report_counts(file, cases)
 
@@ -209,35 +254,34 @@ def needs_fuse(benchmark):
 
 @needs_fuse
 def slow():
-    """the census on slow storage"""
+    """slow storage"""
     for shape in SHAPES:
-        cases = [("", ONE_MACHINE), (decompositions(shape)[1], FOUR_MACHINES)]
-        for storage in [("contiguous", "none"), *storages(shape)[:2]]:
+        cases = [case for job in JOBS
+                 for case in (Case(job, "", ONE_MACHINE), Case(job, across_chunks(shape), FOUR_MACHINES))]
+        for storage in [CONTIGUOUS, *(storage for storage in storages(shape) if storage[1] == "zlib")]:
             with stored_as(shape, *storage) as path:
-                file = Input(shape, *storage, path, SLOW)
+                file = Input(shape, storage, path, SLOW)
                 floor, runs = file.compare(cases)
-            for case, figures in runs:
-                ratio = figures.worst / floor.median
-                row(f"slow storage, {file.describe(*case)}", f"{figures}; floor {floor}; at worst {ratio:.2f} times",
-                    "1.15 times", ratio <= 1.15)
-            report_counts(file, cases)
+                for case, figures in runs:
+                    report_time(file, case, figures, floor, 1.15)
+                report_counts(file, cases)
 
 
 @needs_fuse
 def late_death():
     """a late silent death on slow storage"""
     for shape in SHAPES:
-        case = (decompositions(shape)[1], FOUR_MACHINES)
+        case = Case("census", across_chunks(shape), FOUR_MACHINES)
         with stored_as(shape, "slice", "zlib") as path:
-            file = Input(shape, "slice", "zlib", path, SLOW_FOR_EACH_MACHINE)
+            file = Input(shape, ("slice", "zlib"), path, SLOW_FOR_EACH_MACHINE)
             calm, struck = alternate(
-                lambda: file.census(*case),
-                lambda: file.census(*case, stop_machine(2, 0.8 * file.runs[(*case, False)][-1]["seconds"])))
-        again = file.worst("bytes_read", *case, death=True) / file.worst("bytes_read", *case) - 1
+                lambda: file.run(case),
+                lambda: file.run(case, stop_machine(2, 0.8 * file.runs[case, False][-1]["seconds"])))
+        again = file.worst("bytes_read", case, death=True) / file.worst("bytes_read", case) - 1
         # The dead machine's part of the window is shared by three. A window is at least one
         # snapshot for each machine, and here it is taken to be no more.
         allowed = 2 + 1.2 * calm.median * min(1, 4 / snapshots(shape)) / 3
         added = struck.worst - calm.median
-        row(f"m2 stopped at 80%, slow storage, {file.describe(*case)}",
+        row(f"m2 stopped at 80%, {file.describe(case)}",
             f"{struck}; undisturbed {calm}; adds {added:.2f} s, and reads {again:.0%} again",
             f"at most {allowed:.2f} s", added <= allowed)

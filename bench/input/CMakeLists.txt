@@ -4,3 +4,6 @@ target_link_libraries(read_floor PRIVATE Blockwork::io fmt::fmt Threads::Threads
 
 add_executable(chunk_bench chunk_bench.cpp)
 target_link_libraries(chunk_bench PRIVATE Blockwork::io fmt::fmt external::hdf5 external::deflate external::isal)
+
+add_executable(fast_cells fast_cells.cpp)
+target_link_libraries(fast_cells PRIVATE Blockwork::blockwork Blockwork::io)

@@ -2,6 +2,8 @@
 // with no unshuffling. Finding the chunks is not timed. It prints its figures as JSON.
 //
 //   read_floor read|libdeflate|isal|zstd THREADS FILE [THE SAME FILE ON SLOW STORAGE]
+//
+// The file may be a Zarr store.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -21,6 +23,7 @@
 namespace {
 
 struct Extent {
+  std::string path;  // within a store, or else empty
   std::int64_t offset = 0;
   std::int64_t stored_bytes = 0;
   std::int64_t decoded_bytes = 0;
@@ -33,10 +36,11 @@ std::vector<Extent> find_chunks(const std::string& path) {
     for (const bw::io::ChunkPart& part : variable.layout().chunks_in(variable.box())) {
       const bw::io::Chunk& chunk = part.chunk;
       const bw::io::ChunkLocation location = chunk.array->locate(chunk.index);
-      chunks.push_back({location.offset, location.bytes, chunk.decoded_bytes()});
+      chunks.push_back({location.file->path().substr(path.size()), location.offset, location.bytes,
+ chunk.decoded_bytes()});
     }
   }
-  std::ranges::sort(chunks, {}, &Extent::offset);
+  std::ranges::stable_sort(chunks, {}, &Extent::offset);
   return chunks;
 }
 
@@ -47,8 +51,10 @@ class Reader {
 
   bool read(const Extent& chunk) {
     if (std::ssize(in_) < chunk.stored_bytes) in_.resize(chunk.stored_bytes * 9 / 8);
-    if (pread(file_, in_.data(), chunk.stored_bytes, chunk.offset) != chunk.stored_bytes)
-      return false;
+    const int file = chunk.path.empty() ? file_ : openat(file_, &chunk.path[1], O_RDONLY);
+    const ssize_t bytes = pread(file, in_.data(), chunk.stored_bytes, chunk.offset);
+    if (file != file_) close(file);
+    if (bytes != chunk.stored_bytes) return false;
     if (codec_ == "read") return true;
     out_.resize(chunk.decoded_bytes);
     if (codec_ == "zstd") {

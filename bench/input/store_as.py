@@ -2,12 +2,15 @@
 """Stores the output of `blockwork synth` the way users store theirs. Land becomes a fill value.
 
     store_as.py SOURCE.nc OUT.nc slice|default|T,Z,Y,X zlib|zstd|none
+    store_as.py SOURCE.nc OUT.zarr T,Z,Y,X zlib|zstd
 """
 import itertools
+import json
 import os
 import sys
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import h5py
 import netCDF4
@@ -55,19 +58,54 @@ def pack(field, origin, chunk, codec):
     return zstandard.compress(part.tobytes(), 1) if codec == "zstd" else part.tobytes()
 
 
-def store_as(source, out, chunks, codec):
+def mapped(source, name):
+    with h5py.File(source) as given:
+        return np.memmap(source, "f4", "r", given[name].id.get_offset(), given[name].shape)
+
+
+def packed_chunks(field, chunk, codec):
+    """The first cell and the stored bytes of each."""
+    origins = list(itertools.product(*(range(0, n, step) for n, step in zip(field.shape, chunk))))
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        yield from zip(origins, pool.map(lambda at: pack(field, at, chunk, codec), origins))
+
+
+def store_as_netcdf(source, out, chunks, codec):
     """The NetCDF library would compress on one thread, so the chunks are written past it."""
     define(source, out, chunks, codec)
-    with h5py.File(source) as given, h5py.File(out, "r+") as made, ThreadPoolExecutor(os.cpu_count()) as pool:
+    with h5py.File(out, "r+") as made:
         for name in "uv":
-            field = np.memmap(source, "f4", "r", given[name].id.get_offset(), given[name].shape)
-            stored = made[name]
+            field, stored = mapped(source, name), made[name]
             stored.resize(field.shape)
-            chunk = stored.chunks
-            origins = list(itertools.product(*(range(0, n, step) for n, step in zip(field.shape, chunk))))
-            for origin, data in zip(origins, pool.map(lambda at: pack(field, at, chunk, codec), origins)):
+            for origin, data in packed_chunks(field, stored.chunks, codec):
                 stored.id.write_direct_chunk(origin, data)
 
 
+def define_zarr_array(folder, variable, chunks, **encoding):
+    folder.mkdir()
+    (folder / ".zattrs").write_text(json.dumps({"_ARRAY_DIMENSIONS": variable.dimensions, **variable.__dict__},
+                                               default=float))
+    (folder / ".zarray").write_text(json.dumps({
+        "zarr_format": 2, "shape": variable.shape, "chunks": chunks, "dtype": variable.dtype.str, "order": "C",
+        "compressor": None, "filters": None, "fill_value": None, **encoding}))
+
+
+def store_as_zarr(source, out, chunks, codec):
+    store, chunk = Path(out), tuple(map(int, chunks.split(",")))
+    store.mkdir()
+    (store / ".zgroup").write_text(json.dumps({"zarr_format": 2}))
+    with netCDF4.Dataset(source) as given:
+        for axis in given["u"].dimensions:
+            define_zarr_array(store / axis, given[axis], given[axis].shape)
+            given[axis][:].data.tofile(store / axis / "0")
+        for name in "uv":
+            define_zarr_array(store / name, given[name], chunk, fill_value=float(FILL),
+                              compressor={"id": codec, "level": 1},
+                              filters=[{"id": "shuffle", "elementsize": 4}] if codec == "zlib" else None)
+    for name in "uv":
+        for origin, data in packed_chunks(mapped(source, name), chunk, codec):
+            (store / name / ".".join(str(first // step) for first, step in zip(origin, chunk))).write_bytes(data)
+
+
 if __name__ == "__main__":
-    store_as(*sys.argv[1:])
+    (store_as_zarr if sys.argv[2].endswith(".zarr") else store_as_netcdf)(*sys.argv[1:])
