@@ -42,5 +42,20 @@ any file system that we do not know counts as local.
   after each callback, before its messages leave, would win it back.
 - On one host or a shared file system, a file that is overwritten after the workers have opened it may be noticed only at the end of the job.
 - A Zarr array's stamp is a digest of the names, sizes and times of all its files. It is made when the job starts and before the
-  output. A machine with its own copy lists that itself at the start, because an absent chunk is no error. A change to that copy
-  *during* the run is noticed only if that machine writes the output.
+  output. A machine with its own copy lists that itself at the start, because an absent chunk is no error.
+
+## A machine's own copy of a Zarr store
+
+At first a change to such a copy during the run was noticed only if that machine wrote the output, and we had listed that as a
+limit. It was a wrong answer. `test_nor_are_the_chunks_of_one_machines_changed_store` deletes or overwrites one machine's chunks
+while the job waits, and got a sum of 64,876,724 for 103,799,962, with status 0.
+
+| option | what is wrong with it |
+| --- | --- |
+| list the copy again before each commit, and before cells go to another machine | a listing of the whole store each time |
+| keep every chunk's stamp | memory that grows with the input |
+| refuse a chunk that is newer than the job's start | the file system's clock may not be ours |
+| **refuse a chunk that is newer than the newest file at the start** | one `stat` for each chunk, on a local disk |
+
+For an absent chunk we look at its directory, which a deletion changes. We compare the inode's change time, since `rsync` and `cp -p` set
+the modification time back. The machine is then quarantined like any that cannot read its copy, and the others give the right sum.

@@ -26,10 +26,6 @@ namespace {
   refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
 }
 
-[[noreturn]] void changed(const std::string& path) {
-  refuse(path, "changed while it was being read; start a new job");
-}
-
 FileStamp stamp_in(const struct stat& status) {
   return {status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
@@ -123,6 +119,10 @@ void refuse(const std::string& path, const std::string& reason) {
   throw BadInput(line);
 }
 
+void refuse_as_changed(const std::string& path) {
+  refuse(path, "changed while it was being read; start a new job");
+}
+
 std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
   const int descriptor = open_descriptor(path);
   return descriptor < 0 ? nullptr : std::make_shared<InputFile>(path, descriptor);
@@ -138,7 +138,7 @@ std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path,
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
   if (!entry->file || entry->file->stamp() != stamp) entry->file = open(path);
-  if (entry->file->stamp() != stamp) changed(path);
+  if (entry->file->stamp() != stamp) refuse_as_changed(path);
   return entry->file;
 }
 
@@ -193,7 +193,7 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
         preadv(descriptor_, rest.data(), std::min<int>(rest.size(), IOV_MAX), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) cannot_read(path_, errno);
-    if (count == 0) changed(path_);
+    if (count == 0) refuse_as_changed(path_);
     ++detail::input_counters().reads;
     detail::input_counters().bytes_read += count;
     offset += count;
@@ -223,7 +223,7 @@ bool InputFile::has_changed() const {
 void InputFile::check_unchanged() const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);
-  if (stamp_in(status) != stamp_) changed(path_);
+  if (stamp_in(status) != stamp_) refuse_as_changed(path_);
 }
 
 void InputFile::damaged(const std::string& what) const {

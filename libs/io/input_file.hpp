@@ -13,6 +13,7 @@ namespace bw::io {
 
 // Throws BadInput with the line "PATH: REASON".
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
+[[noreturn]] void refuse_as_changed(const std::string& path);
 
 // A file that is open for reading. Any thread may use it. Failures throw BadInput.
 //

@@ -1,5 +1,8 @@
 #include "io/rereadable.hpp"
 
+#include <algorithm>
+
+#include "io/formats/zarr_copies.hpp"
 #include "io/inspection.hpp"
 
 namespace bw::io {
@@ -17,9 +20,10 @@ Rereadable InputList::rereadable() const {
   if (directories_.empty()) return input;
   const std::vector<std::string> directories(directories_.begin(), directories_.end());
   // A machine with a copy of its own must list that, since an absent chunk is no error.
-  const std::vector<FileStamp> stamps = InputFile::open(directories[0])->may_be_a_copy()
-                                            ? FileStamp::of(directories)
-                                            : shared_stamps(directories);
+  const bool may_be_a_copy = InputFile::open(directories[0])->may_be_a_copy();
+  if (may_be_a_copy) std::ranges::for_each(directories, watch_zarr_copy);
+  const std::vector<FileStamp> stamps =
+      may_be_a_copy ? FileStamp::of(directories) : shared_stamps(directories);
   for (std::size_t i = 0; i < directories.size(); ++i) {
     input.inspected.emplace_back(directories[i], stamps.at(i));
   }

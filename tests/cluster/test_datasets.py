@@ -1,5 +1,6 @@
 """An analyst's C++ job on files: how often it opens them, and what happens when they change."""
 
+import json
 import os
 import re
 import shutil
@@ -129,6 +130,44 @@ def test_what_was_read_from_one_machines_changed_copy_is_never_used(jobs):
     for home in homes:
         (home / "linger").unlink()
     assert delivered([nodes[0], nodes[2]])["sum"] == total
+
+
+def write_store(path, values, rows):
+    (path / "sst").mkdir(parents=True)
+    (path / ".zgroup").write_text(json.dumps({"zarr_format": 2}))
+    (path / "sst/.zattrs").write_text(json.dumps({"_ARRAY_DIMENSIONS": ["y", "x"]}))
+    (path / "sst/.zarray").write_text(json.dumps({
+        "zarr_format": 2, "shape": values.shape, "chunks": [rows, values.shape[1]], "dtype": "<f4", "order": "C",
+        "compressor": None, "filters": None, "fill_value": "NaN"}))
+    for chunk, first in enumerate(range(0, len(values), rows)):
+        values[first:first + rows].astype("<f4").tofile(path / f"sst/{chunk}.0")
+
+
+def write_zeros_as_of_old(path):
+    before = path.stat()
+    path.write_bytes(bytes(before.st_size))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.mark.parametrize("change", [os.unlink, write_zeros_as_of_old])
+def test_nor_are_the_chunks_of_one_machines_changed_store(jobs, change):
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    homes = [jobs.folder / name for name in NAMES]
+    values = np.random.default_rng(1).integers(0, 100, (2048, 1024))
+    write_store(homes[0] / "sst.zarr", values, rows=128)
+    (homes[0] / "hold").touch()
+    for home in homes[1:]:
+        shutil.copytree(homes[0], home)
+    nodes = [jobs.spawn(words(
+        BLOCKWORK, f"node --machines 3 --processes 1 --name {home.name} --listen 127.0.0.{2 + i} --store store",
+        "--secret ../secret --ledger ../ledger --", JOB, "sst sst.zarr --json"), home / "store", cwd=home)
+        for i, home in enumerate(homes)]
+    wait_until(lambda: all((home / "held").exists() for home in homes), "each machine to open its copy")
+    for chunk in (homes[1] / "sst.zarr/sst").glob("*.0"):
+        change(chunk)
+    for home in homes:
+        (home / "hold").unlink()
+    assert delivered([nodes[0], nodes[2]])["sum"] == values.sum()
 
 
 def overwrite(path):

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "io/data_type.hpp"
+#include "io/formats/zarr_copies.hpp"
 #include "io/index_cache.hpp"
 #include "io/reorder.hpp"
 
@@ -53,6 +54,7 @@ ChunkLocation locate_in_shard(const std::string& directory, const ZarrChunks& ch
   const std::string path = path_of(directory, chunks, shard);
   const std::shared_ptr<const ShardIndex> index = indexes.get(
       array, XXH3_64bits(path.data(), path.size()), [&] { return read_shard_index(path, shards); });
+  check_zarr_copy(directory, path);
   if (!index->stamp) return {};
   const std::string_view entry =
       std::string_view(index->entries).substr(index_of(within, shards.chunks) * entry_bytes);
@@ -71,8 +73,10 @@ ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& 
   ChunkLocation location;
   if (chunks.shards) {
     location = locate_in_shard(directory, chunks, position, array);
-  } else if (const auto file = InputFile::open_if_present(path_of(directory, chunks, position))) {
-    location = {file, 0, file->size()};
+  } else {
+    const std::string path = path_of(directory, chunks, position);
+    if (const auto file = InputFile::open_if_present(path)) location = {file, 0, file->size()};
+    check_zarr_copy(directory, path);
   }
   // An absent chunk is the fill value, but not if this machine cannot see the array at all.
   static auto& directories = *new IndexCache<FileStamp>(256);
