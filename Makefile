@@ -65,12 +65,13 @@ test-address:
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
 	$(PYTHON) $(PYTEST) tests -m sanitized
 
-# The unit tests of what runs on threads of its own: the store, the ledgers and the log of events.
+# The unit tests of what runs on threads of its own: the store, the ledgers, the log of events
+# and the chunk cache.
 test-thread:
 	$(call need,build etcd test)
 	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
-	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers'
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers|ChunkReader'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10

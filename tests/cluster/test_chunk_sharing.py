@@ -160,6 +160,20 @@ def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(
     assert counts["chunks_inflated"] <= 2 * count_chunks(shape, chunks) + counts["fetches_abandoned"]
 
 
+@pytest.mark.parametrize("fault", ["--kill m0@9", "--freeze m1@30", "--kill m2@70"])
+def test_a_machine_dies_while_its_chunks_are_on_the_disk_or_being_decoded(jobs, fault):
+    shape, chunks = (24, 2, 160, 256), (12, 1, 40, 64)
+    path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
+    options = "--blocks 24,1,2,2 --window 2"
+    expected = census(jobs, path, options, name="expected.csv", layout="--processes 1")
+    catalog = jobs.folder / "catalog.csv"
+    job = jobs.start("census", path, options, "--machines 3 --processes 2 --read-cache 1 -o", catalog, fault)
+    outcome = job.outcome()
+    assert catalog.read_bytes() == expected.read_bytes()
+    assert outcome["recoveries"] >= 1 and outcome["input"]["bytes_spilled"] > 0
+    job.check_nothing_crashed()
+
+
 class CompressedCensus(Census):
     """Every machine has blocks in every chunk."""
 
