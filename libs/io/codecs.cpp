@@ -180,7 +180,6 @@ bool is_checksum(const Codec& codec) {
 bool is_undone_in_place(const Codec& codec, std::size_t chunk_bytes) {
   constexpr std::size_t min_bytes = 1 << 20;
   constexpr std::uint32_t max_element_bytes = 16;
-  if (std::getenv("BLOCKWORK_TRIAL_SCRATCH")) return false;
   return codec.kind == Codec::Kind::shuffle && chunk_bytes >= min_bytes &&
          !codec.parameters.empty() && codec.parameters[0] <= max_element_bytes;
 }

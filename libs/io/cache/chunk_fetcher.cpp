@@ -37,7 +37,6 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {
   const auto now = std::chrono::steady_clock::now();
   policy_.on_epoch(worker_.epoch(), now);
-  if (std::getenv("BLOCKWORK_TRIAL_ALONE")) return false;
   return policy_.pays(now) && !policy_.is_silent(machine);
 }
 

@@ -37,12 +37,10 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
-// One more than the worker has cores would be too many, and inflating costs about twice what a
-// light analysis does, so more than three would mostly be idle.
+// A worker gets a thread for each core that it leaves spare, but at least one. Inflating costs about
+// twice what a light analysis does, so more than three would mostly be idle.
 int decoder_threads(const detail::WorkerContext* worker) {
   constexpr int max_threads = 3;
-  if (const char* trial = std::getenv("BLOCKWORK_TRIAL_DECODERS"))
-    return worker ? std::atoi(trial) : 0;
   return worker != nullptr ? std::clamp(worker->spare_cores(), 1, max_threads) : 0;
 }
 

@@ -22,11 +22,6 @@ void Decoders::start() {
 }
 
 void Decoders::run_thread() {
-  if (const char* trial = std::getenv("BLOCKWORK_TRIAL_NICE")) {
-    const sched_param none{};
-    sched_setscheduler(0, SCHED_BATCH, &none);
-    [[maybe_unused]] const int now = nice(std::atoi(trial));
-  }
   while (true) {
     const std::uint64_t arrivals = cache_.arrivals();
     if (is_stopping_) return;
