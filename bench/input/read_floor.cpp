@@ -37,7 +37,7 @@ std::vector<Extent> find_chunks(const std::string& path) {
       const bw::io::Chunk& chunk = part.chunk;
       const bw::io::ChunkLocation location = chunk.array->locate(chunk.index);
       chunks.push_back({location.file->path().substr(path.size()), location.offset, location.bytes,
- chunk.decoded_bytes()});
+                        chunk.decoded_bytes()});
     }
   }
   std::ranges::stable_sort(chunks, {}, &Extent::offset);

@@ -17,6 +17,9 @@ struct Cells {
   std::byte* data;
 };
 
+// For memory that malloc has just given out. It does nothing for a small array.
+void prefer_huge_pages(void* memory, std::size_t bytes);
+
 }  // namespace detail
 
 // A value for each cell of a box, in C order, indexed by the coordinates of the whole grid.
@@ -27,7 +30,11 @@ class Array {
  public:
   // An array owns its values, and a copy copies them. The first of these has no cells.
   Array() = default;
-  explicit Array(const Box& box, T fill = {}) : box_(box), values_(box.cells(), fill) {}
+  explicit Array(const Box& box, T fill = {}) : box_(box) {
+    values_.reserve(box.cells());
+    detail::prefer_huge_pages(values_.data(), values_.capacity() * sizeof(T));
+    values_.assign(box.cells(), fill);
+  }
 
   const Box& box() const { return box_; }
   // All values, ghost cells included. The span is valid until the array is assigned to or

@@ -15,7 +15,7 @@ namespace bw::io {
 void advise_huge_pages(std::span<std::byte> buffer);
 
 // Turns shared memory into huge pages as this process first writes to it. Most systems give shared
-// memory none unless they are asked page by page. Any thread may use it.
+// memory none unless they are asked for each range. Any thread may use it.
 class HugePageMapper {
  public:
   // `memory` begins on a huge page. Its first `small_bytes` are left alone, for small jobs.

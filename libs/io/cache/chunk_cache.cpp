@@ -422,7 +422,8 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
 }
 
 // One large chunk may take longer than other machines wait without a sign of progress.
-void ChunkCache::read_in_steps(const InputFile& file, std::int64_t offset, std::span<Buffer> buffers) {
+void ChunkCache::read_in_steps(const InputFile& file, std::int64_t offset,
+                               std::span<Buffer> buffers) {
   constexpr std::size_t step_bytes = 4 << 20;
   while (!buffers.empty()) {
     std::vector<Buffer> step;

@@ -21,6 +21,7 @@ constexpr int read_threads = 4;
 // A large box is asked for only this far ahead of the copying, so that buffers are reused.
 constexpr std::int64_t lookahead_bytes = 32 << 20;
 constexpr std::size_t min_lookahead_chunks = 8;
+constexpr std::size_t max_shared_chunks = 64;
 constexpr std::size_t max_lookahead_chunks = 256;
 
 // A worker cannot wait for the network and for the cache at once, so it looks at each in turn.
@@ -37,15 +38,20 @@ std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   return std::max(min_of_a_worker, of_a_machine / (worker != nullptr ? worker->workers() : 1));
 }
 
-// A worker gets a thread for each core that it leaves spare, but at least one. Inflating costs about
-// twice what a light analysis does, so more than three would mostly be idle.
+// A worker gets a thread for each core that it leaves spare, but at least one. Inflating costs
+// about twice what a light analysis does, so more than three would mostly be idle.
 int decoder_threads(const detail::WorkerContext* worker) {
   constexpr int max_threads = 3;
   return worker != nullptr ? std::clamp(worker->spare_cores(), 1, max_threads) : 0;
 }
 
+// Blocks that share their chunks all wait for the same ones, so these must occupy every decoder.
 std::size_t lookahead(const ChunkPart& part) {
-  return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(), min_lookahead_chunks,
+  const StoredArray& array = *part.chunk.array;
+  const std::size_t sharers =
+      array.is_compressed() ? array.chunk_shape().product() / part.box.cells() : 1;
+  return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(),
+                                 std::clamp(sharers, min_lookahead_chunks, max_shared_chunks),
                                  max_lookahead_chunks);
 }
 
