@@ -12,7 +12,7 @@ namespace bw {
 
 // Records what the coordinator's policies log, send and publish. They need nothing else of a host.
 struct RecordingNodeHost : NodeHost, Ledger {
-  Time now() override { return {}; }
+  Time now() override { return time; }
   void note(Event event, const std::string& /*detail*/) override { events.push_back(event); }
   void send(const Address& node, Lane /*lane*/, NodeMessage message) override {
     sent[node.host].push_back(std::move(message));
@@ -37,6 +37,7 @@ struct RecordingNodeHost : NodeHost, Ledger {
   void ended(const Record&) override { std::abort(); }
   void refuse(Failure) override { std::abort(); }
 
+  Time time{};
   std::vector<Event> events;
   std::map<std::string, std::vector<NodeMessage>> sent;  // by machine
   std::vector<CoordinatorStatus> statuses;

@@ -1,0 +1,98 @@
+#include "coordinator_rig.hpp"
+
+namespace bw {
+namespace {
+
+const Hash head{42, 42};
+
+void commit_output_on(TestCluster& c, const std::vector<int>& holders) {
+  c.add_commit();
+  Commit commit = *c.record.commit;
+  commit.output = {head, {}, machine_ids(holders)};
+  c.record.commit = std::make_shared<Commit>(std::move(commit));
+  for (const int machine : holders) c.heartbeats[machine].holds.insert(head);
+}
+
+OutputDriver updated(TestCluster& c, const Checkpoint& checkpoint = {}) {
+  OutputDriver driver;
+  driver.update(c.snapshot(), c.links, checkpoint, /*last_try=*/false);
+  return driver;
+}
+
+TEST(OutputDriver, ChoosesTwoReplicasThatAreFarApartAndNotTheCoordinator) {
+  check_rows<std::string>(
+      {{"a healthy job", {}, "m1 m3"},
+       {"one has died", [](TestCluster& c) { c.kill({1}); }, "m3 m2"},
+       {"one's store is failing", [](TestCluster& c) { c.heartbeats[3].store_failing = true; },
+        "m1 m2"},
+       {"one is avoided", [](TestCluster& c) { c.links.avoid(MachineId(1), c.context.now); },
+        "m3 m2"},
+       {"a machine was a replica under the last coordinator",
+        [](TestCluster& c) { c.heartbeats[2].output.rank = 0; }, "m2 m1"},
+       {"others hold the commit's log",
+        [](TestCluster& c) {
+          commit_output_on(c, {0, 2});
+        },
+        "m2 m0"}},
+      [](TestCluster& c) { return names_of(updated(c).replicas()); });
+}
+
+TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
+  TestCluster c;
+  c.heartbeats[1].takes_replicas = false;
+  OutputDriver driver = updated(c);
+  c.heartbeats[1].takes_replicas = true;
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_EQ(names_of(driver.replicas()), "m3 m2");
+  EXPECT_FALSE(driver.assignment_of(MachineId(1)));
+}
+
+TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoint) {
+  const auto through = [](const Checkpoint& checkpoint) {
+    return [=](TestCluster& c) {
+      return updated(c, checkpoint).assignment_of(MachineId(1)).value().through;
+    };
+  };
+  const auto finish = [](TestCluster& c) {
+    c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
+  };
+  check_rows<Round>(
+      {{"the slowest counts", [](TestCluster& c) { c.heartbeats[2].progress.slowest = Round(4); },
+        Round(4)},
+       {"one machine is a generation behind, so only the commit is certain",
+        [](TestCluster& c) {
+          c.add_commit();
+          c.heartbeats[2].progress.generation = Generation(4);
+        },
+        Round(3)},
+       {"all have finished", finish, every_round}},
+      through({}));
+  check_rows<Round>({{"blocks have run past the checkpoint", {}, Round(4)}},
+                    through({.stage = Checkpoint::Stage::saving, .round = Round(4)}));
+}
+
+TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {
+  TestCluster c;
+  commit_output_on(c, {1, 2});
+  c.kill({1});
+  EXPECT_FALSE(updated(c).is_committed_log_missing());
+  EXPECT_EQ(updated(c).assignment_of(MachineId(3)).value().committed_on,
+            std::vector{c.node(2).address});
+  c.kill({2});
+  EXPECT_TRUE(updated(c).is_committed_log_missing());
+}
+
+TEST(OutputDriver, CountsOnlyMachinesThatHaveSyncedExactlyThatRound) {
+  TestCluster c;
+  c.heartbeats[0].output.synced = c.heartbeats[3].output.synced = SyncedLog{Round(4), head};
+  c.heartbeats[1].output.synced = SyncedLog{Round(5), Hash{1, 1}};
+  const OutputDriver driver = updated(c);
+  const Shard log = driver.synced_through(Round(4), c.snapshot().heartbeats);
+  EXPECT_EQ(log.manifest, head);
+  EXPECT_EQ(names_of(log.holders), "m3 m0");
+  EXPECT_TRUE(driver.holders_of_result(log, machine_ids({0, 1, 3})).empty())
+      << "m1 writes the files, and lacks this log";
+}
+
+}  // namespace
+}  // namespace bw

@@ -1,0 +1,48 @@
+#include "coordinator_rig.hpp"
+
+namespace bw {
+namespace {
+
+TEST(ReplicaMap, CountsAHolderAsLastingOnlyIfItIsPresentAndKnowsThisGeneration) {
+  check_rows<std::string>(
+      {{"both are heard", {}, "m1 m2 / m1 m2"},
+       {"one has died", [](TestCluster& c) { c.kill({1}); }, "m2 / m2"},
+       {"one is behind, and may be about to delete it",
+        [](TestCluster& c) { c.heartbeats[2].progress.generation = Generation(4); }, "m1 m2 / m1"}},
+      [](TestCluster& c) {
+        for (auto& [machine, heartbeat] : c.heartbeats) {
+          if (machine == 1 || machine == 2) heartbeat.holds.insert(c.manifest_of(1));
+        }
+        const ReplicaMap replicas = c.snapshot().replicas;
+        return names_of(replicas.holders(c.manifest_of(1))) + " / " +
+               names_of(replicas.lasting_holders(c.manifest_of(1)));
+      });
+}
+
+TEST(ReplicaMap, TargetsLiveMembersThatTakeReplicasAndPrefersThoseNotAvoided) {
+  check_rows<std::string>(
+      {{"a healthy job", {}, "m0 m1 m2 m3 / m0 m1 m2 m3"},
+       {"one has been evicted", [](TestCluster& c) { c.view->members[1].alive = false; },
+        "m0 m2 m3 / m0 m2 m3"},
+       {"one's disk is full", [](TestCluster& c) { c.heartbeats[2].takes_replicas = false; },
+        "m0 m1 m3 / m0 m1 m3"},
+       {"one had a broken link", [](TestCluster& c) { c.links.avoid(MachineId(3), c.context.now); },
+        "m0 m1 m2 m3 / m0 m1 m2"}},
+      [](TestCluster& c) {
+        const ReplicaMap replicas = c.snapshot().replicas;
+        return names_of(replicas.targets()) + " / " + names_of(replicas.preferred());
+      });
+}
+
+TEST(ReplicaMap, AddsNewHoldersToACommitAndKeepsThoseThatAreAway) {
+  TestCluster c;
+  c.add_commit();
+  c.kill({1});
+  EXPECT_EQ(c.snapshot().replicas.with_holders(c.record.commit), c.record.commit);
+  c.heartbeats[3].holds.insert(c.manifest_of(0));
+  EXPECT_EQ(names_of(c.snapshot().replicas.with_holders(c.record.commit)->shards[0].holders),
+            "m0 m1 m3");
+}
+
+}  // namespace
+}  // namespace bw
