@@ -43,8 +43,14 @@ struct Timeouts {
   static constexpr Duration worker_progress_interval = 40ms;
   // Once the connection to a machine has broken, this takes the place of the failure timeout.
   constexpr Duration after_break() const { return failure / 5; }
+  // A new coordinator waits this long for a member's first heartbeat. That may need a new
+  // connection or a retransmission, and neither gets quicker with a short failure timeout.
+  constexpr Duration first_heartbeat() const { return std::max(failure, default_failure); }
   // How long a coordinator waits for machines at the start, and after everything has stopped.
   constexpr Duration wait_for_members() const { return std::max<Duration>(10s, failure); }
+  // A report of a broken link counts once both ends have been heard this long after it. An earlier
+  // heartbeat may have been on its way since before its sender's workers died.
+  static constexpr Duration link_report_confirm_delay = 400ms;
   // When most machines go unheard at once, the fault is probably the coordinator's. It gives them
   // this much longer, so that they can replace it before it evicts them.
   constexpr Duration grace_for_majority() const { return scaled(2s); }
@@ -75,7 +81,8 @@ struct Timeouts {
   constexpr Duration bulk_unacknowledged() const { return scaled(3s); }
   // In place of those four, on a path that is new or has carried nothing for `path_goes_cold`. In a
   // large network its first packet may wait seconds for an address lookup, a tunnel or a route.
-  constexpr Duration first_contact() const { return scaled(9s); }
+  // That delay is the same whatever the failure timeout.
+  constexpr Duration first_contact() const { return worker_connect() + 5500ms; }
   static constexpr Duration path_goes_cold = 20s;
   // When a partition heals, all of its machines reach the coordinator within this time of the
   // first.
@@ -259,6 +266,7 @@ struct Timeouts {
            // A machine that is alive is heard again before a broken connection evicts it, and
            // losing two heartbeats does not evict it either.
            tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
+           2 * heartbeat() <= link_report_confirm_delay &&
            // A connection outlasts any pause that the failure detector tolerates.
            failure <= control_unacknowledged() && failure < grace_for_majority() &&
            // Successive breaks of a bulk connection belong to one outage.

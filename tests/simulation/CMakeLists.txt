@@ -21,6 +21,8 @@ set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
 set(first_seed_with_everything 5750000000)
+set(first_seed_with_timeouts 125000000)
+set(first_seed_with_everything_and_timeouts 5875000000)
 
 # A sanitizer makes all of this several times slower, and would find nothing new in the planted bugs
 # or at scale.
@@ -31,6 +33,7 @@ if(BLOCKWORK_SANITIZE)
   set(output_campaign --seeds 300)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
+  set(timeouts_campaign --seeds 100)
   set(filter -Scale.*)
 else()
   # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
@@ -41,6 +44,7 @@ else()
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
+  set(timeouts_campaign --seeds 3000)
   set(filter *)
   add_subdirectory(planted)
 endif()
@@ -55,9 +59,14 @@ add_test(NAME Simulation.SeedsWithSpilling
          COMMAND simulate --processes 8 --first ${first_seed_with_spilling} ${spilling_campaign})
 add_test(NAME Simulation.SeedsWithEverything
          COMMAND simulate --processes 8 --first ${first_seed_with_everything} ${everything_campaign})
+add_test(NAME Simulation.SeedsWithTimeouts
+         COMMAND simulate --processes 8 --first ${first_seed_with_timeouts} ${timeouts_campaign})
+add_test(NAME Simulation.SeedsWithEverythingAndTimeouts
+         COMMAND simulate --processes 8 --first ${first_seed_with_everything_and_timeouts} ${timeouts_campaign})
 set_tests_properties(Simulation.Seeds Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
                      Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
-                     Simulation.SeedsWithEverything
+                     Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
+                     Simulation.SeedsWithEverythingAndTimeouts
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${filter}
                      PROPERTIES LABELS simulation TIMEOUT 1800)

@@ -47,6 +47,13 @@ void Operator::on_status(const CoordinatorStatus& coordinator_status) {
   }
 }
 
+// A worker that deadlocks while it is out of room cannot say that it has room again.
+Duration Operator::time_to_notice_a_deadlock() const {
+  const bool may_be_stale =
+      faults_.has_struck("worker-deadlock") && !world_.ledger.coordinator_status()->no_room.empty();
+  return may_be_stale ? world_.settings.timeouts.blocked_worker() : 0s;
+}
+
 void Operator::on_second() {
   const std::optional<Time> calm = calm_since();
   if (!calm) return;
@@ -56,7 +63,8 @@ void Operator::on_second() {
   if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_) ||
       has_only_bad_machines(world_)) {
     faults_.repair();
-  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + timeout) {
+  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + timeout() +
+                                                 time_to_notice_a_deadlock()) {
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (!faults_.repair() && !started_over_) start_over();
   }

@@ -8,11 +8,14 @@ namespace bw::sim {
 // back if it is paused, and starts it over if it stays paused even then.
 class Operator : public Observer {
  public:
-  // Longer than the protocol waits for anything.
-  static constexpr Duration timeout = Timeouts().wait_for_members() + 8s;
-
   Operator(World& world, Faults& faults) : world_(world), faults_(faults) {
     world.add_observer(*this);
+  }
+
+  // Longer than the protocol waits for anything.
+  Duration timeout() const {
+    const Timeouts& timeouts = world_.settings.timeouts;
+    return timeouts.wait_for_members() + extra_wait(timeouts) + 8s;
   }
 
   // Since when there has been neither a fault nor a remedy.
@@ -22,6 +25,7 @@ class Operator : public Observer {
   void on_status(const CoordinatorStatus& coordinator_status) override;
   void on_second() override;
   void start_over();
+  Duration time_to_notice_a_deadlock() const;
 
   World& world_;
   Faults& faults_;

@@ -124,6 +124,13 @@ void add_spilling(Random& random, Scenario& scenario) {
   scenario.faults.insert(scenario.faults.begin(), fault);
 }
 
+Timeouts draw_timeouts(Random& random) {
+  Timeouts timeouts;
+  timeouts.failure = random.pick<Duration>({Timeouts::min_failure, 500ms, 1s, 3s, 10s, 40s});
+  timeouts.disk = random.pick<Duration>({5s, 30s, 2min});
+  return timeouts;
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
@@ -156,6 +163,8 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
   if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
   if (seed % 500'000'000 >= first_seed_with_spilling) add_spilling(random, scenario);
   if (seed % 50 == 13) add_deadlock(random, scenario);
+  if (seed % 250'000'000 >= first_seed_with_timeouts)
+    scenario.settings.timeouts = draw_timeouts(random);
   return scenario;
 }
 
@@ -164,13 +173,13 @@ std::string describe(const Scenario& scenario) {
   constexpr std::array flaws{"none", "rolls dice", "throws", "always crashes", "crashes twice"};
   return fmt::format(
       "seed {}: workers {}, blocks {}, schedule {}, commit every {}, {}, log budget {}, {}, "
-      "flaw: {} (block {}), {} faults",
+      "flaw: {} (block {}), {} faults, failure timeout {} ms, disk timeout {} ms",
       scenario.seed, scenario.hardware.workers_by_machine, scenario.job.grid.blocks.product(),
       settings.schedule, settings.commit_every,
       settings.recovery == Recovery::replay ? "replay" : "rollback", settings.log_budget_bytes,
       scenario.job.rereadable ? "re-readable" : "read once",
       flaws.at(static_cast<std::size_t>(scenario.job.flaw)), scenario.job.culprit.value,
-      scenario.faults.size());
+      scenario.faults.size(), settings.timeouts.failure / 1ms, settings.timeouts.disk / 1ms);
 }
 
 }  // namespace bw::sim

@@ -25,6 +25,8 @@ inline constexpr std::uint64_t first_seed_with_a_bad_machine = 500'000'000;
 inline constexpr std::uint64_t first_seed_with_output = 5'000'000'000;
 // From this seed on, within each half billion, memory runs short and blocks are spilled.
 inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
+// From this seed on, within each quarter billion, the timeouts differ from their defaults.
+inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 
 Scenario draw_scenario(std::uint64_t seed, bool may_gather = true);
 

@@ -5,13 +5,17 @@ FailureDetector::FailureDetector(NodeContext& context, const View& view,
                                  const PreviousCoordinator& previous)
     : context_(context), began_at_(context.now), last_arrival_(context.now), epoch_(view.epoch) {
   on_view(view, {});
+  const Timeouts& timeouts = context.timeouts();
   for (auto& [name, peer] : peers_) {
     peer.heard_at = context.now;
     if (std::ranges::count(previous.did_not_hear, peer.machine) > 0) peer.returned_at = context.now;
-    if (peer.node.instance != previous.instance) continue;
-    peer.heard_at -= std::clamp(previous.silent_for, context_.timeouts().failure,
-                                context.scaled_failure_timeout()) -
-                     Timeouts::status_interval;
+    if (peer.node.instance == previous.instance) {
+      peer.heard_at -=
+          std::clamp(previous.silent_for, timeouts.failure, context.scaled_failure_timeout()) -
+          Timeouts::status_interval;
+    } else {
+      peer.heard_at += timeouts.first_heartbeat() - timeouts.failure;
+    }
   }
 }
 

@@ -24,9 +24,20 @@ class Liveness : public Checker {
     const Duration disk_latency = slow ? Disk::slowest : hardware.disk_latency;
     const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * Timeouts::tick +
                            4 * blocks * disk_latency;
-    return 60s + 2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
+    return time_for_timeouts() +
+           2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
            time_to_notice_a_hang();
+  }
+
+  // No wait of the protocol grows faster than the failure timeout, so neither does this minute. A
+  // deadlocked worker is noticed only after the disk's timeout.
+  Duration time_for_timeouts() const {
+    const Timeouts& timeouts = world_.settings.timeouts;
+    const Duration for_deadlock = truth_.faults.has_struck("worker-deadlock")
+                                      ? timeouts.blocked_worker() - Timeouts().blocked_worker()
+                                      : 0s;
+    return 60s + extra_wait(timeouts) * (60s / Timeouts::default_failure) + for_deadlock;
   }
 
   // A hang is noticed only once it has taken ten times as long as the slowest of its peers.

@@ -51,12 +51,13 @@ class Recoveries : public Checker {
     if (truth_.faults.struck().size() != 1 || !only_deaths() || !started_at_ ||
         *since < *started_at_ + 1s)
       return;
-    if (record->outcome || world_.now() < *since + 4s) return;
+    const Duration limit = 4s + extra_wait(world_.settings.timeouts);
+    if (record->outcome || world_.now() < *since + limit) return;
     const Machine& victim = world_.machines[*truth_.faults.victims().begin()];
     const std::optional<MachineId> id = record->view->find(victim.name);
     expect(
         victim.up() || !id || !record->view->member(*id).alive || record->view->count_alive() == 1,
-        "{} is still a member 4 s after its death", victim.name);
+        "{} is still a member {} ms after its death", victim.name, limit / 1ms);
   }
 
   void evicted(const Member& member) {

@@ -42,9 +42,11 @@ class Replicas : public Checker {
     }
   }
 
-  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive.
+  // A node tries a disk that has failed every 2 s, and the news takes a while to arrive. What a
+  // machine last said stands until it is evicted.
   bool is_full(const Machine& machine) const {
-    const Duration notice = truth_.faults.has_struck("slow-disk") ? 30s : 6s;
+    const Duration notice =
+        (truth_.faults.has_struck("slow-disk") ? 30s : 6s) + extra_wait(world_.settings.timeouts);
     const std::optional<Time> refusal = machine.disk.last_refusal();
     return refusal && world_.now() <= *refusal + notice;
   }
@@ -101,7 +103,7 @@ class Replicas : public Checker {
   // Damage to a running machine's disk goes unnoticed until the blob is read.
   void on_second() override {
     const std::optional<Time> calm = truth_.person.calm_since();
-    if (!calm || world_.now() < *calm + Operator::timeout || needed_.empty()) return;
+    if (!calm || world_.now() < *calm + truth_.person.timeout() || needed_.empty()) return;
     if (world_.ledger.record()->outcome || !world_.ledger.coordinator_status()->missing.empty())
       return;
     if (truth_.faults.hindered() || std::ranges::count_if(world_.machines, &Machine::up) < 2)

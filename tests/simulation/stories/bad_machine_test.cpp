@@ -117,6 +117,15 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
   }
 }
 
+// These seeds found waits that followed the failure timeout, though their causes do not.
+TEST(FailureTimeout, DoesNotScaleTheWaitsForTheNetwork) {
+  const std::map<std::uint64_t, const char*> seeds{
+      {375001522, "a healthy member was evicted before it could reach a new coordinator"},
+      {625010278, "a delayed heartbeat confirmed the report of a link to dead workers"}};
+  for (const auto& [seed, bug] : seeds)
+    EXPECT_FALSE(sim::Run(draw_scenario(seed), false).finish().violation) << bug;
+}
+
 // Each callback takes up to several minutes, and some take four times as long as others.
 TEST(BadMachine, NoneIsSuspectedWhenEveryCallbackIsSlow) {
   run_seeds(plain_job(3, 30min),

@@ -29,6 +29,12 @@ struct Violation {
 
 using EventCounts = std::map<std::string, std::uint64_t, std::less<>>;
 
+// How much longer than by default these timeouts wait for a machine. Checkers add it to their
+// limits.
+inline Duration extra_wait(const Timeouts& timeouts) {
+  return std::max<Duration>(timeouts.failure - Timeouts::default_failure, 0s);
+}
+
 // All that there is in one run. The parts reach each other through it.
 class World {
  public:

@@ -42,6 +42,17 @@ TEST(FailureDetector, NamesTheSilentMachinesAndSaysWhetherToWaitForMore) {
       });
 }
 
+TEST(FailureDetector, GivesMembersTimeToConnectAfterATakeoverHoweverShortTheTimeout) {
+  TestCluster c({.machines = TestCluster::machines, .timeouts = {Timeouts::min_failure}});
+  c.detector.emplace(c.context, *c.view, PreviousCoordinator{c.node(1).instance});
+  c.heartbeats.erase(1);
+  c.heartbeats.erase(2);
+  c.pass(1s);
+  EXPECT_EQ(names_of(c.snapshot().absences.silent), "m1") << "the previous coordinator";
+  c.pass(500ms);
+  EXPECT_EQ(names_of(c.snapshot().absences.silent), "m1 m2");
+}
+
 TEST(ClusterSnapshot, HasATotalOnlyIfEveryLiveMemberSpeaksForThisGeneration) {
   check_rows<std::optional<Round>>(
       {{"the slowest counts", [](TestCluster& c) { c.heartbeats[1].progress.slowest = Round(2); },
