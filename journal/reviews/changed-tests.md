@@ -110,7 +110,7 @@ local run shows that `series.py` now records it.
 | The campaign has 36,000 seeds. | It is stricter. They include the old 20,000, and 9/10 × 5/8 of them, or about 20,250, have neither congestion nor faults aimed at a gather. |
 | `AnOutcomeLandsLate` | It is stricter. It asserts that the write lands late, and that there is one replica. |
 | `APartitionHealsBeforeTheLastTryForASecondCopy` | It fails without the call of `try_flapping_machines`, and no other story does. |
-| `ALaterCheckpointRepairsADamagedCopy` | It fails with 3a004fc undone, and also without just the new line in `ReplicaManager::hold_own`. No story, and none of the 36,000 seeds, fails without the new line in `ReplicaManager::sync`. |
+| `ALaterCheckpointRepairsADamagedReplica` | It fails with 3a004fc undone, and also without just the new line in `ReplicaManager::hold_own`. No story, and none of the 36,000 seeds, fails without the new line in `ReplicaManager::sync`. |
 
 ## The last changes to the audit
 
