@@ -2,10 +2,22 @@
 #include <unistd.h>
 
 #include "commands.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/status.hpp"
 #include "storage/permissions.hpp"
 
 namespace command {
+namespace {
+
+// Of a program that runs several jobs, that of the latest.
+bw::JobDir latest_job_in(const std::string& path) {
+  const bw::SequenceDir sequence(path);
+  int job = 1;
+  while (bw::JobDir(sequence.of_job(job + 1)).holds_job()) ++job;
+  return bw::JobDir(sequence.of_job(job));
+}
+
+}  // namespace
 
 int status(const Words& words) {
   std::string dir;
@@ -15,7 +27,7 @@ int status(const Words& words) {
   app.add_flag("--json", json, "as one JSON object");
   parse(app, words);
 
-  const bw::Status status = bw::look_up_status(bw::JobDir(dir));
+  const bw::Status status = bw::look_up_status(latest_job_in(dir));
   fmt::print("{}", json ? as_json(status) : as_text(status));
   return 0;
 }
@@ -50,7 +62,7 @@ int restart(const Words& words) {
   app.add_option("DIR", path, "the job's directory, or a node's --store")->required();
   parse(app, words);
 
-  const bw::JobDir dir(path);
+  const bw::JobDir dir = latest_job_in(path);
   const bw::JobFile job = dir.read_trusted();
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {

@@ -11,7 +11,8 @@ namespace {
 
 // The options that need more reading than CLI11 gives them.
 struct Texts {
-  std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key;
+  std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key,
+      sequence_dir;
   bool claims_parent = false;
 };
 
@@ -27,6 +28,8 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--share-with", node.share_with, "a group that may read status and logs (none)");
   app.add_flag("--private-parent", texts.claims_parent,
                "the directory that holds --store is the job's too");
+  app.add_option("--jobs-dir", texts.sequence_dir,
+                 "a new directory that all machines share, for a program that runs several jobs");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
   app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
@@ -127,12 +130,15 @@ int node(const Words& words) {
   // Now, since the program may read both before it launches its job.
   bw::storage::claim_directory(node.dir, node.share_with);
   if (!node.ledger.dir.empty()) bw::storage::claim_directory(node.ledger.dir, node.share_with);
+  if (!texts.sequence_dir.empty())
+    bw::storage::claim_directory(texts.sequence_dir, node.share_with);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
   bw::Handover handover = bw::Handover::from_environment();
   const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();
   handover.resume_dir = resumes ? node.dir : "";
   handover.node = node;
+  handover.sequence_dir = whole_path(texts.sequence_dir);
   become_job(handover, program.front(), program);
 }
 

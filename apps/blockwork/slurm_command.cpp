@@ -12,7 +12,9 @@
 #include "launcher/delivery.hpp"
 #include "launcher/health_news.hpp"
 #include "launcher/printing.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/stop_signals.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_nodes.hpp"
 #include "storage/permissions.hpp"
@@ -22,6 +24,7 @@ namespace {
 
 using namespace std::chrono_literals;
 namespace fs = bw::fs;
+using Fate = bw::SequenceDir::Fate;
 
 struct Request {
   std::string dir;
@@ -53,7 +56,7 @@ std::vector<Step> steps_for(const Request& request) {
 class Allocation {
  public:
   Allocation(const Request& request, const Words& words)
-      : request_(request), steps_(steps_for(request)), dir_(request.dir) {
+      : request_(request), steps_(steps_for(request)), dir_(request.dir), sequence_(dir_.path()) {
     dir_.lock(request.share_with);
     if (!dir_.holds_job()) {
       dir_.check_unused();
@@ -66,18 +69,21 @@ class Allocation {
     if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
       throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
     }
+    if (bw::Handover::from_environment().from_start) sequence_.forget_results();
+    for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
 
   int run() {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
     for (Step& step : steps_) start(step);
-    bw::LedgerClient ledger({.dir = dir_.ledger()});
     bool stopping = false;
     while (true) {
       std::this_thread::sleep_for(100ms);
       reap();
+      bw::LedgerClient& ledger = ledger_of_latest_job();  // after reap(), so that none is missed
       ledger.refresh();
+      if (is_done_elsewhere(ledger.latest())) end_waiting_machines();
       if (!ledger.latest().ended()) exited_early_ = last_to_exit_;
       const bw::Status status = bw::status_of(ledger.latest());
       if (const Step* last = step_that_ends_it(ledger.latest())) {
@@ -93,14 +99,54 @@ class Allocation {
 
   // SIGTERM makes srun cancel its step.
   ~Allocation() {
+    end_waiting_machines();
+    wait_for_steps(bw::Timeouts::waiting_machines_exit);
     for (const Step& step : steps_) {
       if (step.srun != 0 && !step.exit_status) kill(step.srun, SIGTERM);
     }
-    const auto deadline = bw::Clock::now() + 2s;  // a dead node never answers
-    for (; reap() > 0 && bw::Clock::now() < deadline;) std::this_thread::sleep_for(10ms);
+    wait_for_steps(2s);  // a dead node never answers
   }
 
  private:
+  void end_waiting_machines() const {
+    try {
+      sequence_.set(std::max(job_, 1), Fate::ended);
+    } catch (const bw::JobFailed&) {  // NOLINT(bugprone-empty-catch): Slurm ends them instead
+    }
+  }
+
+  void wait_for_steps(bw::Clock::duration timeout) {
+    const auto deadline = bw::Clock::now() + timeout;
+    while (reap() > 0 && bw::Clock::now() < deadline) std::this_thread::sleep_for(10ms);
+  }
+
+  // A later job gets its own job.json, for status and the report.
+  bw::LedgerClient& ledger_of_latest_job() {
+    for (const int latest = sequence_.latest_job(); job_ < latest;) {
+      ledger_.reset();
+      bw::JobDir dir(sequence_.of_job(++job_));
+      if (job_ > 1) {
+        bw::JobFile file = dir_.read();
+        file.ledger.dir = dir.ledger();
+        dir.lock(request_.share_with);
+        dir.write(file);
+        bw::say(fmt::format("job {} of the program is in {}", job_, dir.path().string()));
+      }
+      ledger_.emplace(bw::LedgerPlace{.dir = dir.ledger()});
+      later_dir_ = std::move(dir);
+      health_news_ = {};
+    }
+    return *ledger_;
+  }
+
+  // Whether the job is done but no machine here has its result, so that none can go on.
+  bool is_done_elsewhere(const bw::LedgerReading& ledger) const {
+    if (!ledger.ended() || ledger.record->outcome->kind != bw::OutcomeKind::done) return false;
+    const Words holders = result_holders(*ledger.record);
+    return std::ranges::none_of(
+        steps_, [&](const Step& step) { return std::ranges::count(holders, step.machine) > 0; });
+  }
+
   // So that status, report and resume work on the shared directory.
   bw::JobFile describe_job(const Words& words) const {
     Words again = {self_, "slurm"};
@@ -131,6 +177,7 @@ class Allocation {
                                std::to_string(processes), "--store", stores / step.machine,
                                "--logs", dir_.logs(), "--secret", dir_.secret(), "--ledger",
                                dir_.ledger(), "--private-parent"});
+    words.insert(words.end(), {"--jobs-dir", dir_.path()});
     if (!request_.share_with.empty())
       words.insert(words.end(), {"--share-with", request_.share_with});
     words.emplace_back("--");
@@ -167,6 +214,17 @@ class Allocation {
     return running;
   }
 
+  // After a job is done. None if the one that ran the program on was killed, so that any other may
+  // take over.
+  Words machines_that_end_program(const bw::Record& record) const {
+    const std::string leader = sequence_.leader(job_);
+    const auto step =
+        std::ranges::find(steps_, leader.empty() ? record.delivered_by : leader, &Step::machine);
+    if (step == steps_.end()) return result_holders(record);
+    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has(job_, Fate::ended);
+    return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
+  }
+
   // The step whose output is the job's, or null while that is still awaited. Only steps that have
   // something to say are awaited, since that of a dead node may never exit.
   const Step* step_that_ends_it(const bw::LedgerReading& ledger) const {
@@ -174,9 +232,7 @@ class Allocation {
     if (ledger.ended()) {
       const bw::Record& record = *ledger.record;
       if (record.outcome->kind == bw::OutcomeKind::done) {
-        const bool writer_is_here =
-            std::ranges::count(steps_, record.delivered_by, &Step::machine) > 0;
-        awaited = writer_is_here ? Words{record.delivered_by} : result_holders(record);
+        awaited = machines_that_end_program(record);
       } else if (last_to_exit_ != exited_early_) {
         return last_to_exit_;
       }
@@ -193,12 +249,16 @@ class Allocation {
   int relay(const Step& step, const bw::Status& status) const {
     std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
     const bool is_done = *step.exit_status == 0 && status.state == bw::JobState::done;
-    if (is_done && std::ranges::count(result_holders(*status.record), step.machine) == 0) {
+    if (is_done && std::ranges::count(result_holders(*status.record), step.machine) == 0 &&
+        sequence_.leader(job_) != step.machine) {
       fail(fmt::format("the job is done, but its result is on {}: resume it there",
                        output_writer(*status.record)));
     }
     std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
-    if (is_done) return 0;
+    if (is_done) {
+      fs::remove(sequence_.result_of(job_));  // so that a resume writes the last output again
+      return 0;
+    }
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
@@ -241,6 +301,10 @@ class Allocation {
   const Request& request_;
   std::vector<Step> steps_;
   bw::JobDir dir_;
+  const bw::SequenceDir sequence_;
+  int job_ = 0;                          // the one whose ledger is watched, from 1
+  std::optional<bw::JobDir> later_dir_;  // holds its lock
+  std::optional<bw::LedgerClient> ledger_;
   const Step* last_to_exit_ = nullptr;
   const Step* exited_early_ = nullptr;  // before the outcome, so it cannot say why the job failed
   bw::HealthNews health_news_;
@@ -267,7 +331,7 @@ int slurm(const Words& words) {
   request.json |= std::erase(request.program, "--json") > 0;
 
   const std::string resumed = bw::Handover::from_environment().resume_dir;
-  if (!resumed.empty()) request.dir = resumed;
+  if (!resumed.empty()) request.dir = bw::SequenceDir::around(resumed).path();
   if (request.dir.empty()) request.dir = "blockwork-" + slurm_job_id();
   return Allocation(request, words).run();
 }

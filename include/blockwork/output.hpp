@@ -84,6 +84,11 @@ class Output {
   // Called as that launcher ends, to remove what it has left beside the file. If `is_over`, nobody
   // will need what the job's other processes have left there either.
   virtual void clean_up(bool is_over) noexcept = 0;
+
+  // What the program can learn about the finished file, such as its number of rows. The machine
+  // that wrote it passes that on to the others, if they are to run a later job of the same program.
+  virtual Bytes summary() const { return {}; }
+  virtual void set_summary(const Bytes& /*summary*/) {}
 };
 
 // A new, empty file beside `path`, which is removed unless it is published. Its name begins with

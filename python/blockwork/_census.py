@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from . import _census_input, _engine, _node, _notebook, _options
+from . import _census_input, _engine, _identity, _node, _notebook, _options
 from ._errors import BadInput, JobFailed
 
 if TYPE_CHECKING:
@@ -50,16 +50,30 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     Example:
         >>> catalog = census(["run_U.nc", "run_V.nc", "mesh_mask.nc"], smooth=4)  # doctest: +SKIP
     """
-    command_line, shared_name = _options.from_command_line(), _node.claim()
     options |= dict(u=u, v=v, blocks=blocks)
+    files = files if hasattr(files, "dims") or isinstance(files, (str, os.PathLike)) else list(files)
+
+    def identity() -> str:
+        paths = _identity.input_files(_paths_of(files, options, is_node=True, cleanup=contextlib.ExitStack()))
+        stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, filter(os.path.exists, paths))]
+        return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
+
+    return _node.run_command_as_job(identity, lambda handover: _catalog(files, output, options, handover))
+
+
+def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any],
+             handover: str) -> "pandas.DataFrame | None":
+    """None if another machine has it."""
+    command_line, shared_name = _options.from_command_line(), _node.ledger_of(handover)
     with contextlib.ExitStack() as cleanup:
         paths = _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup)
         catalog = output or _scratch_catalog(shared_name, options, cleanup)
         words = _options.as_words(dict(options, output=catalog, json=True))
-        outcome = _run([*map(os.path.abspath, paths), *words, *command_line.given],
-                       is_node=shared_name is not None, prints=command_line.json)
-        if "delivered_by" in outcome:  # what follows is for the one machine that has the catalog
-            sys.exit(0)
+        words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
+        outcome = _run([*map(os.path.abspath, paths), *words], handover if shared_name else None,
+                       prints=command_line.json)
+        if "delivered_by" in outcome:
+            return None
         if output is None:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
         table = _read_csv(catalog) if Path(catalog).suffix == ".csv" else _read_variables(catalog)
@@ -125,10 +139,10 @@ def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
     return Path(scratch, "catalog.csv")
 
 
-def _run(words: list[str], is_node: bool, prints: bool) -> dict[str, Any]:
-    environment = dict(os.environ)
-    if not is_node:  # a resume of the calling script is not a resume of this job
-        environment.pop(_node.HANDOVER_VARIABLE, None)
+def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
+    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
+    if handover is None:  # a resume of the calling script is not a resume of this job
+        del environment[_node.HANDOVER_VARIABLE]
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""

@@ -1,3 +1,4 @@
+import concurrent.futures
 import contextlib
 import itertools
 import operator
@@ -80,6 +81,7 @@ class Job(StatisticsSteps):
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
+        self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._open_scopes = 0
         self._unused_scopes = 0
 
@@ -503,13 +505,16 @@ class Job(StatisticsSteps):
             options: run options, such as `machines=3` or `schedule=(4, 4)`. Those on a script's
                 command line take precedence.
 
-        Under `blockwork node`, it returns on one machine and the script ends here on the others.
+        On separate machines, it returns on one, and the script ends here on the others. But if the
+        script goes on to another job, or that machine dies, it returns on others too, without
+        calling `finish`; see "Several jobs in one program" in docs/cluster.md.
         """
         if self._open_scopes > 0:
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         run_options = _options.run_options(self._options | options)
+        run_options.dir = _options.next_dir_from_command_line() or run_options.dir
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         checksums = list(map(_identity.checksum_in_memory, inputs))
@@ -532,10 +537,12 @@ class Job(StatisticsSteps):
             _state.save_with_states(self.grid._dimensions.axis_of)
 
         _forking.flush_streams()
-        with _notebook.ProgressBar() as bar:
-            self._plan.run(run_options, identity, rereadable, start_worker, deliver,
-                           bar.show if _notebook.is_in_notebook() else None)
-        return results[0]
+        meanwhile = None if run_options.check else self._meanwhile  # a check forks several times
+        with _notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background:
+            raw = self._plan.run(run_options, identity, rereadable, start_worker, deliver,
+                                 lambda: meanwhile and background.submit(meanwhile),
+                                 bar.show if _notebook.is_in_notebook() else None)
+        return results[0] if results else Result(self.grid, raw)
 
     def _check_may_write_field(self, path: str | os.PathLike) -> None:
         if self.grid.windows and self._open_scopes == 0:

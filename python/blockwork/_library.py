@@ -184,6 +184,13 @@ class LibraryCall:
         return self.job.run()
 
 
+def load_xarray() -> None:
+    """The first DataArray takes half a second, in which xarray imports Dask. Do that while a job runs."""
+    import xarray
+
+    xarray.DataArray(np.zeros(1))
+
+
 def open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
     """Lazily."""
     import xarray

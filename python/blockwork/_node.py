@@ -1,23 +1,54 @@
-"""A script that `blockwork node` has started, as one machine of a job."""
+"""A script that `blockwork node` or `blockwork slurm` has started, as one machine of its jobs."""
 
 import json
 import os
+import pickle
+import sys
+from collections.abc import Callable
+from typing import TypeVar
 
+from . import _engine
 from ._errors import BadInput
 
-HANDOVER_VARIABLE = "BLOCKWORK_HANDOVER"
+T = TypeVar("T")
+
+HANDOVER_VARIABLE = "BLOCKWORK_HANDOVER"  # how those commands describe the machine to the script
 _is_claimed = False
 
 
-def claim() -> str | None:
-    """Call before a job starts. Under `blockwork node`, returns a text that is the same on all of the
-    job's machines, and raises BadInput the second time: the ledger is the first job's."""
+def ledger_of(handover: str) -> str | None:
+    """A text that is the same on all machines of one job. None unless they are separate machines."""
+    node = json.loads(handover).get("node")
+    return repr((node["ledger"]["dir"], node["ledger"]["key"])) if node else None
+
+
+def claim() -> None:
+    """Call before a job starts. A node without --jobs-dir has only one ledger, so a second call raises."""
     global _is_claimed
-    node = json.loads(os.environ.get(HANDOVER_VARIABLE, "{}")).get("node")
-    if not node:
-        return None
+    if _engine.takes_turns() or not ledger_of(os.environ.get(HANDOVER_VARIABLE, "{}")):
+        return
     if _is_claimed:
-        raise BadInput("under blockwork node or slurm a program runs one job: declare all the steps "
-                       "in it, or start the program once for each job")
+        raise BadInput("under blockwork node a program runs one job: to run several, give each node the same "
+                       "--jobs-dir, which all machines share")
     _is_claimed = True
-    return repr((node["ledger"]["dir"], node["ledger"]["key"]))
+
+
+def run_command_as_job(identity: Callable[[], str], run: Callable[[str], T | None]) -> T:
+    """Makes a job that another process runs the script's next, and returns as `Job.run` does.
+
+    Args:
+        identity: gives what decides the result.
+        run: takes that process's handover, and returns the result, or None if another machine got it.
+    """
+    claim()
+    if not _engine.takes_turns():
+        result = run(os.environ.get(HANDOVER_VARIABLE, "{}"))
+        return sys.exit(0) if result is None else result
+    results = []
+
+    def run_here(handover: str) -> bytes | None:
+        results.append(result := run(handover))
+        return None if result is None else pickle.dumps(result)
+
+    saved = _engine.take_turn(identity(), run_here)
+    return results[0] if saved is None else pickle.loads(saved)

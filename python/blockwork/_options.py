@@ -1,5 +1,6 @@
 """Run options, from a script's command line and from keyword arguments."""
 
+import itertools
 import os
 import sys
 from collections.abc import Mapping
@@ -9,6 +10,7 @@ from . import _engine
 from ._errors import BadInput
 
 _REPEATED = ("kill", "freeze")
+_job_numbers = itertools.count(1)
 
 
 def as_words(options: Mapping[str, Any]) -> list[str]:
@@ -45,6 +47,14 @@ def arguments() -> list[str]:
 
 def from_command_line() -> Any:
     return _parse(sys.argv[1:] if _is_script() else [])
+
+
+def next_dir_from_command_line() -> str | None:
+    """Call once for each job. A script's first job takes its --dir, and the later ones job-2 and so on in it."""
+    if not (given := from_command_line().dir):
+        return None
+    number = next(_job_numbers)
+    return given if number == 1 else os.path.join(given, f"job-{number}")
 
 
 def run_options(keywords: Mapping[str, Any]) -> Any:

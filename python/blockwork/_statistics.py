@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
-from ._library import Fields, LibraryCall, open_output
+from ._library import Fields, LibraryCall, load_xarray, open_output
 from ._reduction import Reduction
 
 if TYPE_CHECKING:
@@ -48,6 +48,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
     call = LibraryCall(fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
+    call.job._meanwhile = load_xarray
     arguments = how, reduction.dims, [coordinate.shape for coordinate in reduction.coords.values()]
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
     dtype = _sources.type_of(field)

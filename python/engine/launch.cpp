@@ -33,17 +33,20 @@ struct ReadyToFork {
 };
 
 // `finish` returns the notes for --json. It keeps the result that it is given, so that whatever
-// Python decodes from it is freed under the GIL.
-void run(Job& job, const bw::RunOptions& options, const std::string& identity,
-         const bw::Rereadable& input, nb::handle start_worker, nb::handle finish,
-         const std::optional<nb::callable>& show_progress) {
+// Python decodes from it is freed under the GIL. `meanwhile` is called once the nodes are forked.
+bw::Result run(Job& job, const bw::RunOptions& options, const std::string& identity,
+               const bw::Rereadable& input, nb::handle start_worker, nb::handle finish,
+               nb::handle meanwhile, const std::optional<nb::callable>& show_progress) {
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;
   if (plan.rereadable) plan.rereadable = input;
-  plan.around_forks = [](const std::function<void()>& fork_nodes) {
+  plan.around_forks = [meanwhile](const std::function<void()>& fork_nodes) {
     const nb::gil_scoped_acquire gil;
-    const ReadyToFork ready;
-    fork_nodes();
+    {
+      const ReadyToFork ready;
+      fork_nodes();
+    }
+    call_back(meanwhile);
   };
   plan.on_worker_start = [start_worker](int threads) {
     PyOS_AfterFork_Child();
@@ -57,10 +60,26 @@ void run(Job& job, const bw::RunOptions& options, const std::string& identity,
     };
   }
   const nb::gil_scoped_release waiting;
-  bw::detail::launch(plan, options, [finish](bw::Result& result) {
+  return bw::detail::launch(plan, options, [finish](bw::Result& result) {
     const nb::gil_scoped_acquire gil;
     result.notes = nb::cast<decltype(result.notes)>(finish(bw::Result(result)));
   });
+}
+
+// `run(handover)` returns the serialized result, or None if another machine was given it.
+std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) {
+  const auto run_here = [run](const bw::detail::ShareResult& share) {
+    const nb::gil_scoped_acquire gil;
+    const nb::object result = run(std::getenv("BLOCKWORK_HANDOVER"));
+    if (result.is_none()) return;
+    const auto text = nb::cast<nb::bytes>(result);
+    share(bw::Bytes::copy_of({text.c_str(), text.size()}));
+  };
+  const std::optional<bw::Bytes> saved = [&] {
+    const nb::gil_scoped_release waiting;
+    return bw::detail::take_turn(identity, run_here);
+  }();
+  return saved ? std::optional(nb::bytes(saved->data(), saved->size())) : std::nullopt;
 }
 
 }  // namespace
@@ -71,6 +90,8 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_static("help", &bw::RunOptions::help)
       .def_ro("given", &bw::RunOptions::given)
       .def_ro("json", &bw::RunOptions::json)
+      .def_ro("check", &bw::RunOptions::check)
+      .def_rw("dir", &bw::RunOptions::dir)
       .def_rw("command", &bw::RunOptions::command)
       .def_ro("arguments", &bw::RunOptions::arguments);
   nb::class_<bw::Result>(module, "Result")
@@ -91,7 +112,8 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("commits", &bw::Result::commits)
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
-  job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
+  job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+          nb::arg().none());
   job.def("name_steps", &Job::name_steps);
   job.def("name_next_step", [](Job& self, const std::string& name) {
     self.plan().step_names.try_emplace(self.plan().steps.size(), name);
@@ -102,6 +124,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       names.push_back(self.plan().name_of_step(step));
     return names;
   });
+  module.def("takes_turns", bw::detail::takes_turns).def("take_turn", take_turn);
   module.def("die_with_parent", [] { prctl(PR_SET_PDEATHSIG, SIGKILL); });
 }
 

@@ -2,11 +2,55 @@
 
 #include "check/check.hpp"
 #include "launcher/failed_start.hpp"
+#include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/printing.hpp"
+#include "runtime/fingerprint.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
+namespace {
+
+// What a machine that was not given a job's result needs, to go on with the program.
+struct SharedResult {
+  Result result;
+  std::vector<Bytes> output_summaries;
+};
+
+Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
+  std::optional<Result> result;
+  // It is shared before the ledger records the delivery, so that no death can come between the two.
+  const auto run = [&](const detail::ShareResult& share) {
+    result = run_job(plan, options, [&](Result& ours) {
+      if (finish) finish(ours);
+      SharedResult shared{ours, {}};
+      for (const auto& one : plan.outputs) shared.output_summaries.push_back(one->summary());
+      share(to_bytes(shared));
+    });
+  };
+  const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamp_of_input(plan)));
+  const std::optional<Bytes> saved = detail::take_turn(identity.text(), run);
+  if (result) return std::move(*result);
+
+  auto shared = from_bytes<SharedResult>(saved.value());
+  for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
+    plan.outputs[i]->set_summary(shared.output_summaries.at(i));
+  }
+  write_output(shared.result, nullptr, options);
+  return std::move(shared.result);
+}
+
+}  // namespace
+
+bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
+
+std::optional<Bytes> detail::take_turn(std::string_view identity, const RunTurn& run) {
+  JobSequence* const sequence = JobSequence::of_this_process();
+  if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
+  std::optional<Bytes> saved = sequence->take_turn(hash_of(Bytes::copy_of(identity)), run);
+  if (sequence->has_ended()) std::exit(0);
+  return saved;
+}
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
   occupy_standard_files();
@@ -16,6 +60,8 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     if (options.check) {
       result = check_job(plan, options);
       write_output(*result, finish, options);
+    } else if (takes_turns()) {
+      result = run_in_turn(plan, options, finish);
     } else {
       result = run_job(plan, options, finish);
     }

@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledg
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
                                    machines, processes, ledger, own_etcd, node, resources)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node, sequence_dir)
 
 namespace {
 

@@ -51,6 +51,7 @@ struct Handover {
   std::string resume_dir;  // empty unless resuming
   bool from_start = false;
   std::optional<NodeOptions> node;
+  std::string sequence_dir;  // empty unless the program may run several jobs; see job_sequence.hpp
 
   static Handover from_environment();
   void put_in_environment() const;

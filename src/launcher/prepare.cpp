@@ -30,21 +30,22 @@ std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
 
 JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
   static int launches = 0;
+  static std::set<std::string> ledgers_used;
   std::error_code ignored;
   JobFile file{.executable = fs::read_symlink("/proc/self/exe", ignored),
                .command = options.command,
                .cwd = fs::current_path(ignored),
                .host = host_name(),
-               .ordinal = launches++,
+               .ordinal = node ? 0 : launches++,
                .machines = node ? node->machines : options.machines,
                .processes = node && node->processes > 0 ? node->processes : options.processes,
                .own_etcd = !node && options.ledger == "etcd",
                .node = node,
                .resources = resources_given_out()};
-  if (node && file.ordinal > 0) {  // its ledger would answer with the first job's result
+  if (node && !ledgers_used.insert(node->ledger.key).second) {  // it has the first job's result
     throw BadInput(
-        "under blockwork node or slurm a program runs one job: declare all the steps in it, or "
-        "start the program once for each job");
+        "under blockwork node a program runs one job: to run several, give each node the same "
+        "--jobs-dir, which all machines share");
   }
   if (file.machines < 1 || file.processes < 0) {
     throw BadInput("a job needs at least one machine and one process");
@@ -52,6 +53,7 @@ JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>
   if (file.processes == 0) {
     file.processes = std::max(1, usable_cores() / (node ? 1 : file.machines));
   }
+  if (ledgers_used.size() > 1) return file;  // a fault may have struck in an earlier job already
   for (const Fault& fault : options.faults) {
     if (fault.machine < 0 || fault.machine >= file.machines) {
       throw BadInput(fmt::format("there is no machine m{} to fail: give --machines {} or more",

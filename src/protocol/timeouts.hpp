@@ -260,6 +260,16 @@ struct Timeouts {
   static constexpr Duration shared_work_min_poll = 10ms;
   static constexpr Duration shared_work_max_poll = 250ms;
 
+  // How often a machine looks whether its program has gone on to another job. All of them ask one
+  // file system.
+  static constexpr Duration next_job_poll(int machines) { return 20ms + machines * 2ms; }
+  // The machine that runs the program on between two jobs is replaced after this much silence. It
+  // is long, because a shared file system may stall, and the program would then go on twice.
+  static constexpr Duration leader_heartbeat = 500ms;
+  static constexpr Duration leader_takeover = 10s;
+  // How long `blockwork slurm` lets those machines take to exit, before Slurm is told to end them.
+  static constexpr Duration waiting_machines_exit = 300ms;
+
   // Every node asserts this as it starts.
   constexpr bool are_ordered() const {
     return min_failure <= failure && failure <= max_failure &&

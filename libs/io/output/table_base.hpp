@@ -15,6 +15,8 @@ class TableBase : public TableFile {
   void prepare(const OutputContext& context) override;
   std::uint64_t progress() const final { return destination_.progress(); }
   void clean_up(bool is_over) noexcept override;
+  Bytes summary() const final { return to_bytes(row_count_); }
+  void set_summary(const Bytes& summary) final { row_count_ = from_bytes<std::int64_t>(summary); }
 
   void add_column(Column column) override;
   const std::vector<Column>& columns() const final { return columns_; }

@@ -1,0 +1,165 @@
+"""Scripts that run several jobs, on one host, under Slurm and on nodes that are started by hand."""
+
+import json
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from harness import BLOCKWORK, blockwork, wait_until
+from test_slurm import SCRIPT, slurm, wait_for  # noqa: F401
+
+# Each job needs the result of the one before. The fourth waits while there is a file named "shut", and
+# the script waits before the third while there is one named "hold".
+ANALYSIS = """
+    import operator, os, pathlib, time
+    import numpy as np, xarray as xr
+    import blockwork as bw
+
+    sst = xr.open_dataarray("sst.nc")
+    mean = bw.reduce(sst, "mean", "time")
+    anomaly = bw.map_overlap(np.subtract, sst, mean, depth=0, output="anomaly.zarr")
+    while os.path.exists("hold"):
+        pathlib.Path(f"held-{os.getpid()}").touch()
+        time.sleep(0.05)
+    limit = bw.quantile(anomaly, 0.9)
+
+    job = bw.Job.like(anomaly, blocks={"time": 6})
+    job.load(anomaly)
+    with job.repeat_while(lambda now: os.path.exists("shut")):
+        job.merge(lambda cells: 0, operator.add)
+    warm = bw.Table("warm.csv", {"value": "f8"})
+    job.write_table(warm, lambda cells: {"value": cells[cells > limit]})
+    job.run()
+
+    eddies = bw.census(synthetic=(2, 1, 128, 128))
+    highest = bw.top(anomaly, warm.row_count + len(eddies))
+    with open("told", "a") as told:
+        print(len(highest) - len(eddies), limit, file=told)
+    print("the end")
+"""
+
+
+def prepare(folder):
+    sst = xr.DataArray(np.random.default_rng(0).normal(size=(12, 20, 30)), dims=("time", "lat", "lon"))
+    sst.to_netcdf(folder / "sst.nc")
+    (folder / "analysis.py").write_text("if True:" + ANALYSIS)
+    return np.quantile(sst - sst.mean("time"), 0.9)
+
+
+def check(folder, limit):
+    """The end of the script has run once."""
+    count, told = (folder / "told").read_text().split()
+    assert int(count) == 720 and float(told) == pytest.approx(limit, 1e-12)
+
+
+def test_one_dir_on_the_command_line_serves_every_job(jobs):
+    limit = prepare(jobs.folder)
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "2", "--dir", "job"], jobs.folder / "job",
+                     cwd=jobs.folder)
+    assert job.wait() == 0, job.stderr
+    check(jobs.folder, limit)
+    assert json.loads(blockwork("status --json", jobs.folder / "job/job-6").stdout)["state"] == "done"
+
+
+def submit_and_wait_for_the_fourth_job(slurm):  # noqa: F811
+    (slurm.dir / "shut").touch()
+    batch = slurm.submit(SCRIPT, Path(sys.executable), "analysis.py --commit 20")
+    wait_until(lambda: (batch.dir / "job-4/job.json").exists() or batch.state() == "FAILED", "the fourth job")
+    return batch, wait_for(batch, lambda status: status["committed_round"] and all(
+        machine["alive"] for machine in status["machines"]) and len(status["machines"]) == 3)
+
+
+def test_under_slurm_every_node_takes_part_and_the_later_jobs_do_without_a_dead_one(slurm):  # noqa: F811
+    limit = prepare(slurm.dir)
+    batch, status = submit_and_wait_for_the_fourth_job(slurm)
+    victim = next(machine for machine in status["machines"] if machine["name"] == "m1")
+    slurm.kill_node("n1", victim["pids"][0])
+    shutil.rmtree(victim["store"])
+    slurm.run("scontrol update nodename=n1 state=down reason=dead")
+    wait_for(batch, lambda status: status["recoveries"] > 0)
+    (slurm.dir / "shut").unlink()
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    assert batch.output("out") == "the end\n"
+    check(slurm.dir, limit)
+    assert len(json.loads(blockwork("status --json", batch.dir).stdout)["machines"]) == 2
+
+
+def test_a_resume_under_slurm_goes_straight_to_the_job_that_was_stopped(slurm):  # noqa: F811
+    limit = prepare(slurm.dir)
+    batch, _ = submit_and_wait_for_the_fourth_job(slurm)
+    slurm.run("scancel --batch --signal INT", batch.id)
+    assert batch.wait() == "FAILED" and f"blockwork resume {batch.dir}\n" in batch.output("err")
+    (slurm.dir / "shut").unlink()
+    written_at = (slurm.dir / "anomaly.zarr").stat().st_mtime_ns
+
+    script = (slurm.dir / "analysis.py").read_text()
+    (slurm.dir / "analysis.py").write_text(script.replace("0.9", "0.8"))
+    refused = slurm.submit("--no-kill --wrap", Path(f"blockwork resume {batch.dir}"))
+    assert refused.wait() == "FAILED" and "had another program" in refused.output("err")
+
+    (slurm.dir / "analysis.py").write_text(script)
+    resumed = slurm.submit("--no-kill --wrap", Path(f"blockwork resume {batch.dir}/job-4"))
+    assert resumed.wait() == "COMPLETED", resumed.output("err")
+    check(slurm.dir, limit)
+    assert (slurm.dir / "anomaly.zarr").stat().st_mtime_ns == written_at
+
+
+def wait_until_held(folder):
+    """Between two jobs, the script runs on one machine. Returns its process."""
+    held, = wait_until(lambda: list(folder.glob("held-*")), "the end of the second job")
+    return int(held.name.removeprefix("held-"))
+
+
+def test_under_slurm_another_node_goes_on_if_the_script_is_killed_between_jobs(slurm):  # noqa: F811
+    limit = prepare(slurm.dir)
+    (slurm.dir / "hold").touch()
+    batch = slurm.submit(SCRIPT, Path(sys.executable), "analysis.py")
+    os.kill(wait_until_held(slurm.dir), signal.SIGKILL)
+    (slurm.dir / "hold").unlink()
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    assert batch.output("out") == "the end\n"
+    check(slurm.dir, limit)
+
+
+def test_a_resume_under_slurm_between_jobs_leaves_their_outputs_alone(slurm):  # noqa: F811
+    limit = prepare(slurm.dir)
+    (slurm.dir / "hold").touch()
+    batch = slurm.submit(SCRIPT, Path(sys.executable), "analysis.py")
+    wait_until_held(slurm.dir)
+    slurm.run("scancel", batch.id)
+    assert batch.wait() == "CANCELLED"
+    written_at = (slurm.dir / "anomaly.zarr").stat().st_mtime_ns
+    (slurm.dir / "hold").unlink()
+    resumed = slurm.submit("--no-kill --wrap", Path(f"blockwork resume {batch.dir}"))
+    assert resumed.wait() == "COMPLETED", resumed.output("err")
+    check(slurm.dir, limit)
+    assert (slurm.dir / "anomaly.zarr").stat().st_mtime_ns == written_at
+
+
+def start_nodes(jobs, names):
+    folder = jobs.folder
+    assert blockwork("secret", folder / "secret").returncode == 0
+    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", str(len(names)),
+                        "--processes", "1", "--store", folder / name, "--secret", folder / "secret", "--ledger",
+                        folder / "ledger", "--jobs-dir", folder / "jobs", "--", sys.executable, "analysis.py"],
+                       folder / name, cwd=folder) for name in names]
+
+
+def test_nodes_that_are_started_by_hand_share_a_directory_for_their_jobs(jobs):
+    limit = prepare(jobs.folder)
+    nodes = start_nodes(jobs, "abc")
+    assert [node.wait() for node in nodes] == [0, 0, 0], [node.stderr for node in nodes]
+    check(jobs.folder, limit)
+    assert len(json.loads(blockwork("status --json", jobs.folder / "a").stdout)["machines"]) == 3
+
+
+def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
+    (jobs.folder / "analysis.py").write_text(
+        "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
+    assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 0, 1]
