@@ -214,9 +214,9 @@ class Job {
 
   // Writes `Array<T> cells_of(State&)` of every block that has cells to a field (io/field.hpp); for
   // several variables it returns a tuple, such as std::tie makes. The arrays may have ghosts, or
-  // be SparseArrays. Each cell is written once, so the only loop that this may stand in is that
-  // over windows. It takes a round only if the blocks differ in size. The file appears as that of
-  // write_table() does.
+  // be SparseArrays. Each cell is written once, so this may stand in no loop but that over
+  // windows, unless the field was declared with along_loop. It takes a round only if the blocks
+  // differ in size. The file appears as that of write_table() does.
   void write_field(const auto& field, auto cells_of) {
     const std::uint32_t output = plan_.add_output(field.output());
     const auto send = [=](void* held, Outbox<Bytes>* outbox, const Block& block) {

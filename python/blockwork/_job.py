@@ -82,7 +82,7 @@ class Job(StatisticsSteps):
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
-        self._open_scopes = 0
+        self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
 
     @classmethod
@@ -343,10 +343,14 @@ class Job(StatisticsSteps):
             DataFrame; an empty list if every block gave None.
 
         Example:
-            >>> peaks = job.gather(lambda tile: np.argwhere(tile > 30))  # doctest: +SKIP
-            >>> job.run().get(peaks)  # doctest: +SKIP
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> even = job.gather(lambda cells: cells[cells % 2 == 0])
+            >>> job.run().get(even)
+            array([2., 4.])
         """
-        if self._open_scopes > 0:
+        if self._open_scopes:
             raise BadInput("gather runs once, after the last step: declare it outside loops and conditions, or "
                            "write each iteration's rows with write_table")
         call = self._callback(list_of, 1)
@@ -375,10 +379,15 @@ class Job(StatisticsSteps):
             None with `receive_regions`, since the rows are then not kept.
 
         Example:
-            >>> regions = job.label("speed", above=0.5, min_cells=10)  # doctest: +SKIP
-            >>> job.run().get(regions)  # doctest: +SKIP
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> regions = job.label(np.sqrt, above=1.2)
+            >>> job.run().get(regions)[["id", "cells", "max"]]
+               id  cells  max
+            0   1      3  3.0
         """
-        if self.grid.windows and self._open_scopes == 0:
+        if self.grid.windows and not self._open_scopes:
             raise BadInput("the grid has windows: declare label inside `with job.each_window():`")
         file = None
         if output is not None:
@@ -403,8 +412,20 @@ class Job(StatisticsSteps):
     def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
         """The steps of `bw.persistence`, for a variable or for an array in the state.
 
-        `cells` is a variable, the name of a member of the state, or a function of the state. The job's
-        grid says which axes are periodic. `Result.get` gives the DataFrame.
+        Args:
+            cells: a variable, the name of an array in the state, or a function of the state.
+            of, min_persistence: as for `bw.persistence`. The job's grid says which axes are periodic.
+
+        Returns:
+            What `Result.get` takes to give the DataFrame.
+
+        Example:
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> peaks = job.persistence(lambda cells: cells % 4)
+            >>> job.run().get(peaks)["id"].tolist()
+            [1, 3]
         """
         from . import _persistence
 
@@ -412,9 +433,21 @@ class Job(StatisticsSteps):
 
     def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
                duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:
-        """The steps of `bw.advect`. `Result.get` gives the Dataset.
+        """The steps of `bw.advect`, which describes the arguments.
 
         The job's dimensions are time, y and x, with one block along time.
+
+        Returns:
+            What `Result.get` takes to give the Dataset.
+
+        Example:
+            >>> import blockwork as bw, numpy as np, xarray as xr
+            >>> u = xr.DataArray(np.ones((2, 2, 2)), coords={"time": [0, 3], "y": [0, 10], "x": [0, 10]})
+            >>> job = bw.Job.like(u, blocks={"x": 2})
+            >>> _ = job.load(lambda: None)
+            >>> ends = job.advect(u, u, x=[1], y=[2], step=0.5)
+            >>> job.run().get(ends).y.values
+            array([5.])
         """
         from . import _particles
 
@@ -423,7 +456,7 @@ class Job(StatisticsSteps):
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
         count = operator.index(count)
-        return self._scope(lambda: self._plan.open_repeat(count), self._plan.close_repeat)
+        return self._scope(("repeat", count), lambda: self._plan.open_repeat(count), self._plan.close_repeat)
 
     def each_window(self) -> contextlib.AbstractContextManager[None]:
         """`with job.each_window():` runs the steps inside it for each window of the grid, in order.
@@ -432,7 +465,7 @@ class Job(StatisticsSteps):
         the last. A block keeps its state from one window to the next, and should keep little, since
         that is where `--commit auto` saves it and where blocks are moved.
         """
-        return self._scope(self._plan.open_windows, self._plan.close_repeat)
+        return self._scope(("each_window", 0), self._plan.open_windows, self._plan.close_repeat)
 
     def repeat_while(self,
                      again: Callable[[PlanContext], Any]) -> contextlib.AbstractContextManager[None]:
@@ -443,7 +476,7 @@ class Job(StatisticsSteps):
         may also look at a clock.
         """
         holds = self._condition(again)
-        return self._scope(self._plan.open_loop, lambda scope: self._plan.close_loop(scope, holds))
+        return self._scope(("repeat_while", 0), self._plan.open_loop, lambda scope: self._plan.close_loop(scope, holds))
 
     def when(self, holds: Callable[[PlanContext], Any]) -> contextlib.AbstractContextManager[None]:
         """`with job.when(holds):` runs the steps declared inside it only if `holds(now)`.
@@ -452,7 +485,7 @@ class Job(StatisticsSteps):
         the answer is broadcast, which takes a round. After a failure it may be evaluated again.
         """
         condition = self._condition(holds)
-        return self._scope(lambda: self._plan.open_when(condition), self._plan.close_when)
+        return self._scope(("when", 0), lambda: self._plan.open_when(condition), self._plan.close_when)
 
     def every(self, period: int) -> contextlib.AbstractContextManager[None]:
         """Inside a loop, `with job.every(10):` runs its steps in iterations 9, 19 and so on.
@@ -460,7 +493,7 @@ class Job(StatisticsSteps):
         They also run in the last iteration of a `repeat`. Unlike `when`, it takes no round.
         """
         period = operator.index(period)
-        return self._scope(lambda: self._plan.open_every(period), self._plan.close_when)
+        return self._scope(("every", period), lambda: self._plan.open_every(period), self._plan.close_when)
 
     def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
         """Adds `rows_of(state)` of every block to a table. It may stand in a loop.
@@ -475,15 +508,16 @@ class Job(StatisticsSteps):
         return rows_of
 
     def write_field(self, path: str | os.PathLike, like: Any = None, attrs: Mapping[str, Any] | None = None,
+                    along: str | None = None,
                     **fields: _fields.Field | tuple[_fields.Field, Mapping[str, Any]]) -> None:
         """Has every block write its cells, compressed. The file appears when the job is complete.
-
-        Each cell is written once, so the only loop that this may stand in is that over windows.
 
         Args:
             path: ends in .zarr or .nc. The machines need not share it.
             like: an xarray variable on the same grid, whose dimensions and coordinates to use.
             attrs: the attributes of the whole file.
+            along: inside `repeat`, or `every` within that, the name of a new first dimension. It has a
+                position for each time that the step runs, and the iteration as its coordinate.
             fields: for each variable to write, its array as `swap_ghosts` names one, with or
                 without the ghost layer; or a pair of that and its attributes. Masked cells become NaN.
         """
@@ -491,8 +525,12 @@ class Job(StatisticsSteps):
             self._variables.check(field)
             return finder_of(field, self.grid)
 
-        self._check_may_write_field(path)
-        self._plan.write_field(*_outputs.declare_field(self.grid, path, like, attrs, fields, finder))
+        self._check_may_write_field(path, along)
+        file, arrays_of = _outputs.declare_field(self.grid, path, like, attrs, fields, finder)
+        if along is not None:
+            counts = dict(self._open_scopes)
+            _outputs.declare_loop(file, str(along), counts["repeat"], counts.get("every", 1))
+        self._plan.write_field(file, arrays_of)
         self._field_paths.add(_outputs.absolute(path))
 
     write_zarr = write_field  # its earlier name
@@ -509,7 +547,7 @@ class Job(StatisticsSteps):
         script goes on to another job, or that machine dies, it returns on others too, without
         calling `finish`; see "Several jobs in one program" in docs/cluster.md.
         """
-        if self._open_scopes > 0:
+        if self._open_scopes:
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
@@ -544,11 +582,17 @@ class Job(StatisticsSteps):
                                  bar.show if _notebook.is_in_notebook() else None)
         return results[0] if results else Result(self.grid, raw)
 
-    def _check_may_write_field(self, path: str | os.PathLike) -> None:
-        if self.grid.windows and self._open_scopes == 0:
+    def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
+        scopes = [kind for kind, _ in self._open_scopes]
+        if self.grid.windows and scopes[:1] != ["each_window"]:
             raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
-        if self._open_scopes > (1 if self.grid.windows else 0):
-            raise BadInput("write_field writes each cell once: declare it outside loops and conditions")
+        loops = scopes[1:] if scopes[:1] == ["each_window"] else scopes
+        if loops not in ([], ["repeat"], ["repeat", "every"]):
+            raise BadInput("a field's shape must be known before the job runs, so it cannot be written inside "
+                           f"{' and '.join(loops)}: use one `repeat`, with or without `every`")
+        if bool(loops) != (along is not None):
+            raise BadInput("write_field writes each cell once: give it `along`, such as along='step', if and "
+                           "only if it stands inside `repeat`")
         if _outputs.absolute(path) in self._field_paths:
             raise BadInput(f"{path} is written twice: give all of its fields in one call")
 
@@ -610,19 +654,19 @@ class Job(StatisticsSteps):
         self._variables.check(holds)
         return lambda lent: bool(holds(PlanContext(self.grid, lent)))
 
-    def _scope(self, begin: Callable[[], int],
+    def _scope(self, kind: tuple[str, int], begin: Callable[[], int],
                close: Callable[[int], None]) -> contextlib.AbstractContextManager[None]:
         self._unused_scopes += 1
-        return self._enter(begin, close)
+        return self._enter(kind, begin, close)
 
     @contextlib.contextmanager
-    def _enter(self, begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
+    def _enter(self, kind: tuple[str, int], begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
         self._unused_scopes -= 1
         scope = begin()
-        self._open_scopes += 1
+        self._open_scopes.append(kind)
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
         close(scope)
-        self._open_scopes -= 1
+        self._open_scopes.pop()
 
 
 def _new_or(state: Any, returned: Any) -> Any:

@@ -137,11 +137,18 @@ def _storable(coordinate: Any) -> Any:
     return xarray.Variable(coordinate.dims, values, coordinate.attrs)
 
 
+def _is_stacked(name: Any, coordinate: Any) -> bool:
+    """No file can hold a MultiIndex. Its levels are coordinates too, and those are written."""
+    return coordinate.dims == (name,) and coordinate.to_index().nlevels > 1
+
+
 def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
     """As xarray would store them: times become numbers with units."""
     import xarray
 
     for name, coordinate in coords.items():
+        if _is_stacked(name, coordinate):
+            continue
         stored = xarray.conventions.encode_cf_variable(_storable(coordinate), name=name)
         values = np.asarray(stored.values)
         if values.dtype.kind not in "biufc":
@@ -177,6 +184,7 @@ def write_from_memory(array: Any, path: str | os.PathLike) -> None:
     target = Path(os.path.realpath(path))
     if target.is_dir() and any(target.iterdir()) and not (target / "zarr.json").exists():
         raise BadInput(f"{target} is a folder, but no Zarr store that may be replaced")
+    array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
     array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
     with tempfile.TemporaryDirectory(prefix=".blockwork-", dir=target.parent) as folder:
         new = Path(folder, target.name)
@@ -196,6 +204,13 @@ def _sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def declare_loop(file: Any, dimension: str, iterations: int, period: int) -> None:
+    """The dimension's coordinate is the iteration in which each position is written."""
+    file.along_loop(dimension, iterations, period)
+    written_in = np.minimum(np.arange(period, iterations + period, period), iterations) - 1
+    file.coordinate(dimension, [dimension], _type_of(written_in.dtype), written_in.tobytes(), {})
 
 
 def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attributes | None,

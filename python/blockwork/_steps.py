@@ -46,7 +46,7 @@ class StatisticsSteps:
 
     grid: Grid
     _plan: Any
-    _open_scopes: int
+    _open_scopes: list
     _source: Callable[[Any], Any]
     _callback: Callable[[Callable, int], Callable]
 
@@ -57,16 +57,40 @@ class StatisticsSteps:
             cells: a variable, the name of an array in the state, or a function of the state.
             q: a number from 0 to 1, or a list of them.
 
+        Returns:
+            What `block.get` and `Result.get` take, to give a number or an array shaped like `q`.
+
         Example:
-            >>> limit = job.quantile("speed", 0.99)  # doctest: +SKIP
-            >>> fast = job.merge(lambda tile, block: np.sum(tile.speed > block.get(limit)), np.add)  # doctest: +SKIP
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> median = job.quantile(None, 0.5)
+            >>> above = job.gather(lambda cells, block: cells[cells > block.get(median)])
+            >>> job.run().get(above)
+            array([4., 9.])
         """
         fractions = _real_numbers(q, "q")
         found = _engine.quantile(self._plan, self._source(cells), fractions.astype(float).ravel().tolist())
         return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()])
 
     def histogram(self, cells: Any, bins: Any = 10, range: tuple[float, float] | None = None) -> Merged:
-        """Counts the values in bins, as `bw.histogram` does. `get` gives the counts and the edges."""
+        """Counts the values in bins, as `bw.histogram` does.
+
+        Args:
+            cells: a variable, the name of an array in the state, or a function of the state.
+            bins, range: as for `bw.histogram`.
+
+        Returns:
+            What `block.get` and `Result.get` take, to give the counts and the edges.
+
+        Example:
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> counts = job.histogram(np.sqrt, [1, 2, 3])
+            >>> job.run().get(counts)
+            (array([2, 2]), array([1., 2., 3.]))
+        """
         bins = _real_numbers(bins, "bins")
         if bins.ndim > 1 or (bins.ndim == 0 and bins.dtype.kind == "f"):
             raise BadInput("`bins` must be their number, or a list of their edges")
@@ -79,7 +103,24 @@ class StatisticsSteps:
         return NativeMerged(self.grid, _engine.histogram(self._plan, self._source(cells), given), tuple)
 
     def top(self, cells: Any, k: int) -> Merged:
-        """Finds the `k` largest values, as `bw.top` does. `get` gives a DataFrame of `id` and `value`."""
+        """Finds the `k` largest values, as `bw.top` does.
+
+        Args:
+            cells: a variable, the name of an array in the state, or a function of the state.
+            k: how many.
+
+        Returns:
+            What `block.get` and `Result.get` take, to give a DataFrame of `id` and `value`.
+
+        Example:
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> largest = job.top(None, 1)
+            >>> job.run().get(largest)
+               id  value
+            0   3    9.0
+        """
         if isinstance(k, bool) or not isinstance(k, (int, np.integer)) or k < 0:
             raise BadInput(f"`k` must be a whole number, 0 or more, and not {k!r}")
         dtype = _type_if_known(cells)
@@ -102,7 +143,13 @@ class StatisticsSteps:
             Without `receive`, what `Result.get` takes to give a DataArray.
 
         Example:
-            >>> job.reduce(None, "mean", "time", receive=lambda sst, mean: sst - mean)  # doctest: +SKIP
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> job.reduce(None, "mean", "time", receive=lambda cells, mean: cells - mean)
+            >>> anomaly = job.gather(lambda cells: cells)
+            >>> job.run().get(anomaly)
+            array([-3., -2.,  0.,  5.])
         """
         source, names = self._source(cells), self.grid._dimensions.names()
         if isinstance(dim, (int, list, tuple)):  # axes may also be given by number
@@ -121,7 +168,7 @@ class StatisticsSteps:
         return None
 
     def _reduce_for_script(self, source: Any, reduction: _reduction.Reduction, *labels: Any) -> Answer:
-        if self._open_scopes > 0:
+        if self._open_scopes:
             raise BadInput("inside a loop or a condition, give reduce a `receive` that keeps or uses the result")
         gather = _engine.reduce_to_script(self._plan, source, reduction.engine)
         return Answer(self.grid, lambda result: reduction.to_dataarray(_engine.reduced_parts(result, gather), *labels))

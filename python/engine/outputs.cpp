@@ -109,6 +109,7 @@ void bind_field(nb::module_& module) {
               const Names& dimensions, const Attributes& attributes) {
              new (self) Field(path, decomposition, dimensions, converted(attributes));
            })
+      .def("along_loop", &Field::along_loop)
       .def("variable",
            [](Field& field, const std::string& name, const Attributes& attributes) {
              field.variable(name, std::nullopt, converted(attributes));

@@ -1,5 +1,6 @@
 """Tables and fields from Python, as pandas and xarray read them with no special argument."""
 
+import contextlib
 import warnings
 
 import numpy as np
@@ -160,3 +161,27 @@ def test_rows_that_compress_to_their_own_size_are_not_taken_for_plain_text(run, 
     job.write_table(bw.Table(tmp_path / "out.csv", {"turn": "i8", "id": "i8"}), lambda _: {"turn": [46, 46], "id": ids})
     run(job)
     assert (tmp_path / "out.csv").read_bytes() == b"turn,id\n46,%d\n46,%d\n" % tuple(ids)
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+@pytest.mark.parametrize("period, written_in", [(None, list(range(7))), (3, [2, 5, 6])])
+def test_a_field_in_a_loop_gets_a_dimension_for_it(run, tmp_path, name, period, written_in):
+    """The blocks are uneven, so that they share chunks."""
+    start = xr.DataArray(np.arange(37.0 * 23).reshape(37, 23), dims=("y", "x"), coords={"x": np.arange(23) / 2})
+    job = bw.Job.like(start, blocks={"y": 5, "x": 3})
+    job.load(start)
+    with job.repeat(7):
+        job.each(lambda tile: 2 * tile)
+        with job.every(period) if period else contextlib.nullcontext():
+            job.write_field(tmp_path / name, like=start, along="step", heat=lambda tile: tile)
+    assert run(job, machines=3, kill="m1@2").recoveries > 0
+    step = xr.DataArray(written_in, {"step": written_in})
+    xr.testing.assert_equal(opened(tmp_path / name)["heat"], 2 ** (step + 1) * start)
+
+
+def test_a_field_whose_length_is_unknown_is_refused(tmp_path):
+    job = bw.Job(cells=6)
+    with job.repeat(2), pytest.raises(bw.BadInput, match="give it `along`"):
+        job.write_field(tmp_path / "out.nc", heat="heat")
+    with job.repeat_while(lambda now: False), pytest.raises(bw.BadInput, match="inside repeat_while"):
+        job.write_field(tmp_path / "out.nc", along="step", heat="heat")

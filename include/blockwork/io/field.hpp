@@ -44,6 +44,10 @@ class FieldOutput {
   FieldOutput(const std::string& path, const Decomposition& decomposition,
               std::vector<std::string> dimensions, Attributes attributes = {});
 
+  // For a step inside Job::repeat(iterations), or inside Job::every(period) within that. It gives
+  // every variable one more dimension, the first, with a position for each time that the step runs.
+  void along_loop(const std::string& dimension, std::int64_t iterations, std::int64_t period = 1);
+
   // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
   template <class T>
   void variable(const std::string& name, Attributes attributes = {}) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "io/kernel.hpp"
 #include "io/output/compression.hpp"
 #include "io/output/field_file.hpp"
 #include "io/output/sparse_chunk.hpp"
@@ -16,6 +17,7 @@ namespace {
 struct ChunkCells {
   std::uint32_t variable = 0;
   CellLayout layout;
+  std::int64_t record = 0;
   std::int64_t chunk = 0;
   Box box;
   Bytes values;
@@ -33,7 +35,10 @@ CellLayout layout_of(const FieldCells& array) {
 // Gathers the chunks of one callback into pieces.
 class ChunkEmitter {
  public:
-  ChunkEmitter(FieldFile& file, const EmitPiece& emit) : file_(file), emit_(emit) {}
+  ChunkEmitter(FieldFile& file, std::int64_t record, const EmitPiece& emit)
+      : file_(file), record_(record), emit_(emit) {}
+
+  std::int64_t record() const { return record_; }
 
   // `fill` is given room for the chunk's whole extent, and sets the cells that the grid has.
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
@@ -53,7 +58,7 @@ class ChunkEmitter {
                         ? blosc_encode_runs(values, layout.type.bytes)
                         : encode_chunk(format, false, values, layout.type);
     bytes_ += encoded.size();
-    piece_.push_back({variable, layout, chunk, std::move(encoded), ""});
+    piece_.push_back({variable, layout, record_, chunk, std::move(encoded), ""});
     if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
   }
 
@@ -94,6 +99,7 @@ class ChunkEmitter {
   static constexpr std::size_t max_piece_chunks = 64;  // staging holds a file open for each
 
   FieldFile& file_;
+  std::int64_t record_;
   const EmitPiece& emit_;
   FieldPiece piece_;
   std::size_t bytes_ = 0;
@@ -141,7 +147,8 @@ void send_sparse(std::uint32_t variable, const FieldCells& array, const Box& bou
     SparseChunk runs = std::move(parts[chunk]);
     if (part != chunks.bounds(chunk)) {
       outbox->send(chunks.owner(chunk),
-                   to_bytes(ChunkCells{variable, layout, chunk, part, {}, std::move(runs)}));
+                   to_bytes(ChunkCells{
+                       variable, layout, emitter.record(), chunk, part, {}, std::move(runs)}));
     } else {
       emitter.add_sparse(variable, layout, chunk, runs);
     }
@@ -155,6 +162,14 @@ FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposi
                          std::vector<std::string> dimensions, Attributes attributes)
     : file_(std::make_shared<io::FieldFile>(path, decomposition, std::move(dimensions),
                                             std::move(attributes))) {}
+
+void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
+                             std::int64_t period) {
+  if (iterations < 1 || period < 1) {
+    throw BadInput(fmt::format("{} would have no positions along {}", file_->path(), dimension));
+  }
+  file_->set_records({dimension, io::divide_up(iterations, period), period});
+}
 
 void FieldOutput::variable(const std::string& name, std::optional<ElementType> type,
                            Attributes attributes) {
@@ -183,7 +198,7 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
   const Box bounds = block.bounds();
   io::check_cells(*file_, cells, bounds);
   const io::ChunkGrid& chunks = file_->chunks();
-  io::ChunkEmitter emitter(*file_, emit);
+  io::ChunkEmitter emitter(*file_, file_->record_of(block), emit);
   chunks.for_each_chunk_in(bounds, [&](std::int64_t chunk) {
     const Box part = chunks.bounds(chunk).intersect(bounds);
     for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
@@ -197,7 +212,7 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
       };
       const std::optional<std::int64_t> offset = io::offset_if_adjacent(part, array.box);
       if (part != chunks.bounds(chunk)) {
-        const io::ChunkCells sent{variable, layout, chunk, part, Bytes(bytes)};
+        const io::ChunkCells sent{variable, layout, emitter.record(), chunk, part, Bytes(bytes)};
         copy(part, sent.values.data());
         outbox->send(chunks.owner(chunk), to_bytes(sent));
       } else if (offset && part == chunks.extent(chunk)) {
@@ -220,7 +235,8 @@ void FieldOutput::receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const {
     auto sent = from_bytes<io::ChunkCells>(bytes);
     chunks[{sent.chunk, sent.variable}].push_back(std::move(sent));
   }
-  io::ChunkEmitter emitter(*file_, emit);
+  if (chunks.empty()) return;
+  io::ChunkEmitter emitter(*file_, chunks.begin()->second.front().record, emit);
   for (const auto& entry : chunks) {
     const std::vector<io::ChunkCells>& arrivals = entry.second;
     const io::ChunkCells& first = arrivals.front();

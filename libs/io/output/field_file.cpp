@@ -25,7 +25,7 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
   if (std::ssize(dimensions_) != cells_.size()) {
     refuse(fmt::format("needs a name for each of the grid's {} axes", cells_.size()));
   }
-  if (on_named_axes(cells_).empty()) refuse("needs at least one dimension");
+  if (in_file(0, cells_).empty()) refuse("needs at least one dimension");
   for (int axis = 0; axis < cells_.size(); ++axis) {
     const std::string& name = dimensions_[axis];
     if (name.empty() && cells_[axis] == 1) continue;
@@ -42,9 +42,24 @@ void FieldFile::check_new_name(const std::string& name) const {
   }
 }
 
+void FieldFile::set_records(Records records) {
+  check_new_name(records.dimension);
+  if (std::ranges::count(dimensions_, records.dimension) > 0) {
+    throw BadInput(fmt::format("{} already has a dimension named {}", path(), records.dimension));
+  }
+  records_ = std::move(records);
+}
+
+std::int64_t FieldFile::record_of(const Block& block) const {
+  if (records_.dimension.empty()) return 0;
+  const auto record = static_cast<std::int64_t>(block.iteration()) / records_.period;
+  if (record < records_.count) return record;
+  throw BadInput(fmt::format("{} is written in more iterations than were declared", path()));
+}
+
 void FieldFile::add_variable(Variable variable) {
   check_new_name(variable.name);
-  if (on_named_axes(cells_).size() > 1 && std::ranges::count(dimensions_, variable.name) > 0) {
+  if (in_file(0, cells_).size() > 1 && std::ranges::count(dimensions_, variable.name) > 0) {
     throw BadInput(fmt::format("{} is a dimension of {}: give the variable another name",
                                variable.name, path()));
   }
@@ -56,6 +71,10 @@ void FieldFile::add_coordinate(ArrayDescription coordinate, std::function<Bytes(
   check_new_name(coordinate.name);
   check_type(destination_, coordinate.name, coordinate.type);
   for (const std::string& name : coordinate.dimensions) {
+    if (!name.empty() && name == records_.dimension) {
+      coordinate.shape.push_back(records_.count);
+      continue;
+    }
     const auto axis = std::ranges::find(dimensions_, name);
     if (axis == dimensions_.end() || name.empty()) {
       throw BadInput(fmt::format("the coordinate {} lies along '{}', which is no dimension of {}",
@@ -90,8 +109,9 @@ void FieldFile::clean_up(bool is_over) noexcept {
   if (is_over) destination_.remove_all_temporaries();
 }
 
-Shape FieldFile::on_named_axes(const Coords& coords) const {
+Shape FieldFile::in_file(std::int64_t along_records, const Coords& coords) const {
   Shape named;
+  if (!records_.dimension.empty()) named.push_back(along_records);
   for (int axis = 0; axis < coords.size(); ++axis) {
     if (!dimensions_[axis].empty()) named.push_back(coords[axis]);
   }
@@ -112,10 +132,12 @@ DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) cons
       attributes.try_emplace("coordinates",
                              text_attribute(fmt::format("{}", fmt::join(auxiliary, " "))));
     }
-    dataset.arrays.push_back({variables_[i].name,
-                              layouts[i].dimensions.empty() ? dimensions : layouts[i].dimensions,
-                              on_named_axes(cells_), layouts[i].type, std::move(attributes),
-                              on_named_axes(chunks_.chunk_shape())});
+    std::vector<std::string> names =
+        layouts[i].dimensions.empty() ? dimensions : layouts[i].dimensions;
+    if (!records_.dimension.empty()) names.insert(names.begin(), records_.dimension);
+    dataset.arrays.push_back({variables_[i].name, std::move(names), in_file(records_.count, cells_),
+                              layouts[i].type, std::move(attributes),
+                              in_file(1, chunks_.chunk_shape())});
     dataset.arrays.back().is_sparse = !layouts[i].background.empty();
   }
   for (std::size_t i = 0; i < coordinates_.size(); ++i) {

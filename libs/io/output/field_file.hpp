@@ -23,6 +23,7 @@ struct CellLayout {
 struct FieldChunk {
   std::uint32_t variable = 0;
   CellLayout layout;
+  std::int64_t record = 0;  // its position along the dimension of a loop
   std::int64_t number = 0;
   Bytes encoded;
   std::string staged;  // in place of `encoded`: its name in the staging directory
@@ -37,9 +38,17 @@ class FieldFile final : public Output {
     Attributes attributes;
   };
 
+  // The dimension that FieldOutput::along_loop adds. Without it there is one record, and no name.
+  struct Records {
+    std::string dimension;
+    std::int64_t count = 1;
+    std::int64_t period = 1;  // in iterations
+  };
+
   FieldFile(const std::string& path, const Decomposition& decomposition,
             std::vector<std::string> dimensions, Attributes attributes);
 
+  void set_records(Records records);
   void add_variable(Variable variable);
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
   void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
@@ -57,7 +66,10 @@ class FieldFile final : public Output {
 
   // The variables come first, with these layouts, and then the coordinates.
   DatasetDescription describe(std::span<const CellLayout> layouts) const;
-  Shape on_named_axes(const Coords& coords) const;
+  const Records& records() const { return records_; }
+  std::int64_t record_of(const Block& block) const;
+  // Leaves out the axes that have no name, and puts `along_records` first if there is a loop.
+  Shape in_file(std::int64_t along_records, const Coords& coords) const;
 
  private:
   void check_new_name(const std::string& name) const;
@@ -68,6 +80,7 @@ class FieldFile final : public Output {
   Coords cells_;
   ChunkGrid chunks_;
   std::vector<std::string> dimensions_;  // for each axis; empty for one that is left out
+  Records records_;
   Attributes attributes_;
   std::vector<Variable> variables_;
   std::vector<ArrayDescription> coordinates_;

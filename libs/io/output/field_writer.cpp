@@ -14,7 +14,8 @@ class FieldWriter final : public OutputWriter {
   explicit FieldWriter(FieldFile& file)
       : file_(file),
         layouts_(file.variables().size()),
-        is_written_(file.variables().size(), std::vector<bool>(file.chunks().chunk_count())) {}
+        is_written_(file.variables().size(),
+                    std::vector<bool>(file.records().count * file.chunks().chunk_count())) {}
 
   void write(const Bytes& piece) override {
     for (FieldChunk& chunk : from_bytes<FieldPiece>(piece)) {
@@ -31,8 +32,8 @@ class FieldWriter final : public OutputWriter {
     for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
       const auto missing = std::ranges::find(is_written_[variable], false);
       if (missing == is_written_[variable].end()) continue;
-      fail(variable, missing - is_written_[variable].begin(),
-           "were never written: write_field must be reached once in every window");
+      fail(variable, (missing - is_written_[variable].begin()) % file_.chunks().chunk_count(),
+           "were never written: write_field must be reached once in every window or iteration");
     }
     pool_.wait_for_all();
     arrays_->publish(0);
@@ -45,11 +46,12 @@ class FieldWriter final : public OutputWriter {
     if (layout != chunk.layout) {
       fail(chunk.variable, chunk.number, "have another type or other axes than the first block's");
     }
-    if (is_written_[chunk.variable].at(chunk.number)) {
+    const std::int64_t index = chunk.record * file_.chunks().chunk_count() + chunk.number;
+    if (is_written_[chunk.variable].at(index)) {
       fail(chunk.variable, chunk.number,
-           "were written twice: write_field may stand in no loop but that over windows");
+           "were written twice: in a loop, the field needs a dimension for it (along_loop)");
     }
-    is_written_[chunk.variable][chunk.number] = true;
+    is_written_[chunk.variable][index] = true;
   }
 
   // False until the layout of every variable is known, which it is after the first block's chunks.
@@ -64,7 +66,7 @@ class FieldWriter final : public OutputWriter {
   }
 
   void place(const FieldChunk& chunk) const {
-    const Shape position = file_.on_named_axes(file_.chunks().position(chunk.number));
+    const Shape position = file_.in_file(chunk.record, file_.chunks().position(chunk.number));
     if (chunk.staged.empty()) return arrays_->write_chunk(chunk.variable, position, chunk.encoded);
     arrays_->adopt_chunk(chunk.variable, position, file_.staging().path_of(chunk.staged));
   }
@@ -77,7 +79,7 @@ class FieldWriter final : public OutputWriter {
 
   FieldFile& file_;
   std::vector<std::optional<CellLayout>> layouts_;  // by variable
-  std::vector<std::vector<bool>> is_written_;       // by variable, and then by chunk
+  std::vector<std::vector<bool>> is_written_;       // by variable, then by record and chunk
   std::vector<FieldChunk> waiting_;                 // for `arrays_` to be opened
   std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_;
