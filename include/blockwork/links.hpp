@@ -13,6 +13,18 @@ enum class Neighbors {
   all,    // edges and corners too
 };
 
+// A block that touches another on one side, or at one edge or corner.
+struct Neighbor {
+  BlockId id;
+  Coords direction;  // toward it: -1, 0 or 1 along each axis
+};
+
+// What Links::adjacent links a block to, in the C order of the directions. Along a periodic axis of
+// one or two blocks, the same block is a neighbor in several directions. An inbox names only the
+// sender, so there a message must say in which direction it was sent.
+std::vector<Neighbor> neighbors_of(const Decomposition& decomposition, BlockId block,
+                                   Neighbors neighbors, const std::vector<int>& axes = {});
+
 // Who may send to whom in an exchange. Immutable, and cheap to copy.
 class Links {
  public:

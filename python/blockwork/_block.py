@@ -9,7 +9,7 @@ import numpy as np
 
 from . import _fields, _pickling
 from ._errors import BadInput
-from ._grid import Grid, Slices
+from ._grid import Axes, Grid, Neighbors, Slices
 
 T = TypeVar("T")
 
@@ -143,6 +143,10 @@ class Block(PlanContext):
     def interior(self) -> Slices:
         """Picks this block's own cells out of an array that has the ghost layer."""
         return self.grid.interior
+
+    def neighbors(self, neighbors: Neighbors = "all", axes: Axes = ()) -> dict[tuple[int, ...], int]:
+        """The adjacent blocks by their direction, such as (0, -1); see `Grid.neighbors`."""
+        return self.grid.neighbors(self.id, neighbors, axes)
 
     def read(self, source: Any, fill: Any = 0) -> np.ndarray:
         """This block's own cells of `source`, inside a ghost layer of `fill`.

@@ -11,6 +11,7 @@ from ._errors import BadInput
 from ._input import Input
 
 Neighbors = Literal["all", "faces"]
+Axes = int | Hashable | Sequence[int | Hashable]
 Slices = tuple[slice, ...]
 
 
@@ -120,15 +121,27 @@ class Grid:
         """Of a block with the ghost layer on every side, also past the edges of the grid."""
         return tuple(count + 2 * width for count, width in zip(self.shape(block), self.ghost))
 
-    def axis_numbers(self, axes: int | Hashable | Sequence[int | Hashable]) -> list[int]:
+    def axis_numbers(self, axes: Axes) -> list[int]:
         """The numbers of one axis or several, each given by its number or its name."""
-        several = axes if isinstance(axes, (list, tuple)) else [axes]
+        several = axes if isinstance(axes, Iterable) and not isinstance(axes, str) else [axes]
         return [_axis_number(axis, self._dimensions.axis_of) for axis in several]
 
-    def adjacent(self, neighbors: Neighbors = "all", axes: Sequence[int] = ()) -> _engine.Links:
+    def adjacent(self, neighbors: Neighbors = "all", axes: Axes = ()) -> _engine.Links:
         """Links between adjacent blocks, along the given axes only (by default, all of them)."""
-        return _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors),
-                                      whole_numbers(axes))
+        return _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors), self.axis_numbers(axes))
+
+    def neighbors(self, block: int, neighbors: Neighbors = "all", axes: Axes = ()) -> dict[tuple[int, ...], int]:
+        """The blocks that `adjacent` links one to, by direction: -1, 0 or 1 along each axis.
+
+        Along a periodic axis of one or two blocks, the same block lies in several directions. An inbox
+        names only the sender, so there a message must say in which direction it was sent.
+
+        Example:
+            >>> import blockwork as bw
+            >>> bw.Grid(blocks=(2, 2), periodic=(False, True)).neighbors(0, "faces")
+            {(0, -1): 1, (0, 1): 1, (1, 0): 2}
+        """
+        return _engine.neighbors_of(self._decomposition, block, neighbors_named(neighbors), self.axis_numbers(axes))
 
     def links(self, targets_of: Callable[[int], Iterable[int]]) -> _engine.Links:
         """Any graph: `targets_of(block)` gives the blocks to which that one may send."""

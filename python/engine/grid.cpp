@@ -89,6 +89,15 @@ void bind_links(nb::module_& module) {
              });
            })
       .def_static("adjacent", &bw::Links::adjacent);
+  module.def("neighbors_of", [](const bw::Decomposition& decomposition, std::int64_t block,
+                                bw::Neighbors neighbors, const std::vector<int>& axes) {
+    nb::dict by_direction;
+    for (const auto& [id, direction] :
+         bw::neighbors_of(decomposition, checked(decomposition, block), neighbors, axes)) {
+      by_direction[tuple_of(direction)] = id.value;
+    }
+    return by_direction;
+  });
 }
 
 }  // namespace

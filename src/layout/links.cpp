@@ -31,7 +31,33 @@ std::vector<Coords> steps_to_neighbors(const Decomposition& decomposition, Neigh
   return steps;
 }
 
+// Calls `visit(neighbor, step)` for each of the steps that does not leave the grid.
+void for_each_neighbor(const Decomposition& decomposition, BlockId block,
+                       const std::vector<Coords>& steps, const auto& visit) {
+  const std::vector<bool>& periodic = decomposition.grid().periodic;
+  const Coords from = decomposition.position(block);
+  for (const Coords& step : steps) {
+    Coords to = step;
+    bool exists = true;
+    for (int axis = 0; axis < to.size(); ++axis) {
+      to[axis] += from[axis];
+      exists &= periodic[axis] || (to[axis] >= 0 && to[axis] < decomposition.blocks()[axis]);
+    }
+    if (exists) visit(decomposition.block_at(to), step);
+  }
+}
+
 }  // namespace
+
+std::vector<Neighbor> neighbors_of(const Decomposition& decomposition, BlockId block,
+                                   Neighbors neighbors, const std::vector<int>& axes) {
+  std::vector<Neighbor> found;
+  for_each_neighbor(decomposition, block, steps_to_neighbors(decomposition, neighbors, axes),
+                    [&](BlockId id, const Coords& step) {
+                      found.push_back({id, step});
+                    });
+  return found;
+}
 
 Links::Links(std::uint32_t block_count, const TargetsOf& targets_of) {
   Table table{.starts = {0}};
@@ -54,21 +80,12 @@ Links::Links(std::uint32_t block_count, const TargetsOf& targets_of) {
 
 Links Links::adjacent(const Decomposition& decomposition, Neighbors neighbors,
                       const std::vector<int>& axes) {
-  const std::vector<bool>& periodic = decomposition.grid().periodic;
-  const Coords& blocks = decomposition.blocks();
   const std::vector<Coords> steps = steps_to_neighbors(decomposition, neighbors, axes);
   return {decomposition.block_count(), [&](BlockId block) {
-            const Coords from = decomposition.position(block);
             std::vector<BlockId> targets;
             targets.reserve(steps.size());
-            for (Coords to : steps) {
-              bool exists = true;
-              for (int axis = 0; axis < to.size(); ++axis) {
-                to[axis] += from[axis];
-                exists &= periodic[axis] || (to[axis] >= 0 && to[axis] < blocks[axis]);
-              }
-              if (exists) targets.push_back(decomposition.block_at(to));
-            }
+            for_each_neighbor(decomposition, block, steps,
+                              [&](BlockId id, const Coords&) { targets.push_back(id); });
             return targets;
           }};
 }

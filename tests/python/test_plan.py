@@ -237,3 +237,17 @@ def test_a_job_gathers_several_lists_through_a_death(run):
     assert result.get(nothing) == []
     with job.repeat(2), pytest.raises(bw.BadInput, match="outside loops"):
         job.gather(list)
+
+
+@pytest.mark.parametrize("blocks", [1, 2, 5])
+def test_a_block_knows_the_direction_of_each_link(run, blocks):
+    job = bw.Job({"lat": 2, "lon": 10}, blocks=(2, blocks), periodic=(False, True))
+    job.load(lambda: {})
+
+    def send(heard, outbox, block):
+        for direction, neighbor in block.neighbors("faces", "lon").items():
+            outbox.send(neighbor, (direction, block.position[1]))
+
+    job.exchange(job.grid.adjacent("faces", "lon"), send, lambda heard, inbox: dict(one for _, one in inbox))
+    heard = job.gather(lambda heard: [heard])
+    assert run(job).get(heard) == 2 * [{(0, 1): (x - 1) % blocks, (0, -1): (x + 1) % blocks} for x in range(blocks)]
