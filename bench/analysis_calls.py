@@ -1,4 +1,4 @@
-"""One analysis, with the library or with xarray on Dask. library.py runs this, and counts the lines of each.
+"""One analysis, with the library or with xarray on Dask. analyses.py runs this, and counts the lines of each.
 
     analysis_calls.py write PATH CHUNKS DAYS
     analysis_calls.py blockwork|dask ANALYSIS PATH OUTPUT WORKERS

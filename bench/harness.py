@@ -91,7 +91,7 @@ def stop_machine(index, after_seconds):
     return act
 
 
-def watch_memory(peaks):
+def watch_memory(peaks, period_seconds=0.01):
     """Appends the peak proportional set size of the launcher and all below it, and how many they were."""
     def size(pid):
         with contextlib.suppress(OSError, IndexError):
@@ -103,7 +103,7 @@ def watch_memory(peaks):
         while process.poll() is None:
             pids = family(process.pid)
             peak = max(peak, (sum(map(size, pids)), len(pids)))
-            time.sleep(0.01)
+            time.sleep(period_seconds)
         peaks.append(peak)
     return act
 

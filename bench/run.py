@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 
+import analyses
 import baseline
 import census_speed
 import datasets
@@ -38,7 +39,7 @@ BENCHMARKS = {
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
-    "label": labelling.compare,
+    "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
     "baseline": baseline.compare}
 
