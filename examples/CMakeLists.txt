@@ -16,8 +16,8 @@ endif()
 
 find_package(PNG QUIET)
 if(NOT PNG_FOUND)
-  message(STATUS "Leaving out compositing, which writes a PNG (libpng-dev)")
-  list(FILTER sources EXCLUDE REGEX "/compositing.cpp$")
+  message(STATUS "Leaving out the examples that write a PNG (libpng-dev)")
+  list(FILTER sources EXCLUDE REGEX "/(compositing|mixed_layer_depth).cpp$")
 endif()
 
 foreach(source ${sources})
@@ -28,4 +28,5 @@ endforeach()
 
 if(PNG_FOUND)
   target_link_libraries(compositing PRIVATE PNG::PNG)
+  target_link_libraries(mixed_layer_depth PRIVATE Blockwork::algorithms PNG::PNG)
 endif()
