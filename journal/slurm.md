@@ -21,6 +21,23 @@ replicas depend on one file system, and commits go at its speed.
 **The batch script asks to be requeued.** The node that runs the script is a single point of failure for Slurm, although it is not one for us. The
 job's directory is named after the Slurm job id, so after a requeue the same command continues from the last commit.
 
+## Several jobs in one program
+2027-01-05. A census should be able to feed a second analysis. But every machine runs the program, and only one is given a job's result, so the others
+used to exit. Nobody knows whether another job will follow until the program reaches it. These options were decided by argument too.
+
+| option | why not |
+| --- | --- |
+| Give the result to every machine, and let all go on | What follows the last job, such as writing a plot, would run on hundreds of machines at once. |
+| Run the program once, and send later plans to waiting nodes | Callbacks are closures in a forked interpreter, and a node takes no code over the network. |
+| One machine goes on, and saves the result only if it reaches another job | This was built first. If that machine died between two jobs, the others waited for ever. |
+| **One machine saves the result at once and goes on, and the others wait** | Chosen. A program with one job pays for one more copy of its result. |
+
+The result is saved before the ledger records its delivery, so no death falls between the two. The machine that goes on writes heartbeats to the shared
+directory, and after 10 s without one another takes over. That happens at most twice, since it may be the script itself that kills its machine. A resume takes
+the saved results and does not deliver those jobs again: writing their outputs anew would change the input of the later jobs, which would then be refused.
+
+One gap remains. `bw.census` runs as a command, and its catalog is saved only once Python has read it. A death in that moment needs a resume.
+
 ## Wrong guesses
 A first SIGTERM asks a job to commit and stop, and a second one used to mean "quit at once". But at the time limit Slurm signals the steps, and
 `blockwork slurm` may signal them too, which makes two signals. Now only a second Ctrl-C ends a job without waiting.
