@@ -55,10 +55,13 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
     """
     keys = {name: f"measure[{name!r}]" for name in checked_measure(measure)}
     fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()})
+    if all(len(one.dims) < len(fields.dims) for one in fields.values()):
+        raise BadInput(f"the field and its measures have different dimensions, {', '.join(map(str, fields.dims))} "
+                       "in all: rename those that are the same, or interpolate the measures to the field's cells")
     track_axis = None if track is None else fields.axis(track, "track")
     if track is not None and track in names_in(periodic):
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
-    call = LibraryCall(fields, periodic=periodic, blocks=blocks, windows=track, options=options)
+    call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
     labels = None if output is None else call.output(output, "label")
     with call.job.each_window():
         step = LabelStep(call.job, fields["field"], call.sources["field"],

@@ -140,11 +140,12 @@ class Fields(Mapping[str, Any]):
 class LibraryCall:
     """The job of one call of the library. Its blocks are loaded, with None as their state.
 
-        call = LibraryCall({"field": field}, periodic=periodic, blocks=blocks, options=options)
+        call = LibraryCall("total", {"field": field}, periodic=periodic, blocks=blocks, options=options)
         total = _engine.some_algorithm(call.job._plan, call.sources["field"])
         result = call.run()
 
     Args:
+        name: what the report calls its steps.
         fields: `Fields`, or what that takes.
         periodic, blocks, ghost, windows: as for `Job.like`.
         options: run options.
@@ -154,7 +155,7 @@ class LibraryCall:
         inputs, sources: for each field, a bw::Field and a bw::CellSource on the job's grid.
     """
 
-    def __init__(self, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
+    def __init__(self, name: str, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
                  blocks: Mapping[str, int] | None = None, ghost: int | Mapping[str, int] = 0,
                  windows: Hashable | None = None, options: Mapping[str, Any] | None = None,
                  grid: dict[str, Any] | None = None) -> None:
@@ -166,6 +167,7 @@ class LibraryCall:
                                         ghost, periodic, windows, _options.run_options(options))
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
         self.job._plan.load_nothing()
+        self.job.name_steps(name)
         self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 

@@ -59,9 +59,13 @@ def next_dir_from_command_line() -> str | None:
 
 def run_options(keywords: Mapping[str, Any]) -> Any:
     """The command line has the last word, so that a script's keywords act as its defaults."""
+    for name, value in keywords.items():
+        # False and None make no word, but `skipna=False` must not pass in silence.
+        words = as_words({name: value}) or as_words({name: True})
+        if words[0].split("=")[0] not in _engine.RunOptions.help().split() and _parse(words).arguments:
+            raise BadInput(f"`{name}` is not an argument of this call, and not a run option\n"
+                           f"{_engine.RunOptions.help()}")
     defaults = as_words(keywords)
-    if unknown := _parse(defaults).arguments:
-        raise BadInput(f"{unknown[0]} is not a run option\n{_engine.RunOptions.help()}")
     options = _parse(defaults + (sys.argv[1:] if _is_script() else []))
     if options.arguments in (["--help"], ["-h"]):
         print(_engine.RunOptions.help(), end="")

@@ -61,9 +61,10 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         The result, as a lazy DataArray.
 
     Example:
-        >>> smooth = bw.map_overlap(lambda a: scipy.ndimage.uniform_filter(a, (1, 5, 5)), sst.fillna(0),
-        ...                         depth={"lat": 2, "lon": 2}, periodic="lon", fill=0,
-        ...                         output="smooth.zarr")  # doctest: +SKIP
+        >>> import blockwork as bw, numpy as np, xarray as xr
+        >>> sst = xr.DataArray([20., 22., 27., 21.], dims="lon")
+        >>> bw.map_overlap(np.gradient, sst, depth={"lon": 1}, periodic="lon", output="slope.nc").values
+        array([ 0.5,  3.5, -0.5, -3.5])
     """
     if not callable(func) or not fields:
         raise BadInput("map_overlap takes a function, and then one field or more")
@@ -82,7 +83,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     windows = _dimension_of_windows(inputs, _input.names_in(periodic), boundaries, blocks)
     grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows,
                             _options.run_options(options), _MAX_WORKER_BYTES)
-    call = LibraryCall(inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
+    call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     readers = [_reader(call.inputs[name], _sources.type_of(field), depths, fill) for name, field in inputs.items()]
     apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
     call.job._variables.check(func)

@@ -253,6 +253,6 @@ def advect(u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end:
             raise BadInput(f"particles go through {time_dim} in order, so it cannot be periodic or divided")
     # The blocks divide one snapshot, and each spans all times.
     grid = _input.grid_like({**fields.sizes, time_dim: 1}, [], blocks, 0, periodic, None, _options.run_options(options))
-    call = LibraryCall(fields, periodic=periodic, options=options, grid={**grid, "cells": list(fields.shape)})
+    call = LibraryCall("advect", fields, periodic=periodic, options=options, grid={**grid, "cells": list(fields.shape)})
     positions = declare(call.job, u, v, x, y, step, start, end, duration, record_every, sphere)
     return call.run().get(positions)

@@ -57,6 +57,6 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
         0   1    5.0   -inf      -1      -1
         1   3    3.0    2.0       2       1
     """
-    call = LibraryCall({"field": field}, periodic=periodic, blocks=blocks, options=options)
+    call = LibraryCall("persistence", {"field": field}, periodic=periodic, blocks=blocks, options=options)
     pairs = declare(call.job, call.sources["field"], of, min_persistence)
     return call.run().get(pairs)

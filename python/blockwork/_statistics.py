@@ -37,7 +37,10 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         is an `output`. Sums, means and standard deviations are computed and returned in float64.
 
     Example:
-        >>> climatology = bw.reduce(sst, "mean", "time", by="time.month")  # doctest: +SKIP
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
+        >>> bw.reduce(sst, "mean", "time").values
+        array([20.5, 26. , 27. ])
     """
     fields = Fields({"field": field})
     field, grid = fields["field"], None
@@ -47,7 +50,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     if not blocks:
         counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
-    call = LibraryCall(fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
+    call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
     call.job._meanwhile = load_xarray
     arguments = how, reduction.dims, [coordinate.shape for coordinate in reduction.coords.values()]
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
@@ -70,7 +73,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
 
 
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:
-    call = LibraryCall({"field": field}, periodic=periodic, blocks=blocks, options=options)
+    call = LibraryCall(step, {"field": field}, periodic=periodic, blocks=blocks, options=options)
     merged = getattr(call.job, step)(call.fields["field"], *arguments)
     return call.run(step, [np.asarray(argument).tolist() for argument in arguments]).get(merged)
 
@@ -88,7 +91,10 @@ def quantile(field: "xarray.DataArray", q: Any, *, periodic: Any = (), blocks: B
         To the bit, `np.nanquantile(field.astype("float64"), q)`: a number, or an array shaped like `q`.
 
     Example:
-        >>> low, median, high = bw.quantile(u**2 + v**2, [0.01, 0.5, 0.99])  # doctest: +SKIP
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
+        >>> bw.quantile(sst, [0.25, 0.5])
+        array([21., 22.])
     """
     return _run_step("quantile", field, (q,), periodic, blocks, options)
 
@@ -108,7 +114,10 @@ def histogram(field: "xarray.DataArray", bins: Any = 10, range: tuple[float, flo
         The counts and the edges, exactly as `np.histogram` gives them for the values in float64.
 
     Example:
-        >>> counts, edges = bw.histogram(sst, np.arange(-2, 36, 0.5))  # doctest: +SKIP
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
+        >>> bw.histogram(sst, [20, 25, 30])
+        (array([3, 2]), array([20., 25., 30.]))
     """
     return _run_step("histogram", field, (bins, range), periodic, blocks, options)
 
@@ -124,9 +133,15 @@ def top(field: "xarray.DataArray", k: int, *, periodic: Any = (), blocks: Blocks
 
     Returns:
         A DataFrame of `id`, a cell's position in the C order of the field, and `value`. The largest
-        value comes first, and of equal values the lowest `id`.
+        value comes first, and of equal values the lowest `id`. `np.unravel_index(rows["id"], field.shape)`
+        gives their positions along each dimension.
 
     Example:
-        >>> time, lat, lon = np.unravel_index(bw.top(sst, 100)["id"], sst.shape)  # doctest: +SKIP
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
+        >>> bw.top(sst, 2)
+           id  value
+        0   4   30.0
+        1   2   27.0
     """
     return _run_step("top", field, (k,), periodic, blocks, options)

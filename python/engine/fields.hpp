@@ -38,7 +38,10 @@ nb::object to_numpy(std::vector<T> values) {
   auto* owned = new std::vector<T>(std::move(values));
   const nb::capsule owner(owned,
                           [](void* all) noexcept { delete static_cast<std::vector<T>*>(all); });
-  return nb::cast(nb::ndarray<nb::numpy, T>(owned->data(), {owned->size()}, owner));
+  const nb::object array =
+      nb::cast(nb::ndarray<nb::numpy, T>(owned->data(), {owned->size()}, owner));
+  // NumPy would call 64-bit integers `longlong`, which Zarr does not take for its int64.
+  return array.attr("view")(array.attr("dtype").attr("str"));
 }
 
 // A merge of C++ values, as Python reads it from a result, a block or a condition's context.

@@ -39,7 +39,7 @@ def stored(random, field, path):
     form = int(random.integers(5)) if field.dtype not in ("f2", ">f4") else 0
     chunks = tuple(int(random.integers(max(length // 5, 1), length + 1)) for length in field.shape)
     if form == 0:
-        return field if random.random() < 0.7 else field.chunk(chunks)
+        return field if random.random() < 0.7 else field.chunk(dict(zip(field.dims, chunks)))
     if form < 3:
         field.to_netcdf(path.with_suffix(".nc"), encoding={"sst": dict(zlib=True, chunksizes=chunks)})
     else:

@@ -127,7 +127,7 @@ def test_a_mistake_in_the_plan_or_the_options_is_bad_input(run):
     with pytest.raises(bw.BadInput, match="call load"):
         run(job)
     job.load(lambda block: 0)
-    with pytest.raises(bw.BadInput, match="--machine=3 is not a run option"):
+    with pytest.raises(bw.BadInput, match="`machine` is not an argument of this call, and not a run option"):
         run(job, machine=3)
     with job.repeat(2), pytest.raises(bw.BadInput, match="after the `with`"):
         run(job)

@@ -53,7 +53,7 @@ def test_any_box_of_a_formula_has_xarrays_values_and_comes_from_our_reader(folde
     expected, field = formula(OPENINGS[opening](folder)).values, formula(OPENINGS[opening](folder))
     for backend in "netCDF4_.NetCDF4", "zarr.Zarr":
         monkeypatch.delattr(f"xarray.backends.{backend}ArrayWrapper.__getitem__")
-    grid = LibraryCall({"field": field}).job.grid
+    grid = LibraryCall("test", {"field": field}).job.grid
     if not needs_dask:
         monkeypatch.delattr("dask.get")
     reader, random = BroadcastReader(field, grid, expected.dtype), np.random.default_rng(1)
@@ -66,7 +66,7 @@ def test_any_box_of_a_formula_has_xarrays_values_and_comes_from_our_reader(folde
 
 def test_fields_are_matched_by_name_and_broadcast(folder):
     ocean = OPENINGS["lazy"](folder)
-    call = LibraryCall({"area": ocean.area.T, "u": ocean.u})
+    call = LibraryCall("test", {"area": ocean.area.T, "u": ocean.u})
     assert call.dims == DIMS and set(call.fields.coords) == {"time", "lat"}
     cells = BroadcastReader(call.fields["area"], call.job.grid, np.dtype("f8")).read([1, 2, 3], [4, 9, 20])
     np.testing.assert_array_equal(cells, np.broadcast_to(ocean.area[2:9, 3:20], (3, 7, 17)))
@@ -74,23 +74,23 @@ def test_fields_are_matched_by_name_and_broadcast(folder):
 
 
 @pytest.mark.parametrize("mistake, message", [
-    (lambda d: LibraryCall({"field": d}), "field is a Dataset.*'u', 'v'"),
-    (lambda d: LibraryCall({"field": "sst.nc"}), "must be an xarray.DataArray"),
-    (lambda d: LibraryCall({"field": d.time}), "field holds datetime64.*real numbers"),
-    (lambda d: LibraryCall({"field": d.u[0, 0, 0]}), "1 to 4 dimensions, and not 0"),
-    (lambda d: LibraryCall({"field": d.u[:0]}), "has no cells"),
-    (lambda d: LibraryCall({"u": d.u, "v": d.v[:, :, 1:]}), "v has 36 cells along lon, but u has 37"),
-    (lambda d: LibraryCall({"u": d.u[1:], "v": d.v[:-1]}), "different coordinates along time"),
-    (lambda d: LibraryCall({name: d[name].assign_coords(time=1.7e9 + start + 1024.0 * np.arange(d.time.size))
-                            for name, start in [("u", 0), ("v", 30)]}), "different coordinates along time"),
-    (lambda d: LibraryCall({"u": d.u}, periodic="x"), "`periodic` names 'x'.*time, lat, lon"),
-    (lambda d: LibraryCall({"u": d.u}, blocks={"x": 2}), "`blocks` names 'x'"),
-    (lambda d: LibraryCall({"u": d.u}, blocks=(2, 2, 2)), "by the names of dimensions"),
-    (lambda d: LibraryCall({"u": d.u}, blocks={"lat": 0}), "1 or more"),
-    (lambda d: LibraryCall({"u": d.u}, blocks={"lat": 24}), "lat has 23 cells, which is too few for 24 blocks"),
-    (lambda d: LibraryCall({"u": d.u}, options={"machine": 2}), "--machine"),
-    (lambda d: LibraryCall({"u": d.u}).output("out.txt", "result"), "ends in .zarr or .nc"),
-    (lambda d: LibraryCall({"u": d.u}).output(d.encoding["source"], "result"), "would replace the file that u"),
+    (lambda d: LibraryCall("test", {"field": d}), "field is a Dataset.*'u', 'v'"),
+    (lambda d: LibraryCall("test", {"field": "sst.nc"}), "must be an xarray.DataArray"),
+    (lambda d: LibraryCall("test", {"field": d.time}), "field holds datetime64.*real numbers"),
+    (lambda d: LibraryCall("test", {"field": d.u[0, 0, 0]}), "1 to 4 dimensions, and not 0"),
+    (lambda d: LibraryCall("test", {"field": d.u[:0]}), "has no cells"),
+    (lambda d: LibraryCall("test", {"u": d.u, "v": d.v[:, :, 1:]}), "v has 36 cells along lon, but u has 37"),
+    (lambda d: LibraryCall("test", {"u": d.u[1:], "v": d.v[:-1]}), "different coordinates along time"),
+    (lambda d: LibraryCall("test", {name: d[name].assign_coords(time=1.7e9 + start + 1024.0 * np.arange(d.time.size))
+                           for name, start in [("u", 0), ("v", 30)]}), "different coordinates along time"),
+    (lambda d: LibraryCall("test", {"u": d.u}, periodic="x"), "`periodic` names 'x'.*time, lat, lon"),
+    (lambda d: LibraryCall("test", {"u": d.u}, blocks={"x": 2}), "`blocks` names 'x'"),
+    (lambda d: LibraryCall("test", {"u": d.u}, blocks=(2, 2, 2)), "by the names of dimensions"),
+    (lambda d: LibraryCall("test", {"u": d.u}, blocks={"lat": 0}), "1 or more"),
+    (lambda d: LibraryCall("test", {"u": d.u}, blocks={"lat": 24}), "lat has 23 cells, which is too few for 24 blocks"),
+    (lambda d: LibraryCall("test", {"u": d.u}, options={"machine": 2}), "`machine` is not an argument"),
+    (lambda d: LibraryCall("test", {"u": d.u}).output("out.txt", "result"), "ends in .zarr or .nc"),
+    (lambda d: LibraryCall("test", {"u": d.u}).output(d.encoding["source"], "result"), "would replace the file that u"),
 ])
 def test_a_mistake_is_refused_in_the_users_terms(folder, mistake, message):
     with pytest.raises(bw.BadInput, match=message):

@@ -157,6 +157,7 @@ def test_an_input_larger_than_memory(jobs, script, track):
     (dict(track="time", periodic="time"), "cannot be periodic"), (dict(connectivity=0), "`connectivity`"),
     (dict(min_cells=2.5), "`min_cells`"), (dict(above="warm"), "`above` must be a number"),
     (dict(below=np.nan), "`below` must be a number"), (dict(above=blobs((4, 5))), "threshold that varies"),
+    (dict(measure={"u": xr.DataArray(np.ones(4), dims="lat_u")}), "have different dimensions"),
     (dict(measure=[blobs((4, 5))]), "maps names to fields"), (dict(output="labels.csv"), "ends in .zarr or .nc"),
     (dict(measure={"salt": blobs((4, 6))}), r"measure\['salt'\] has 6 cells along lon")])
 def test_mistakes_are_refused_before_the_work(tmp_path, how, complaint):

@@ -3,6 +3,7 @@
 import itertools
 import json
 import operator
+import sys
 
 import numpy as np
 import pytest
@@ -10,6 +11,8 @@ import xarray as xr
 from xarray.groupers import BinGrouper, TimeResampler, UniqueGrouper
 
 import blockwork as bw
+from footprint import Footprint
+from harness import BLOCKWORK
 from random_fields import random_blocks, random_field, stored
 
 HOWS = ["sum", "mean", "std", "min", "max", "count"]
@@ -164,6 +167,38 @@ def test_65536_blocks(options):
     check_order_statistics(sst, sst, [0.1, 0.5], np.arange(280.0, 300), 100, lambda: options(blocks=blocks))
 
 
+LARGE = """
+    import numpy as np, xarray as xr, blockwork as bw
+    day, row = xr.open_zarr("day.zarr").day, xr.DataArray(np.arange(1024, dtype="f4") / 1024, dims="lon")
+    field = day + row
+    assert (bw.reduce(field, "mean", "time") == 127.5 + row).all()
+    assert (bw.reduce(field, "max", "lon", output="max.zarr") == day.time + 1023 / 1024).all()
+    assert bw.quantile(field, 0.25) == 64 - 0.25 / 1024
+    assert bw.histogram(field, [0, 1, 256])[0].tolist() == [1 << 20, 255 << 20]
+    assert bw.top(field, 2)["id"].tolist() == [(255 << 20) + 1023, (255 << 20) + 2047]
+    rise = bw.map_overlap(lambda a: a - np.roll(a, 1, 0), field, depth={"time": 1}, fill=-1, output="rise.zarr")
+    assert (rise[1::51] == 1).all() and (rise[0] == 1 + row).all()
+"""
+
+
+def test_an_input_larger_than_memory(jobs, script):
+    """It has 1 GB of cells."""
+    time = xr.DataArray(np.arange(256, dtype="f4"), {"time": np.arange(256)}, name="day")
+    time.expand_dims(lat=1024, axis=1).to_zarr(jobs.folder / "day.zarr")
+    job = jobs.spawn([sys.executable, script(LARGE), "--processes", "2", "--memory", "450M"], jobs.folder,
+                     cwd=jobs.folder)
+    peak = Footprint(job.process).peak_mb()
+    assert job.wait() == 0, job.stderr
+    assert peak <= 450
+
+
+def test_a_count_and_a_stacked_dimension_can_be_written(tmp_path, options):
+    sst = ocean().drop_vars("basin").assign_coords(lon=np.arange(50)).stack(cell=["lat", "lon"])
+    assert bw.reduce(sst, "count", ..., output=tmp_path / "all.zarr", **options()) == sst.count()
+    xr.testing.assert_equal(bw.reduce(sst, "count", "time", output=tmp_path / "each.nc", **options()),
+                            sst.count("time").reset_index("cell"))
+
+
 def test_the_statistics_are_steps_of_a_plan_of_ones_own(run):
     sst = ocean()
     job = bw.Job.like(sst, blocks={"time": 4, "lat": 3}, ghost={"lat": 1})
@@ -208,6 +243,8 @@ def test_steps_cover_a_window_inside_each_window_and_the_grid_outside(run):
     (lambda sst: bw.reduce(sst, "mean", "time", by=sst.time.dt.month[1:]), "cannot be grouped"),
     (lambda sst: bw.reduce(sst, "mean", "lat", by="basin"), "`by` varies along lon"),
     (lambda sst: bw.reduce(sst, "mean", output="/no/such/folder/mean.nc"), "there is no folder"),
+    (lambda sst: bw.reduce(sst, "mean", "time", skipna=False), "`skipna` is not an argument"),
+    (lambda sst: bw.quantile(sst, 0.5, dim="time"), "`dim` is not an argument"),
     (lambda sst: bw.quantile(sst, 50), "from 0 to 1, and not 50"),
     (lambda sst: bw.quantile(sst, [np.nan]), "from 0 to 1"),
     (lambda sst: bw.histogram(sst, "auto"), "`bins` must be a number"),
@@ -220,3 +257,16 @@ def test_a_mistake_is_refused_before_the_job(monkeypatch, mistake, message):
     monkeypatch.delattr(bw.Job, "run")
     with pytest.raises(bw.BadInput, match=message):
         mistake(ocean())
+
+
+def test_the_same_steps_in_cpp_through_a_death(jobs):
+    sst = ocean()
+    sst.to_netcdf(jobs.folder / "sst.nc")
+    outcome = jobs.start(jobs.folder / "sst.nc", jobs.folder, "--machines 3 --processes 2 --kill m1@2",
+                         program=BLOCKWORK.parent / "statistics_job").outcome()
+    values = sst.values.astype("f8")
+    assert outcome["recoveries"] > 0 and outcome["highest"] == np.nanargmax(values)
+    assert outcome["median"] == pytest.approx(np.nanmedian(values), 1e-9)
+    assert outcome["first_bin"] == np.histogram(values[~np.isnan(values)], 4)[0][0]
+    np.testing.assert_array_equal(xr.load_dataarray(jobs.folder / "rise.nc"), sst.roll(lon=-1) - sst.roll(lon=1))
+    np.testing.assert_allclose(xr.load_dataarray(jobs.folder / "mean.nc"), np.nanmean(values, 0), rtol=1e-12)
