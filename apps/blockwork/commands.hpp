@@ -30,7 +30,7 @@ int secret(const Words& words);
 // For `OPTIONS -- PROGRAM ARGS`: parses the options, and returns the program and its arguments.
 Words parse_up_to_program(CLI::App& app, const Words& words);
 
-// Replaces this process.
+// Replaces this process with the program, by exec.
 [[noreturn]] void become(const std::string& program, const Words& command);
 
 // The same for a job's program, which finds `handover` in its environment.

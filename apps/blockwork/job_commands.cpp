@@ -69,7 +69,7 @@ int restart(const Words& words) {
     throw bw::BadInput(
         fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
   }
-  // Status then says "paused" too, though the job may lack nothing.
+  // Status also says "paused" when the ledger does not answer, though no block may be missing.
   if (!status.ledger_answers) {
     throw bw::BadInput(
         "the ledger does not answer, and restarting the job cannot fix that; bring the ledger back "

@@ -9,7 +9,7 @@
 namespace command {
 namespace {
 
-// The options that need more reading than CLI11 gives them.
+// The options that CLI11 passes on as text, to be parsed here.
 struct Texts {
   std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key,
       sequence_dir;
@@ -127,7 +127,7 @@ int node(const Words& words) {
   if (texts.claims_parent) {
     bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
   }
-  // Now, since the program may read both before it launches its job.
+  // These are checked now, since the program may read both before it launches its job.
   bw::storage::claim_directory(node.dir, node.share_with);
   if (!node.ledger.dir.empty()) bw::storage::claim_directory(node.ledger.dir, node.share_with);
   if (!texts.sequence_dir.empty())

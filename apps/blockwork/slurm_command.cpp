@@ -147,7 +147,7 @@ class Allocation {
         steps_, [&](const Step& step) { return std::ranges::count(holders, step.machine) > 0; });
   }
 
-  // So that status, report and resume work on the shared directory.
+  // Makes a job.json for the shared directory, so that status, report and resume work on it.
   bw::JobFile describe_job(const Words& words) const {
     Words again = {self_, "slurm"};
     again.insert(again.end(), words.begin(), words.end());

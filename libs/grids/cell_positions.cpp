@@ -9,7 +9,7 @@ namespace {
 constexpr std::array<std::pair<int, int>, 3> repeated_columns{{{0, 0}, {0, 1}, {1, 1}}};
 constexpr double min_closed_share = 0.25;
 
-// For each of those, the share of some rows that close into a ring.
+// For each entry of `repeated_columns`, the share of some rows whose two ends then meet.
 using SeamShares = std::array<double, repeated_columns.size()>;
 
 void add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,

@@ -90,7 +90,8 @@ class TiledRows {
   std::int64_t row_bytes() const { return row_bytes_; }
 
  private:
-  // One process makes each page, and the others only map it. If they raced, each would clear one.
+  // One process allocates each huge page, and the others only map it. If they raced, each would
+  // spend the time to clear one.
   void use_huge_pages(std::int64_t begin, std::int64_t end) const {
     constexpr std::int64_t page_bytes = grids::SharedMapping::huge_page_bytes;
     const auto prepare = [this](std::int64_t from, std::int64_t to) {

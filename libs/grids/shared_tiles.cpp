@@ -11,7 +11,8 @@
 namespace bw::grids {
 namespace {
 
-// A tile takes a millisecond or two. Its claimant has had all the time that we spent on others.
+// How long to wait for a tile that another process has claimed. A tile takes a millisecond or two,
+// and that process has also had all the time that this one spent on other tiles.
 constexpr auto max_wait = std::chrono::milliseconds(20);
 constexpr auto poll_interval = std::chrono::microseconds(100);
 

@@ -122,7 +122,7 @@ std::size_t decompress_szip(In in, Out out, std::span<const std::uint32_t> param
                     .bits_per_pixel = static_cast<int>(parameters[2]),
                     .pixels_per_block = static_cast<int>(parameters[1]),
                     .pixels_per_scanline = static_cast<int>(parameters[3])};
-  // The library trusts these.
+  // These sizes in the header are checked here, since the library trusts them.
   const std::size_t expected = word_at(in, 0);
   require(parameters[1] >= 2 && parameters[1] <= SZ_MAX_PIXELS_PER_BLOCK &&
               parameters[1] % 2 == 0 && parameters[3] >= 1 &&

@@ -122,8 +122,8 @@ Bytes decompress(const Bytes& packed) {
   return bytes;
 }
 
-// Cuts a list of files into parts for bw::share_work. There are few, as every machine asks the
-// ledger about each.
+// Divides a list of files into parts for bw::share_work. There are few parts, since every machine
+// asks the ledger about each.
 class Parts {
  public:
   Parts(std::span<const std::string> paths, std::size_t min_files)
@@ -139,8 +139,9 @@ class Parts {
  private:
   static constexpr std::size_t max_parts = 16;
 
-  // A machine that has other files under the same names must not take this index for theirs. A few
-  // of their times mostly tell; if not, the workers find out.
+  // The name under which the work is shared. A machine that has other files under the same paths
+  // must not take this index for theirs, so the name includes the times of a few files. If those
+  // happen to agree, the workers find out when they open the files.
   Bytes topic(std::string_view kind) const {
     constexpr std::size_t max_samples = 4;
     std::vector<std::string> names{std::string(kind)};

@@ -88,7 +88,7 @@ class OverwrittenBuffer {
     pages_[page].place = target;
   }
 
-  // The last one, since that is overwritten last.
+  // Takes the last free place, since that is the last to be overwritten.
   std::size_t take_free_place() {
     if (free_places_.empty() || free_places_.top() < std::min(cleared_places(), pages_.size())) {
       spare_.push_back(std::make_unique_for_overwrite<std::byte[]>(page_bytes));

@@ -13,11 +13,12 @@ namespace {
 using detail::SplitFloats;
 using enum Remark::Kind;
 
-// Relative to the numbers involved, so many units in the last place still count as rounding.
+// A difference of up to this many units in the last place, relative to the numbers involved, still
+// counts as rounding.
 template <class Real>
 constexpr double tolerance = std::numeric_limits<Real>::epsilon() * (sizeof(Real) == 4 ? 1e3 : 1e6);
 
-// The value of a run of blocks in the declared order.
+// The combined value of some blocks that are consecutive in the declared order.
 struct Partial {
   BlockId first;
   BlockId last;
@@ -37,7 +38,8 @@ struct Gap {
   double right = 0;
 };
 
-// A sum that cancels is small beside its error, so the operands set the scale too.
+// The error is measured against the operands as well as the result, since a sum that cancels is
+// small beside its rounding error.
 template <class Real>
 void widen(Gap& gap, std::vector<Real> FloatValues::*kind, const SplitFloats& left,
            const SplitFloats& right, std::span<const SplitFloats> operands) {
@@ -62,7 +64,8 @@ class Examiner {
  public:
   explicit Examiner(const detail::Merge& merge) : merge_(merge) {}
 
-  // What is wrong, for any three neighbors at any level of the tree.
+  // Tests associativity on every three neighboring values at each level of the tree, and returns
+  // the first flaw.
   std::optional<Remark> flaw_in(std::vector<Partial> level) {
     while (level.size() > 1) {
       std::vector<Partial> above;
@@ -100,7 +103,7 @@ class Examiner {
   double worst_rounding() const { return rounding_; }
 
  private:
-  // The list shares each value, so none is written over.
+  // The list holds a second reference to each value, so the fold does not overwrite any in place.
   Bytes fold(std::initializer_list<Bytes> values) const { return merge_.fold(values); }
   bool same(const Bytes& a, const Bytes& b) const {
     return a == b || to_bytes(merge_.split_floats(a)) == to_bytes(merge_.split_floats(b));
@@ -152,7 +155,8 @@ class Examiner {
   double rounding_ = 0;
 };
 
-// In the declared order. Unless the merge goes `along` some axes, all blocks are one group.
+// The blocks' values by group, in the declared order. Unless the merge goes `along` some axes, all
+// blocks are one group.
 std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
                                                   const detail::GroupMerge* along,
                                                   const MergeInput& input) {

@@ -1,7 +1,8 @@
 #pragma once
 
-// Puts a merge's `combine` to the test, on the values that the job really gave it. Running the job
-// under other schedules would not do: the usual ones all bracket along the same tree.
+// Tests that a merge's `combine` is associative, on the values that the job really gave it. Running
+// the job under other schedules would not show that, since the usual ones all combine values along
+// the same tree.
 
 #include "check/trace.hpp"
 
@@ -18,7 +19,8 @@ struct Remark {
   std::string text;
 };
 
-// At most one for each merge. Calls the job's callbacks, so it must run in a worker.
+// Returns at most one remark for each merge. It calls the job's callbacks, so it must run in a
+// worker.
 std::vector<Remark> examine_merges(const detail::Plan& plan,
                                    const std::map<std::uint64_t, MergeInput>& inputs);
 

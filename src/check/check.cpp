@@ -170,7 +170,8 @@ class Checker {
     return run;
   }
 
-  // Callbacks may crash, and an interpreter's can run nowhere else. So this is a job of one block.
+  // Runs a function in a worker, as a job of one block. Callbacks may crash, and Python's can run
+  // only in a worker.
   template <class T>
   T in_a_worker(const std::function<T()>& compute) {
     detail::Plan plan(Grid{.blocks = 1});
@@ -197,7 +198,8 @@ class Checker {
     }
   }
 
-  // Stops at the first flaw, since it would show again in later trials, under the wrong name.
+  // Runs a trial and compares it with the first run. It stops at the first flaw, since later trials
+  // would show it again and blame the wrong cause.
   Run compare(const Trial& trial) {
     Run run = attempt(trial);
     if (const auto difference = first_difference(reference_.trace.calls, run.trace.calls)) {
@@ -227,7 +229,8 @@ class Checker {
     return run;
   }
 
-  // No later callback shows the last result of a merge.
+  // The last result of a merge is compared here, since no later callback would show a difference in
+  // it.
   void compare_results(const Trial& trial, const Result& result) {
     const MergedValues& before = reference_.result->values;
     for (std::uint32_t step = 0; step < plan_.steps.size(); ++step) {

@@ -38,7 +38,8 @@ struct Tracing {
   std::uint64_t max_calls = UINT64_MAX;  // by one block: a flaw may keep a loop from ending
 };
 
-// Workers append to one file, which they inherit. So a killed one leaves all that it did.
+// The record of one run's calls. Workers append to one file, which they inherit, so the calls of a
+// worker that is killed are kept too.
 class Trace {
  public:
   Trace(const fs::path& file, Tracing tracing);

@@ -21,7 +21,8 @@ BufferCache::~BufferCache() {
 }
 
 void BufferCache::free_in_background(void* memory, std::size_t bytes) {
-  // The pages go in steps, because other threads cannot map memory during one.
+  // The pages are released in steps, because other threads cannot map memory while the kernel works
+  // on one.
   const auto free = [memory, bytes] {
     constexpr std::size_t step = 16 << 20;
     void* next = memory;

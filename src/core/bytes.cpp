@@ -58,7 +58,7 @@ std::byte* Bytes::lengthen(std::size_t more) {
 }
 
 void Bytes::release(Buffer* buffer) {
-  // A sole user has nobody to race with, and so skips the locked instruction.
+  // The only user of a buffer cannot race with another, so it skips the atomic decrement.
   if (buffer->users.load(std::memory_order_acquire) == 1 ||
       buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
     if (buffer->shelf == Adopted::mark) [[unlikely]] {

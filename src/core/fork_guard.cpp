@@ -9,7 +9,7 @@
 namespace bw {
 namespace {
 
-// Two counters and not a read-write lock, which a forked child could not unlock.
+// This uses two counters, because a forked child could not unlock a read-write lock.
 std::atomic<int> guards = 0;
 std::atomic<int> forks = 0;
 

@@ -16,7 +16,7 @@ struct Hash {
 
 Hash hash_of(const Bytes& bytes);
 
-// Shorter and quicker, for comparing two versions of the same thing.
+// A shorter and quicker hash, for comparing two versions of the same thing.
 std::uint64_t digest_of(const Bytes& bytes);
 
 }  // namespace bw

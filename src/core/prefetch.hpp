@@ -12,7 +12,7 @@ namespace bw {
   constexpr std::size_t line_bytes = 64;
   constexpr std::size_t max_bytes = 512;  // from there on, the processor sees it coming
   bytes = std::min(bytes, max_bytes);
-  // As a number, since nothing may be added to a null pointer.
+  // The address is handled as a number, since arithmetic on a null pointer is undefined.
   const auto address = reinterpret_cast<std::uintptr_t>(first);
   // NOLINTBEGIN(performance-no-int-to-ptr)
   for (std::size_t at = 0; at < bytes; at += line_bytes) {

@@ -2,7 +2,8 @@
 
 namespace bw {
 
-// Prints the broken invariant and aborts: a dead process costs time, a wrong one an answer.
+// Prints the broken invariant and aborts. The job recovers from a dead process, but one that
+// carried on might give a wrong answer.
 [[noreturn]] void invariant_broken(const char* condition, const char* file, int line);
 
 }  // namespace bw

@@ -20,7 +20,7 @@ namespace {
                   fmt::join(result_holders(record), " and "), job.dir.path().string()));
 }
 
-// From the stores of these machines, which must have all of it between them.
+// Reads the result from the stores of these machines, which must have all of it between them.
 Result read_result(const PreparedJob& job, const Record& record,
                    const std::vector<std::string>& machines) {
   std::vector<fs::path> stores;
@@ -30,8 +30,9 @@ Result read_result(const PreparedJob& job, const Record& record,
   throw_result_is_gone(job, record);
 }
 
-// Tells the second holder of the result that the first is still getting on with the output. The
-// program's own `finish` shows no progress, so it is given as long as a stalled write is.
+// The first holder of the result keeps rewriting the coordinator status while it makes progress
+// with the output, so that the second holder does not take over. The program's own `finish` shows
+// no progress, so it is given as long as a stalled write is.
 void keep_status_fresh(const std::stop_token& stop, const LedgerPlace& place,
                        const OutputFiles& outputs) {
   Clock::time_point progressed_at = Clock::now();
@@ -49,10 +50,10 @@ void keep_status_fresh(const std::stop_token& stop, const LedgerPlace& place,
         continue;
       if (!ledger) ledger.emplace(place);
       if (!ledger->latest().record) ledger->refresh(500ms);
-      ledger->sequence();
+      ledger->renew_status();
     }
-  } catch (
-      const std::exception&) {  // NOLINT(bugprone-empty-catch): a coordinator status is only advice
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // At worst the second holder writes the same output too.
   }
 }
 
@@ -60,8 +61,9 @@ bool is_delivered(const LedgerClient& ledger) {
   return !ledger.latest().record->delivered_by.empty();
 }
 
-// Until it has written the output, or its coordinator status has stopped. The ledger says only who
-// has written it, and not who is about to: a machine that made such a claim might then die.
+// Waits until the first holder has written the output, or has stopped rewriting the coordinator
+// status. The ledger says only who has written the output, and not who is about to, since a machine
+// that made such a claim might then die.
 void wait_for_first_holder(LedgerClient& ledger) {
   Clock::time_point status_at = Clock::now();
   while (!is_delivered(ledger) && Clock::now() < status_at + Timeouts::delivery_takeover) {
@@ -103,7 +105,8 @@ OutputFiles prepare_outputs(const PreparedJob& job) {
   const std::optional<NodeOptions>& node = job.file.node;
   const OutputContext context{fmt::format("{:016x}", job.setup.secret.job()),
                               node ? node->name : "local", node ? job.file.machines : 1};
-  // A file that may not grow is a full disk, and no reason to end the job.
+  // Without this, a write beyond the limit on file size would kill the launcher. It is to fail as
+  // on a full disk.
   if (!job.setup.plan.outputs.empty()) std::signal(SIGXFSZ, SIG_IGN);
   for (const std::shared_ptr<Output>& output : job.setup.plan.outputs) output->prepare(context);
   std::vector<fs::path> stores;

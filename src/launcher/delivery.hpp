@@ -1,6 +1,7 @@
 #pragma once
 
-// From an outcome in the ledger to an answer in the caller's hands.
+// The last step of a job: once the ledger says that it is done, one launcher reads the result and
+// writes the output files.
 
 #include "launcher/ledger_client.hpp"
 #include "launcher/output_files.hpp"
@@ -10,7 +11,7 @@ namespace bw {
 
 std::vector<std::string> result_holders(const Record& record);
 
-// Call it before the nodes are started. Throws BadInput.
+// Checks that the outputs can be written. Call it before the nodes are started. Throws BadInput.
 OutputFiles prepare_outputs(const PreparedJob& job);
 
 // Reads the result of a job that is done from this host's stores, publishes the plan's outputs, and

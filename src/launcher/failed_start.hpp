@@ -1,8 +1,9 @@
 #pragma once
 
 // Under `blockwork node`, a program may fail on one machine before it has joined the job, most
-// often because that machine cannot read the input. It knows too little then to talk to the other
-// nodes, so it leaves word in the ledger. They name it in status, and do not wait for it.
+// often because that machine cannot read the input. It then knows too little to talk to the other
+// nodes, so it records its failure in the ledger. The others name it in status, and do not wait for
+// it.
 
 #include <blockwork/detail/plan.hpp>
 

@@ -44,8 +44,8 @@ bool is_utf8(const Json& text) {
   return text.dump(-1, ' ', false, Handler::replace) == text.dump(-1, ' ', false, Handler::ignore);
 }
 
-// A path or an argument may be any bytes, but a string of JSON may not. It becomes {"bytes":
-// [...]}.
+// A path or an argument may be any bytes, but a JSON string must be UTF-8. One that is not is
+// written as {"bytes": [...]}.
 void spell_out_bytes(Json& json) {
   if (json.is_structured()) std::ranges::for_each(json, spell_out_bytes);
   if (!json.is_string() || is_utf8(json)) return;
@@ -77,7 +77,7 @@ T parse(const std::string& text, const std::string& source) {
   }
 }
 
-// Locks of an open file, unlike flock, can be asked about without being taken.
+// These are open file description locks. Unlike flock, they can be tested without being taken.
 struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
@@ -116,7 +116,8 @@ JobDir JobDir::make_new() {
 }
 
 void JobDir::lock(const std::string& group) {
-  // Whoever can open the lock can hold it, and so keep the job from starting.
+  // Only the owner may open the lock, since anyone who can open it can hold it, and so keep the job
+  // from starting.
   if (storage::claim_directory(path_, group)) {
     storage::check_trusted(path_ / "lock");
     lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
@@ -131,13 +132,14 @@ void JobDir::lock(const std::string& group) {
   }
   storage::claim_directory(logs(), group);
   if (!storage::is_shared(path_)) return;
-  // A read lock, which no reader can stand in the way of.
+  // This is a read lock, so that those who may only read the file cannot block it.
   running_ = storage::File(path_ / "running", O_RDONLY | O_CREAT, Readers::as_directory);
   lock.l_type = F_RDLCK;
   fcntl(running_.fd(), F_OFD_SETLK, &lock);
 }
 
-// After a lock has been refused. False if another process has the directory.
+// Takes a lease where the file system has refused a lock. Returns false if another process has the
+// directory.
 bool JobDir::lease_instead() {
   if (errno == EAGAIN || errno == EACCES) return false;
   lease_ = storage::Lease::acquire(path_ / "lock");

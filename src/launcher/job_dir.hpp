@@ -46,7 +46,8 @@ struct JobFile {
   std::optional<Resources> resources;  // from which the program chose its plan, if it asked
 };
 
-// How `blockwork resume` and `blockwork node` speak to the program that they become.
+// What `blockwork resume` and `blockwork node` pass, in the environment, to the job's program when
+// they exec it.
 struct Handover {
   std::string resume_dir;  // empty unless resuming
   bool from_start = false;
@@ -82,7 +83,8 @@ class JobDir {
   bool holds_job() const;
   void check_unused() const;  // throws BadInput unless a new job can start here
   JobFile read() const;       // throws BadInput
-  // For whoever will act on what it says: also throws if another account may have written it.
+  // Like read(), but it also throws if another account may have written the file. Use it before
+  // acting on what the file says.
   JobFile read_trusted() const;
   void write(const JobFile& job) const;
 

@@ -26,7 +26,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
   EventLog log(job.dir.log("launcher"), "launcher");
   log.write(job.resumed ? Event::resumed : Event::launched, "");
-  const LedgerReading before = take_up_ledger(job);
+  const LedgerReading before = read_earlier_launches(job);
   OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());

@@ -64,7 +64,7 @@ void LedgerClient::learn(Record record) {
   latest_.record = std::move(record);
 }
 
-void LedgerClient::sequence() {
+void LedgerClient::renew_status() {
   if (!latest_.record) return;
   if (!latest_.coordinator_status)
     latest_.coordinator_status = CoordinatorStatus{.epoch = latest_.record->view->epoch};

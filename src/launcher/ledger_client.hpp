@@ -16,20 +16,21 @@ struct LedgerReading {
   bool ended() const { return record && record->outcome; }
 };
 
-// The ledger for those who may wait for it: launchers and commands. It has threads, so its owner
-// does not fork.
+// Blocking access to the ledger, for launchers and commands. It starts threads, so its owner must
+// not fork.
 class LedgerClient {
  public:
   explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
-  // False if there was no answer in time, in which case latest() stays as it was.
+  // Reads the ledger. Returns false if there was no answer in time, in which case latest() stays as
+  // it was.
   bool refresh(Clock::duration timeout = Timeouts::launcher_read);
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }
 
-  // Writes the last coordinator status again, with another beat.
-  void sequence();
+  // Writes the last coordinator status again with a higher sequence number, as a sign of life.
+  void renew_status();
 
   // Replaces the record with what `change` makes of it, and starts again if the compare-and-swap is
   // lost or its result is unknown. `change` returns false to leave the record alone, as it must if

@@ -62,7 +62,8 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
     profile_.steps.push_back({step_number(plan, step), plan.name_of_step(step)});
   }
   profile_.steps.push_back({0, "load"});
-  // The workers of a dead node become our children, so that we can see them out.
+  // The workers of a dead node become children of the launcher, so that it can wait for them to
+  // exit.
   prctl(PR_GET_CHILD_SUBREAPER, &was_reaper_);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
@@ -83,7 +84,8 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   const SharedArray<std::atomic<bool>> done(faults.size());
   is_pending_ = SharedArray<std::atomic<bool>>(faults.size());
   for (std::size_t i = 0; i < faults.size(); ++i) {
-    // Of separate machines, each is given every fault and inflicts only its own.
+    // Under `blockwork node`, each launcher is given every fault, and injects only those of its own
+    // machine.
     const auto victim = std::ranges::find(machines_, local_machine_name(faults[i].machine),
                                           [](const Machine& one) { return one.setup.name; });
     if (victim == machines_.end()) continue;
@@ -92,7 +94,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     is_pending_[i] = true;
     const auto trip = [&, i, fault] {
       is_pending_[i] = false;
-      inflict(fault, done[i]);
+      inject(fault, done[i]);
     };
     job.fault_triggers.push_back({Round(fault.round), trip});
   }
@@ -114,8 +116,8 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   measure_memory();
 }
 
-// The launcher measures the nodes, since that can take too long for one that sends heartbeats.
-// Stand-in machines each bear an equal part of it.
+// The launcher measures the memory of the nodes, since that can take so long that a node would miss
+// heartbeats. The launcher's own memory is charged to the local machines in equal parts.
 void Machines::measure_memory() {
   const Clock::time_point start = Clock::now();
   if (!events_ || start < next_measurement_) return;
@@ -149,8 +151,8 @@ void Machines::warn_of_faults_not_reached(const std::vector<Fault>& faults) cons
   }
 }
 
-// Runs in a worker, which may be one of the victims and so goes last.
-void Machines::inflict(const Fault& fault, std::atomic<bool>& done) const {
+// This runs in a worker. That may be one of the victims, so it signals itself last.
+void Machines::inject(const Fault& fault, std::atomic<bool>& done) const {
   if (done) return;
   const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;
   if (fault.kind == Fault::Kind::kill) destroyed_[fault.machine] = true;
@@ -169,19 +171,20 @@ NodeEvent Machines::wait(std::chrono::milliseconds timeout,
   NodeEvent heard;
   pollfd events{.fd = events_.get(), .events = POLLIN};
   while (await(events, timeout)) {
-    std::optional<NodeEvent> notice = receive_event(events_.get());
-    if (!notice) break;
-    if (notice->refusal) return *notice;
-    if (notice->output) on_output(*notice->output);
-    if (notice->record) heard.record = std::move(notice->record);
-    heard.ended = heard.ended || notice->ended;
+    std::optional<NodeEvent> event = receive_event(events_.get());
+    if (!event) break;
+    if (event->refusal) return *event;
+    if (event->output) on_output(*event->output);
+    if (event->record) heard.record = std::move(event->record);
+    heard.ended = heard.ended || event->ended;
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     timeout = heard.ended ? 0ms : std::max(left, 0ms);
   }
   return heard;
 }
 
-// Goes on measuring meanwhile. False on a signal, or if nothing came.
+// Waits for an event from the nodes, and goes on measuring memory meanwhile. Returns false on a
+// signal, or if nothing came.
 bool Machines::await(pollfd& events, std::chrono::milliseconds timeout) {
   constexpr std::chrono::milliseconds measurement_interval = 100ms;
   for (;; timeout -= measurement_interval) {

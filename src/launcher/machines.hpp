@@ -21,11 +21,11 @@ class Machines {
   // Call when the job is done, with the faults that start() was given.
   void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
 
-  // The latest that the nodes have said. Returns early on a signal, a refusal or an outcome.
-  // Word of the output is not held back so long, but given to `on_output` as it comes.
+  // Waits, and returns the latest that the nodes have reported. It returns early on a signal, a
+  // refusal or an outcome. News of the output log is given to `on_output` as soon as it comes.
   NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
 
-  // What the workers have measured so far, into the logs. The destructor does so too.
+  // Writes what the workers have measured so far to the logs. The destructor does so too.
   void write_profile();
 
   const detail::InputCounters& input_counters() const { return profiles_.input_counters(); }
@@ -45,7 +45,7 @@ class Machines {
     std::uint64_t peak_bytes = 0;
   };
 
-  void inflict(const Fault& fault, std::atomic<bool>& done) const;
+  void inject(const Fault& fault, std::atomic<bool>& done) const;
   bool await(pollfd& events, std::chrono::milliseconds timeout);
   void measure_memory();
   void reap(std::size_t index);

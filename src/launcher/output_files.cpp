@@ -5,7 +5,8 @@
 namespace bw {
 namespace {
 
-// A blob that is not in a store yet is on its way there.
+// A blob of the log that is not in a store yet is still being fetched, so reading it is tried
+// again.
 constexpr Clock::duration min_retry_interval = 2ms;
 constexpr Clock::duration max_retry_interval = 100ms;
 

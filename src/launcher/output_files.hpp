@@ -31,10 +31,11 @@ class OutputFiles {
   // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.
   bool publish(Hash head);
 
-  // No resume will need what any process of the job has left beside the files.
+  // Says that the job will not be resumed, so the temporary files of all its processes may be
+  // removed.
   void on_job_over() { is_over_ = true; }
 
-  // A count that rises while it gets further. Any thread may call it.
+  // A count that rises as long as the writing makes progress. Any thread may call it.
   std::uint64_t progress() const;
 
  private:

@@ -21,7 +21,8 @@ std::uint64_t workers_on_host(const JobFile& file) {
   return std::uint64_t{1} * file.processes * (file.node ? 1 : file.machines);
 }
 
-// It is a limit, of which a job that releases its chunks touches little.
+// The size of a machine's chunk cache. It is only a limit: a job that releases its chunks touches
+// little of it.
 std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
   const std::uint64_t memory = own_resources(options, file.node).memory_bytes;
   if (!options.read_cache_mb) return memory / 3;
@@ -104,7 +105,7 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
   return settings;
 }
 
-// Nodes raise their own limits as far as they may.
+// Checks against the hard limits, since nodes raise their soft limits to those.
 void check_limits(const JobFile& file) {
   const auto check = [](auto resource, rlim_t need, const char* what) {
     rlimit limit{};
@@ -135,7 +136,8 @@ void check_memory(const detail::Plan& plan, const RunOptions& options, const Job
       file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
   const std::uint64_t blocks = busy_workers * replicas_of_block * plan.block_memory_bytes;
   if (base + blocks <= limit) return;
-  // The program's own size varies a little from run to run, and the figure must do for the next.
+  // The program's own size varies a little from run to run, so there is a margin: the figure in the
+  // message must be enough for the next run.
   const std::uint64_t needed = base + blocks + program / 16;
   throw BadInput(fmt::format(
       "this job needs --memory {} or more on each machine, but has {}: {} for the program and its "
@@ -178,8 +180,9 @@ void check_same_job(const JobDir& dir, const JobFile& file) {
       dir.path().string()));
 }
 
-// For a real machine the ledger decides which job this is, and job.json only guards the replicas of
-// another one. So a disk on which it is damaged is no reason to stay away.
+// Under `blockwork node` the ledger decides which job this is, and job.json only protects the
+// replicas of another job from being deleted. So a damaged job.json does not keep the machine from
+// joining.
 void check_store(const JobDir& dir, const JobFile& file) {
   std::optional<JobFile> earlier;
   try {
@@ -204,13 +207,15 @@ void write_job_file(const JobDir& dir, const JobFile& file) {
   }
 }
 
-// Machines with different secrets cannot hear each other. Under one ledger they would fight for it.
+// The secret is part of the fingerprint. Machines with different secrets cannot hear each other,
+// and would keep taking the coordinator's role from each other if they shared a ledger.
 Hash with_secret(Hash fingerprint, const JobFile& file) {
   if (!file.node) return fingerprint;
   return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
 }
 
-// But for its key in an etcd that is not ours, which follows from the secret.
+// Where the ledger is. In an etcd cluster of the user's own, the job's key is filled in later,
+// since it follows from the secret.
 LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFile& file) {
   if (file.node) return file.node->ledger;
   if (options.ledger == "dir") return {.dir = dir.ledger()};
@@ -262,7 +267,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
     dir.check_unused();
   }
 
-  // The ledger comes first, so that a mistake about it leaves nothing in the way of the next try.
+  // The ledger is checked before job.json is written, so that a mistake in its options leaves
+  // nothing in the way of the next try.
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);

@@ -12,7 +12,7 @@ void print_outcome(const Result& result);
 void print_delivery_elsewhere(std::string_view machine);
 void print_failure(std::string_view reason);
 
-// A line on standard error for each such merge.
+// Prints a line on standard error for each merge whose schedule was chosen automatically.
 void say_what_auto_chose(const Result& result);
 
 }  // namespace bw

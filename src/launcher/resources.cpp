@@ -14,8 +14,8 @@ namespace {
 
 std::optional<Resources> given_out;
 
-// Those with which this machine took part in the job before. Of the jobs of a resumed program, each
-// that has a --dir is resumed from it.
+// The resources with which this machine took part in the job before, if it is being resumed. Each
+// job of a resumed program that has a --dir is resumed from there.
 std::optional<Resources> recorded_resources(const RunOptions& options, const Handover& handover) {
   if (!handover.node && handover.resume_dir.empty()) return std::nullopt;
   for (const std::string& dir : handover.node ? std::vector{handover.node->dir}
@@ -57,7 +57,8 @@ Resources own_resources(const RunOptions& options, const std::optional<NodeOptio
 }
 
 // A job that was refused for want of memory may be launched again with more, on the same ledger. So
-// until the job has begun, a machine that comes back changed moves on to the next generation.
+// until the job has begun, a machine that comes back with other resources starts a new agreement,
+// in the next register.
 std::optional<Resources> agree_on_resources(storage::Registers& registers,
                                             const std::string& machine, const Resources& own,
                                             const std::function<std::optional<bool>()>& has_begun) {

@@ -10,8 +10,9 @@ namespace bw {
 // What this machine has, whatever the job's other machines have. It asks no ledger.
 Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node);
 
-// The resources of a job on real machines are those of the first to ask. Nothing if the ledger does
-// not answer. `has_begun` says whether the ledger has a record, or nothing if that is not known.
+// All machines of a job must plan with the same resources, and they take those of the first machine
+// to ask. Returns nothing if the ledger does not answer. `has_begun` says whether the ledger has a
+// record, or nothing if that is not known.
 std::optional<Resources> agree_on_resources(storage::Registers& registers,
                                             const std::string& machine, const Resources& own,
                                             const std::function<std::optional<bool>()>& has_begun);

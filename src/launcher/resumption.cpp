@@ -15,8 +15,9 @@ bool is_done(const Record& record) {
   return record.outcome && record.outcome->kind == OutcomeKind::done;
 }
 
-// After a loss of power, a machine may well be up before the ledger is. Silence says nothing about
-// the job, so it must never be taken for an empty ledger or a stopped coordinator.
+// After a loss of power, a machine may well be up before the ledger is. A ledger that does not
+// answer says nothing about the job, so that must never be taken for an empty ledger or a stopped
+// coordinator.
 void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
   if (ledger.refresh()) return;
   const StopSignals signals;  // Python's own handler would not run until the wait was over
@@ -37,7 +38,7 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   if (!ledger.latest().record || ledger.latest().ended()) return false;
   const Bytes first_status = to_bytes(ledger.latest().coordinator_status);
   const Duration timeout = std::max(job.setup.settings.timeouts.failure, Timeouts::default_failure);
-  if (status_moves(ledger, Clock::now() + timeout)) return true;
+  if (is_status_changing(ledger, Clock::now() + timeout)) return true;
   if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
   return to_bytes(ledger.latest().coordinator_status) != first_status;
 }
@@ -56,41 +57,41 @@ void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
 }
 
 // Whether the coordinator is a process that this machine had not heard of when it stopped.
-bool was_taken_up_since(const std::optional<Record>& seen, const Record& record) {
+bool was_resumed_since(const std::optional<Record>& seen, const Record& record) {
   const NodeInstanceId coordinator = record.view->coordinator.instance;
   const auto is_it = [&](const Member& member) { return member.node.instance == coordinator; };
   return !seen || (seen->view->coordinator.instance != coordinator &&
                    std::ranges::none_of(seen->view->members, is_it));
 }
 
-void take_back_outcome(Record& record) {
+void clear_outcome(Record& record) {
   record.outcome.reset();
   record.health = {};
   record.delivered_by.clear();
 }
 
-void take_back_failure(const PreparedJob& job, LedgerClient& ledger) {
+void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
       return false;
     }
-    take_back_outcome(record);
+    clear_outcome(record);
     return true;
   });
 }
 
-// Takes back any outcome, and drops the commit. Every machine of a cluster may be told to, some of
-// them late, so this acts only on a job that has stood still since this machine left it.
-// Returns false if the job has not.
+// Removes any outcome from the record, and asks for the commit to be dropped. Every machine of a
+// cluster may be given --from-start, some of them late. So this acts only if nobody has resumed the
+// job since this machine left it, and otherwise returns false.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   const bool is_running = is_job_running(job, ledger);
   bool has_moved = false;
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
-    has_moved = is_running || (job.file.node && was_taken_up_since(seen, record));
+    has_moved = is_running || (job.file.node && was_resumed_since(seen, record));
     if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
-    take_back_outcome(record);
+    clear_outcome(record);
     record.start_over = record.commit != nullptr;
     return true;
   });
@@ -99,8 +100,9 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
 
 }  // namespace
 
-LedgerReading take_up_ledger(const PreparedJob& job) {
-  // A machine that is new to the job holds no result, and leaves the first look to its node.
+LedgerReading read_earlier_launches(const PreparedJob& job) {
+  // A machine that is new to the job holds no result, so it starts its node without reading the
+  // ledger first.
   if (!job.resumed && !job.was_here_before) return {};
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
@@ -109,7 +111,7 @@ LedgerReading take_up_ledger(const PreparedJob& job) {
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");
   }
-  if (job.resumed) take_back_failure(job, ledger);
+  if (job.resumed) clear_failure(job, ledger);
   if (!job.from_start) check_not_gone_back(job, ledger.latest());
   return ledger.latest();
 }

@@ -9,8 +9,8 @@
 namespace bw {
 
 // One machine's side of bw::share_work. A machine claims a part in one register, and publishes the
-// result in another. Nothing rests on this but speed: in any doubt a machine computes a part
-// itself.
+// result in another. This affects only speed: a machine that gets no valid result for a part
+// computes that part itself.
 class SharedWork {
  public:
   struct Timeouts {

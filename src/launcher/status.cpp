@@ -12,7 +12,8 @@
 namespace bw {
 namespace {
 
-// Every block is missing if the output is, and then it is one of its replicas that must return.
+// The machines whose return would end the pause. If the output log is lost, all blocks count as
+// missing, and these are the holders of that log.
 std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator_status,
                                             const Record& record) {
   if (!record.commit || coordinator_status.missing.empty()) return {};
@@ -83,8 +84,9 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   return quarantines;
 }
 
-// The later of the launcher's copy and ours: the launcher may lag, and a commit that status has
-// shown once must not seem to be taken back.
+// Returns the newer of the launcher's copy of the record and the last one that status itself read.
+// The launcher's may be behind, and a commit that status has shown once must not seem to be taken
+// back.
 LedgerReading last_known(const JobDir& dir) {
   LedgerReading known;
   for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
@@ -121,7 +123,7 @@ std::optional<Record> read_record_copy(const fs::path& copy) {
   }
 }
 
-bool status_moves(LedgerClient& ledger, Clock::time_point deadline) {
+bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline) {
   const auto mark = [&] { return to_bytes(ledger.latest().coordinator_status); };
   const Bytes first = mark();
   while (mark() == first && Clock::now() < deadline) {
@@ -172,7 +174,7 @@ Status look_up_status(const JobDir& dir) {
   const bool answers =
       ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
   if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
-    running = status_moves(*ledger, deadline);
+    running = is_status_changing(*ledger, deadline);
   }
 
   if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);

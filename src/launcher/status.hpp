@@ -43,12 +43,14 @@ struct Status {
 
 std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
 
-// Whether a coordinator on some other machine is at work. Waits for a beat until the deadline.
-bool status_moves(LedgerClient& ledger, Clock::time_point deadline);
+// Whether a coordinator on some other machine is at work. It waits until the deadline for the
+// coordinator status to change.
+bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline);
 
 Status status_of(const LedgerReading& reading);
 
-// For a job that another process runs or ran. Takes under two seconds, whoever is dead.
+// Finds the status of a job that another process runs or ran. It takes under two seconds, whichever
+// machines are dead.
 Status look_up_status(const JobDir& dir);
 
 std::string_view name_of(JobState state);

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Clock::duration profile_interval = 5s;
 
-// For a job that is stopped with no last commit.
+// Says what work is lost when a job is stopped without a last commit.
 std::string describe_loss(const Status& status) {
   if (status.state == JobState::starting || !status.record) return "stopped by a signal";
   const auto& commit = status.record->commit;
@@ -35,15 +35,16 @@ class Watch {
         display_(job.setup.plan, job.dir) {}
 
   void until_ended() {
-    // A node says when the job ends. Hundreds of launchers must not keep one ledger busy.
+    // The node reports the end of the job at once, so polling serves only the display. It is rarer
+    // in a large job, so that hundreds of launchers do not keep the ledger busy.
     const auto poll_interval = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines_.any_running();
-      NodeEvent notice = machines_.wait(any_running ? poll_interval : 0ms,
-                                        [&](Hash head) { outputs_.follow(head); });
-      if (notice.refusal) throw_failure(notice.refusal->kind, notice.refusal->reason);
-      if (notice.record) ledger_.learn(std::move(*notice.record));
+      NodeEvent event = machines_.wait(any_running ? poll_interval : 0ms,
+                                       [&](Hash head) { outputs_.follow(head); });
+      if (event.refusal) throw_failure(event.refusal->kind, event.refusal->reason);
+      if (event.record) ledger_.learn(std::move(*event.record));
       if (job_.etcd) job_.etcd->supervise();
       const Status status = look();
       display_.show(status, machines_.completion(), machines_.input_counters());
@@ -81,7 +82,8 @@ class Watch {
     return status;
   }
 
-  // After a signal: one more commit if it can be had soon, and then out.
+  // After a signal to stop, waits for one more commit if that can be had soon, and then ends the
+  // launch.
   void wind_down(const Status& status) {
     if (!stopping_) {
       stopping_ = {Clock::now() + Timeouts::grace_to_save - 2s, status.counters.commits};

@@ -23,8 +23,9 @@ double busiest(const WorkerLoads& loads) {
   return most;
 }
 
-// Hot blocks first, the hottest first, since few of them need to move. Then the rest by id, so that
-// neighbors move together and keep their links.
+// Sorts a worker's blocks into the order in which they should move. Hot blocks come first, by
+// falling cost, since few of them need to move. The rest follow by id, so that neighbors move
+// together and keep their links.
 void sort_for_leaving(std::vector<BlockId>& blocks, std::span<const float> costs) {
   const auto cost_of = [&](BlockId block) { return costs[block.value]; };
   std::ranges::nth_element(blocks, blocks.begin() + (std::ssize(blocks) - 1) / 2, {}, cost_of);
@@ -34,7 +35,8 @@ void sort_for_leaving(std::vector<BlockId>& blocks, std::span<const float> costs
   });
 }
 
-// A worker with room on the same machine, where envelopes are cheap; otherwise the least loaded.
+// Chooses where a block goes: to a worker with room on the same machine, where envelopes are cheap,
+// or else to the least loaded.
 WorkerLoads::iterator find_room(WorkerLoads& loads, MachineId near, double cost, double level) {
   return std::ranges::min_element(loads, {}, [&](const auto& entry) {
     const auto& [worker, worker_load] = entry;

@@ -43,7 +43,8 @@ std::vector<Stretch> stretches_of(const Grid& grid, int axis, std::int64_t posit
 
 // Calls `visit` with the address and size of each contiguous part of `box` in `array`.
 void for_each_row(const Cells& array, const Box& box, const auto& visit) {
-  // Padded to max_axes in front, and with axes that `box` spans fully merged into one long row.
+  // The box is padded in front to max_axes, and the axes that it spans fully are merged into one
+  // long row.
   std::array<std::int64_t, max_axes - 1> counts{1, 1, 1};
   std::array<std::int64_t, max_axes - 1> strides{};
   auto stride = static_cast<std::int64_t>(array.cell_bytes);

@@ -58,8 +58,8 @@ void NetworkEstimator::record_empty(std::span<const double> arrivals) {
   if (std::isinf(many_pongs_seconds_)) network_.latency_seconds = one_way;
   if (arrivals.size() == 1) return;
 
-  // Each further node was one message out and one in. But some of the extra, and on busy machines
-  // most, is the wait for the slowest, which a round pays only once.
+  // Each further node in the batch cost one message out and one in. But some of the extra time, and
+  // on busy machines most of it, is the wait for the slowest node, which a round pays only once.
   many_pongs_seconds_ = std::min(many_pongs_seconds_, arrivals.back());
   const double extra = many_pongs_seconds_ / 2 - one_way;
   const auto further = static_cast<double>(arrivals.size() - 1);
@@ -76,8 +76,9 @@ void NetworkEstimator::record_large(ProbeBatch batch, std::span<const double> ar
         std::max(arrivals[pongs - 1] - round_trip_seconds_, jitter_share * round_trip_seconds_);
     return (static_cast<double>(pongs * batch.bytes) + packet_bytes) / (moving + 1e-6);
   };
-  // When far, a pong whose window was still too small is a whole round trip late, and says nothing
-  // of the wire. When near, the first few may be a burst that the wire could not keep up.
+  // On a network with a long round trip, a pong that waited for TCP's window to open is a whole
+  // round trip late, and says nothing about bandwidth. On a near one, the first few pongs may be a
+  // burst that is faster than the link can sustain.
   for (std::size_t pongs = is_far() ? 1 : arrivals.size(); pongs <= arrivals.size(); ++pongs) {
     if (pongs == 1) {
       stream_bytes_per_second_ = std::max(stream_bytes_per_second_, rate_of_first(1));
@@ -89,11 +90,11 @@ void NetworkEstimator::record_large(ProbeBatch batch, std::span<const double> ar
       stream_bytes_per_second_ > 0 ? stream_bytes_per_second_ : intake_bytes_per_second_;
 }
 
-// Every probe batch goes twice, as the first of its size also pays for fresh pages and a small
+// Every batch is sent twice, since the first of its size also pays for fresh pages and a small TCP
 // window.
 void NetworkEstimator::plan_after(ProbeBatch batch) {
   const auto bytes = static_cast<double>(batch.nodes * batch.bytes);
-  // One stream can fill a wire that slow.
+  // A link that is this slow is filled by a single stream.
   const bool is_slow = bytes / intake_bytes_per_second_ >= long_enough_seconds;
   if (batch.nodes == 1 || is_far() || is_slow) return;
   const bool grows =
@@ -114,7 +115,8 @@ std::optional<NetworkSpeed> NetworkEstimator::network_for(double value_bytes) {
   }
   if (max_bytes_ == 0 && !wants_empty_pongs()) {
     max_bytes_ = values_in_largest_batch * value_bytes;
-    // When far, the first also opens the connections, and the third finds their windows grown.
+    // With a long round trip three batches are needed: the first opens the connections, and only
+    // the third finds their TCP windows grown.
     large_batches_.assign(is_far() ? 3 : 2, {nodes_for_intake, first_pong_bytes});
   }
   return next() ? std::nullopt : std::optional(network_);

@@ -1,7 +1,8 @@
 #pragma once
 
-// What the times of pongs say about the network, and which pongs to ask for next. Load, a new
-// connection and a small window only ever add to a time, so the best of each kind is kept.
+// Estimates the network's latency and bandwidth from the times of pings, and says which to send
+// next. Load, a new connection and a small TCP window only ever add to a time, so the best time of
+// each kind is kept.
 
 #include <cmath>
 #include <deque>
@@ -23,7 +24,8 @@ class NetworkEstimator {
   // When each pong arrived, in seconds after they were asked for, the earliest first.
   void record(std::span<const double> arrivals);
 
-  // Takes latency from constants: on one host, early pongs would time the forking of workers.
+  // Uses constants for the latency. On one host, early pings would only measure how long it takes
+  // to fork the workers.
   void assume_one_host() { is_one_host_ = true; }
 
   // Nothing until enough is known to price values of this size. It may then want more probe

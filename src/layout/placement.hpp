@@ -31,7 +31,7 @@ struct BlockRange {
   friend auto operator<=>(const BlockRange&, const BlockRange&) = default;
 };
 
-// Rising, and neither empty nor touching.
+// The ranges are sorted, none is empty, and no two touch.
 using BlockRanges = std::vector<BlockRange>;
 
 BlockRanges normalized(std::vector<BlockRange> ranges);
@@ -50,7 +50,8 @@ struct Placement {
 
   std::vector<Range> ranges;  // rising, covering every block; empty before the job starts
 
-  // Adds the next blocks, if there are any, to the last range if they are like it.
+  // Adds the next blocks, if there are any. They extend the last range if that has the same worker
+  // and epoch.
   void append(const Range& range);
 
   const Range& find(BlockId block) const;
@@ -88,7 +89,7 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
                    std::span<const Capacity> machines, Epoch epoch);
 
-// The same, but for the blocks in `moves`, which are with those workers since `epoch`.
+// Returns the placement with each block of `moves` given to its new worker, as of `epoch`.
 Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,
                      Epoch epoch);
 

@@ -16,18 +16,20 @@ class BlockingLedger {
                                              const Bytes& record) = 0;
   virtual void write_status(const Bytes& coordinator_status) = 0;
 
-  // Nobody waits for an answer any more. Called from any thread.
+  // Says that nobody waits for an answer any more, so calls may return early. It is called from any
+  // thread.
   virtual void abandon() {}
 };
 
 std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir);
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place);
 
-// The two halves of check_ledger.
+// What check_ledger does for a directory, and for etcd.
 void check_ledger_directory(const std::filesystem::path& dir);
 void check_etcd_place(const LedgerPlace& place);
 
-// Adds the threads, and completes a call that outlasts `deadline` as unanswered.
+// Turns a BlockingLedger into a Ledger. It runs the calls on threads, and completes one that
+// outlasts `deadline` as unanswered.
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
                                        Clock::duration deadline, Post post);
 

@@ -13,7 +13,7 @@ inline constexpr std::uint64_t status_version = 0;  // which no record has
 
 Bytes wrap_checked(std::uint64_t version, const Bytes& content);
 
-// Nothing unless `checked` is whole, and is of that version.
+// Returns nothing unless the checksum of `checked` is right, and was made for that version.
 std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked);
 
 }  // namespace bw::storage

@@ -1,6 +1,7 @@
 // Version n of the record is the file record-n. A writer syncs it under a scratch name, then links
-// it to that name: link(2) fails if the name is taken, and that is the compare-and-swap. No lock
-// is held, so a paused writer delays nobody. Names are never freed, so it cannot win late either.
+// it to that name: link(2) fails if the name is taken, and that is the compare-and-swap. No lock is
+// held, so a paused writer delays nobody. Old files are emptied but never removed, so a paused
+// writer cannot win an old version when it wakes.
 //
 // On a shared file system, a client may remember that a name was absent after another has made it.
 // That can never let a compare-and-swap win, but it must not hide a record for long, or pass for a
@@ -40,7 +41,8 @@ class DirectoryLedger final : public BlockingLedger {
         const auto coordinator_status = read_file(dir_ / "coordinator-status", status_version);
         return Ledger::Entry{*version, *record, coordinator_status.value_or(Bytes())};
       }
-      // Either it was emptied while we looked, or the newest record is damaged.
+      // Either a newer version has come and this file was emptied while we read it, or the newest
+      // record is damaged.
       refresh_directory(dir_);
       if (const auto tried = std::exchange(version, find_newest(*version)); tried == version) break;
     }
@@ -82,11 +84,12 @@ class DirectoryLedger final : public BlockingLedger {
     return is_name_taken(path_of(version));
   }
 
-  // Lists the directory only at first, or when it seems to lack a version that is known to have
-  // been made. If it does lack it, the answer is an older one, by which the protocol refuses the
-  // ledger.
+  // Finds the newest version. It lists the directory only at first, or when a version that is known
+  // to have been made seems to be absent. If it really is absent, an older version is returned, and
+  // the protocol then refuses the ledger as having lost writes.
   std::optional<std::uint64_t> find_newest(std::uint64_t known_version) const {
-    // Opening the directory makes an NFS client doubt what it remembers, unless mounted `nocto`.
+    // Opening the directory makes an NFS client revalidate its cache of names, unless it is mounted
+    // with `nocto`.
     if (!File(dir_, O_RDONLY | O_DIRECTORY)) {
       const bool is_absent = errno == ENOENT && is_name_taken(dir_) == false;
       return is_absent ? std::optional<std::uint64_t>(0) : std::nullopt;
@@ -108,7 +111,8 @@ class DirectoryLedger final : public BlockingLedger {
     }
   }
 
-  // Its writer synced the content, but may have stopped before it synced the name.
+  // A record must be durable before anyone acts on it. Its writer synced the content, but may have
+  // stopped before it synced the name.
   bool make_durable(std::uint64_t version) {
     std::uint64_t known = durable_version_;
     if (version > known && !sync_directory(dir_)) return false;
@@ -121,7 +125,8 @@ class DirectoryLedger final : public BlockingLedger {
     const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, Readers::as_directory);
     if (!file.write(0, wrap_checked(version, record).text()) || !file.sync())
       return Ledger::CasResult::unknown;
-    // Versions have no gaps, even if the caller expects one that this directory never had.
+    // A version is made only if the one before it exists, even if the caller expects one that this
+    // directory never had.
     const std::optional<bool> follows = version > 1 ? exists(version - 1) : true;
     if (follows != true)
       return follows.has_value() ? Ledger::CasResult::lost : Ledger::CasResult::unknown;
@@ -155,7 +160,7 @@ int try_to_link_in(const Path& dir) {
 
 void check_ledger_directory(const std::filesystem::path& dir) {
   if (status_of(dir / numbered_name(record_prefix, 1))) return;
-  // Other errors may pass, as a full disk does.
+  // These errors are permanent. Any other may be temporary, as a full disk is.
   constexpr std::array lasting = {EACCES, EEXIST, ENOENT, ENOSYS, ENOTDIR, ENOTSUP, EPERM, EROFS};
   const int reason = try_to_link_in(dir);
   if (std::ranges::count(lasting, reason) == 0) return;

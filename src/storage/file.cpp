@@ -40,8 +40,8 @@ std::optional<FileStatus> status_of(const Path& path) {
   return status_from(found);
 }
 
-// A client looks a name up afresh before it makes it. No directory can be linked, so this makes
-// nothing, but it fails in another way if the name is taken.
+// An NFS client bypasses its cache when it is about to create a name. So this tries to link a
+// directory to the name, which always fails, but with EEXIST only if the name is taken.
 std::optional<bool> is_name_taken(const Path& path) {
   if (status_of(path)) return true;
   if (errno != ENOENT) return std::nullopt;
@@ -49,7 +49,8 @@ std::optional<bool> is_name_taken(const Path& path) {
   return ::link((parent / ".").c_str(), path.c_str()) != 0 && errno == EEXIST;
 }
 
-// The reply to a change of our own tells the client that others have changed the directory too.
+// This makes a change of its own, since the server's reply to that tells an NFS client that others
+// have changed the directory too.
 void refresh_directory(const Path& dir) {
   const Path scratch = scratch_name(dir / "refresh");
   if (File(scratch, O_WRONLY | O_CREAT | O_EXCL)) ::unlink(scratch.c_str());
@@ -152,7 +153,7 @@ bool sync_ancestors(const Path& dir) {
   Path path = std::filesystem::canonical(dir, error);
   while (!error && path.has_relative_path()) {
     path = path.parent_path();
-    // We made no entry in a directory that we may not write to, nor in any above it.
+    // We cannot have created anything in a directory that we may not write to, nor in any above it.
     if (::access(path.c_str(), R_OK | W_OK) != 0) break;
     if (!sync_directory(path)) return false;
   }

@@ -72,7 +72,7 @@ class File {
   int fd() const { return fd_.get(); }
   std::optional<FileStatus> status() const;
 
-  // All or nothing.
+  // Reads all of these bytes, or returns nothing.
   std::optional<Bytes> read(std::uint64_t offset, std::uint64_t size) const;
   std::optional<Bytes> read_whole(std::uint64_t max_bytes) const;
 

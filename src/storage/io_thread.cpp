@@ -63,7 +63,8 @@ void IoThread::run(Task task, Clock::time_point not_before) {
   if (first) queue_->changed.notify_all();
   if (thread_.joinable()) return;
   thread_ = std::thread([queue = queue_] {
-    // A closed socket or a limit on file size is then an error of the call, and kills nobody.
+    // With signals blocked, a closed socket or a limit on file size makes the call fail, and does
+    // not kill the process.
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGPIPE);

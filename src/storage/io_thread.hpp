@@ -33,7 +33,8 @@ class IoThread {
   std::thread thread_;
 };
 
-// A Post that its owner can shut, so that a task that was left behind reaches nobody.
+// A Post that its owner can close, so that a task which outlives the owner cannot call back into
+// it.
 class GuardedPost {
  public:
   explicit GuardedPost(Post post) : post_(std::move(post)) {}

@@ -6,7 +6,7 @@ namespace bw {
 namespace storage {
 namespace {
 
-// Completed by the work or by its deadline, whichever comes first.
+// A call of the ledger, which is completed by its result or by its deadline, whichever comes first.
 template <class Result>
 struct Call {
   void complete(Result result) {
@@ -53,7 +53,8 @@ class ThreadedLedger final : public Ledger {
   }
 
  private:
-  // Behind a call that hangs, any more than these only wait for their deadline.
+  // At most this many calls are queued behind one that hangs. Any more are not run, and end at
+  // their deadline.
   static constexpr std::size_t max_waiting = 256;
 
   template <class Result>

@@ -22,7 +22,7 @@ std::string first_line_of(const Path& path) {
   return line;
 }
 
-// Equal for two processes only if a pid means the same to both.
+// Identifies this machine. It is equal for two processes only if a pid means the same to both.
 std::string this_machine() {
   std::error_code ignored;
   return first_line_of("/proc/sys/kernel/random/boot_id") +
@@ -60,7 +60,7 @@ Path lease_file(const Path& path, std::uint64_t number) {
   return path.parent_path() / numbered_name(prefix_of(path), number);
 }
 
-// 0 if there is none.
+// The number of the newest file of the lease, or 0 if there is none.
 std::uint64_t newest_lease(const Path& path) {
   std::uint64_t newest = 0;
   for (const std::string& name :
@@ -101,7 +101,8 @@ bool Lease::is_held_here(const Path& path) {
   return holder_in(first_line_of(lease_file(path, newest_lease(path)))) == Holder::here;
 }
 
-// Old files stay, as the ledger's names do, so that a process that was paused cannot win one late.
+// The files of earlier holders are never removed, so that a process that was paused cannot create
+// one of them and think that it holds the lease.
 Lease::Lease(Path path, std::uint64_t number, File file, Duration renewal_interval)
     : path_(std::move(path)), number_(number), file_(std::move(file)) {
   const std::string pid = std::to_string(::getpid());

@@ -38,7 +38,7 @@ class Lease {
   std::jthread renewer_;
 };
 
-// Held against other processes. Forked children do not share it, so it ends with its holder.
+// A lock against other processes. Forked children do not inherit it, so it ends with its holder.
 class Lock {
  public:
   Lock() = default;

@@ -42,7 +42,8 @@ std::string behind_links(const std::string& path) {
   return file;
 }
 
-// It is not made from the name of `path`, which may already be as long as a name can be.
+// The prefix of a temporary file's name. It does not contain the name of `path`, which may already
+// be as long as a name can be.
 std::string temporary_prefix(const std::string& path, const std::string& tag) {
   return Path(behind_links(path)).parent_path() / (".blockwork-" + tag);
 }

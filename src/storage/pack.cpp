@@ -20,7 +20,8 @@ struct Header {
   std::uint64_t bytes = 0;
   std::uint64_t checksum = 0;
 
-  // Covers its own offset, so that a header inside some blob's content is never taken for one.
+  // The checksum covers the header's own offset, so that a header inside some blob's content is
+  // never taken for a real one.
   std::uint64_t checksum_at(std::uint64_t offset) const {
     return XXH3_64bits_withSeed(this, offsetof(Header, checksum), offset);
   }
@@ -55,7 +56,8 @@ std::uint64_t scan_window(std::string_view window, std::uint64_t start, std::uin
   return start + at;
 }
 
-// Writes in extents and hands each to the disk, which then works while we copy the next.
+// Writes one extent at a time and starts its writeback, so that the disk works while the next is
+// copied.
 bool write_through(const File& pack, std::uint64_t& offset, std::string_view data) {
   while (!data.empty()) {
     const auto extent = data.substr(0, writeback_bytes - offset % writeback_bytes);

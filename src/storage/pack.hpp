@@ -32,10 +32,11 @@ std::vector<std::uint64_t> packs_in(const Path& dir);
 // are not checked.
 std::vector<Extent> scan_pack(const File& pack, std::uint64_t start = 0);
 
-// Nothing unless the content matches the hash.
+// Reads a blob. Returns nothing unless the content matches the hash.
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent);
 
-// Writes at `offset`, the end of the pack, and starts the disk on it. May leave a torn tail.
+// Writes at `offset`, the end of the pack, and starts the writeback. A failure may leave a partly
+// written blob there.
 std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_t offset,
                                                   std::span<const Blob> blobs);
 

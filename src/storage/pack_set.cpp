@@ -31,7 +31,7 @@ void PackSet::load() {
     if (!status || !status->regular) continue;
     packs_[number] = Pack{.identity = *status, .bytes = status->bytes, .inherited = true};
     for (const Extent& extent : scan_pack(file)) {
-      // Of two copies, the first that is sound.
+      // If a blob is in two packs, the index keeps the first one that is intact.
       if (!holds(extent.hash)) index_[extent.hash] = Place{number, extent};
     }
   }
@@ -90,8 +90,9 @@ void PackSet::keep_only(const std::vector<Hash>& hashes) {
   index_ = std::move(kept);
   if (!claim_directory()) return;  // the packs that are there now are not ours to delete
 
-  // What is written from now on will die later than this, so it gets a pack of its own. Not so
-  // while the pack is small: a new name costs one more wait for the disk in every commit.
+  // What is written from now on will become garbage later than what this pack holds, so it gets a
+  // pack of its own. A small pack is continued, since a new file costs one more wait for the disk
+  // in every commit.
   const std::uint64_t small_bytes = full_pack_bytes_ / 16;
   if (growing_ && packs_.at(*growing_).bytes >= small_bytes) growing_.reset();
 
@@ -137,7 +138,7 @@ std::optional<PackSet::PackNumber> PackSet::create_pack() {
   }
 }
 
-// The index must name nothing in it.
+// Call it only when the index has no blob in this pack.
 void PackSet::delete_pack(PackNumber number) {
   if (growing_ == number) growing_.reset();
   if (last_read_.first == number) last_read_ = {};
@@ -170,7 +171,7 @@ void PackSet::notice_loss(PackNumber number) {
   if (last_read_.first == number) last_read_ = {};
   forget_beyond(number, found ? std::min(found->bytes, pack.bytes) : 0);
   if (same) return;
-  // A copy in its place may still hold our blobs, but has to prove it.
+  // Another file under the pack's name may still hold our blobs, but each must be verified again.
   pack = Pack{.identity = found.value_or(FileStatus{}), .bytes = pack.bytes, .inherited = true};
   if (!found) return;
   names_synced_ = false;
@@ -243,7 +244,8 @@ void PackSet::drop_unsynced() {
   for (auto& [number, pack] : packs_) {
     if (pack.synced_bytes == pack.bytes) continue;
     if (pack.inherited) {
-      // An earlier process may have confirmed these, so they stay: the disk will say what it has.
+      // An earlier process may have confirmed these blobs as saved, so they stay. Their cached
+      // pages are dropped, so that reading them shows what the disk really has.
       ::posix_fadvise(File(path_of(number), O_RDONLY).fd(), 0, 0, POSIX_FADV_DONTNEED);
     } else {
       pack.writer.truncate(pack.synced_bytes);

@@ -8,8 +8,9 @@
 
 namespace bw::storage {
 
-// The packs in one directory and an index of them: all that Store promises, but blocking and for
-// one thread. A process appends only to packs that it made, so a torn tail is never built upon.
+// The packs in one directory and an index of them. It does all that Store promises, but it blocks
+// and is for one thread. A process appends only to packs that it made, so nothing is ever written
+// after a blob that a crash has left incomplete.
 class PackSet {
  public:
   // Throws BadInput. A pack that has reached `full_pack_bytes` takes no more blobs.

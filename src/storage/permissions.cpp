@@ -77,7 +77,8 @@ bool is_empty_directory(const Path& dir) {
 
 void share(const Path& dir, const std::string& group) {
   const gid_t gid = group_named(group);
-  // In this order, since another machine may be sharing the same directory, and then filling it.
+  // Emptiness is tested before the mode, since another machine may be sharing the same directory at
+  // this moment, and then filling it.
   const bool is_empty = is_empty_directory(dir);
   struct stat found {};
   if (is_shared(dir) && ::stat(dir.c_str(), &found) == 0 && found.st_gid == gid) return;

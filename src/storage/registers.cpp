@@ -16,7 +16,7 @@ class DirectoryRegisters final : public Registers {
 
   std::optional<Bytes> read(const std::string& name) override {
     if (!make_private_directory(dir_)) return std::nullopt;
-    // Opening the directory makes an NFS client doubt the names that it remembers as absent.
+    // Opening the directory makes an NFS client look again for names that it has cached as absent.
     const File dir(dir_, O_RDONLY | O_DIRECTORY);
     if (is_name_taken(dir_) == false || is_name_taken(dir_ / name) == false) return Bytes();
     const File file(dir_ / name, O_RDONLY);

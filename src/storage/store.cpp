@@ -14,7 +14,7 @@ namespace {
 struct PutBatch {
   static constexpr std::uint64_t full_bytes = 4 << 20;
 
-  // False once the batch is full or begun.
+  // Returns false once the batch is full, or its write has begun.
   bool add(Hash hash, Bytes& blob, std::function<void(bool)>& done) {
     const std::lock_guard lock(mutex);
     if (begun || bytes >= full_bytes) return false;
@@ -118,7 +118,8 @@ std::vector<std::optional<Bytes>> read_side_by_side(const File& pack,
 
 using Sought = std::map<Hash, std::optional<Bytes>>;
 
-// The owner may move a blob to a new pack while we look, so this looks until the packs hold still.
+// The store's owner may move a blob to a new pack during the search, so this repeats until the list
+// of packs stops changing.
 void seek(const Path& dir, Sought& sought) {
   auto lacking = std::ranges::count_if(sought, [](const auto& entry) { return !entry.second; });
   std::vector<std::uint64_t> searched;

@@ -174,9 +174,9 @@ Action two_way_partition(World& world, Machine& victim) {
   return partition_between(world, side_of(world, victim), true, true);
 }
 
-// Without acknowledgements, TCP stops the other way too in the end. A job must get past one
-// partition without that help; two can leave no machines that hear each other, yet none that seems
-// dead.
+// A one-way partition also blocks acknowledgements, so TCP stops the other way too in the end. A
+// job must get past a single one without that help. Two of them can leave no machines that hear
+// each other, and yet none that seems dead.
 void block_both_ways_later(World& world, const std::vector<bool>& side,
                            const std::shared_ptr<Action>& heal) {
   world.timeline.after(20s, [&world, side, heal] {

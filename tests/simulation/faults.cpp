@@ -6,7 +6,7 @@
 namespace bw::sim {
 namespace {
 
-// Each run has only some kinds, so that rare pairs of them meet often.
+// Each run draws its faults from only some of the kinds, so that rare pairs of them meet often.
 std::vector<const FaultKind*> draw_urn(Random& random) {
   const std::uint32_t one_in = random.pick({1, 3, 6});
   std::vector<const FaultKind*> urn;

@@ -9,7 +9,8 @@ bool can_finish(Machine& machine) {
          machine.disk.full == 0 && machine.defect == Defect::none;
 }
 
-// Only a partition exempts the job from using a machine that is sound.
+// Whether a partition has left the job with no sound member. Without a partition, the job must find
+// a sound machine by itself.
 bool has_only_bad_machines(World& world) {
   const Record* record = world.ledger.record();
   const auto is_bad = [](const Machine& machine) { return machine.defect != Defect::none; };
@@ -21,8 +22,8 @@ bool has_only_bad_machines(World& world) {
          std::ranges::none_of(record->view->members, is_of_use);
 }
 
-// An answer has to be written somewhere. Only a partition exempts the job from using a machine with
-// room.
+// Whether a partition has left the job with only full disks, so that it cannot write its answer.
+// Without a partition, it must find a machine with room by itself.
 bool is_out_of_space(World& world) {
   const Record* record = world.ledger.record();
   const auto is_full = [&](const Member& member) {

@@ -82,8 +82,8 @@ void aim_at_the_gathering(Random& random, FaultPlan& faults) {
   }
 }
 
-// It mostly stays bad for good, so that the job has to end in spite of it. In half of the runs it
-// is the only fault, and then the checkers allow next to nothing.
+// Makes one machine bad, and mostly for good, so that the job has to end in spite of it. In half of
+// the runs this is the only fault, and then the checkers allow no other machine to be evicted.
 void add_bad_machine(Random& random, Scenario& scenario) {
   Fault fault{.kind = random.pick<const char*>(
                   {"flapping-machine", "crashing-machine", "unreadable-input", "hanging-machine"})};
@@ -94,7 +94,7 @@ void add_bad_machine(Random& random, Scenario& scenario) {
   scenario.faults.insert(scenario.faults.begin(), fault);
 }
 
-// As a piece is on its way, or just before the end.
+// Moves the faults to when a piece of output is on its way, or to just before the job ends.
 void aim_at_the_output(Random& random, FaultPlan& faults) {
   for (Fault& fault : faults) {
     fault.trigger = random.pick<const char*>({"output:grew", "output:grew", "result-made"});
@@ -105,7 +105,8 @@ void aim_at_the_output(Random& random, FaultPlan& faults) {
   }
 }
 
-// In half of the runs it strikes as the job starts, perhaps before the worker has heard anything.
+// Makes a worker deadlock. In half of the runs that happens as the job starts, perhaps before the
+// worker has heard anything.
 void add_deadlock(Random& random, Scenario& scenario) {
   const bool at_start = random.one_in(2);
   const Fault fault{.kind = "worker-deadlock",

@@ -13,7 +13,8 @@ namespace {
 
 namespace fs = bw::fs;
 
-// Of each kind. A page with more is no easier to read, and much slower.
+// The most events of each kind that are shown. A page with more is no easier to read, and much
+// slower.
 constexpr std::size_t max_events = 2000;
 
 struct Logs {

@@ -79,7 +79,7 @@ struct Node {
   std::vector<Child> children;
 };
 
-// Nodes have no checksum, so all that can be checked is.
+// Reads a node of the tree. Nodes have no checksum, so every field that can be checked is checked.
 Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk_shape,
                std::uint64_t address) {
   const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + 1);

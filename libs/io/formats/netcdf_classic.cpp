@@ -1,5 +1,6 @@
-// Follows the grammar in the "File Format Specifications" of the NetCDF guide. The library does not
-// tell where a variable lies, and reads what is cut off such a file as zeros.
+// Follows the grammar in the "File Format Specifications" of the NetCDF guide. We do not use the
+// library, because it does not tell where a variable lies, and it reads the missing part of a
+// truncated file as zeros.
 
 #include <fmt/format.h>
 

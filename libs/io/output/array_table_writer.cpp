@@ -81,7 +81,8 @@ class ArrayTableWriter final : public OutputWriter {
     }
   }
 
-  // Not before a chunk is whole or the table ends, so that a short table gets a short chunk.
+  // Creates the arrays. That waits until a chunk is whole or the table ends, so that a short table
+  // gets a short chunk.
   void begin(std::int64_t chunk_rows) {
     for (ArrayDescription& column : description_.arrays) column.chunk = {chunk_rows};
     arrays_ = open_array_writer(table_.destination(), description_);

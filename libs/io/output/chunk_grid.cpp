@@ -55,7 +55,8 @@ ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells)
   for (int axis = 0; axis < chunk_.size(); ++axis) {
     const std::int64_t common = common_length(decomposition_, axis);
     if (common == 0) continue;
-    // Slivers of chunks would cost more than the exchange that they save.
+    // Chunks that fit the blocks need no exchange, but very thin ones would cost more than the
+    // exchange that they save.
     const std::int64_t typical = divide_up(grid.cells[axis], grid.blocks[axis]);
     must_divide[axis] = 4 * common >= typical || (grid.windows && grid.windows->axis == axis);
     chunk_[axis] = must_divide[axis] ? common : typical;

@@ -6,7 +6,8 @@
 
 namespace bw::io {
 
-// For the text of a CSV on its way to the writer. `out` has the size of the text.
+// Compresses the text of a CSV for its way to the writer, and restores it there. `out` has the size
+// of the text.
 Bytes compress_text(std::string_view text);
 void decompress_text(const Bytes& compressed, std::span<char> out);
 

@@ -9,7 +9,7 @@
 namespace bw::io {
 namespace {
 
-// As RFC 4180 has it.
+// Quotes a field as RFC 4180 requires.
 std::string quoted_if_needed(const std::string& text) {
   if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
   std::string quoted = "\"";

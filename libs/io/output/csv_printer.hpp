@@ -10,7 +10,7 @@ class CsvPrinter {
   void add_column(const Column& column);
 
   std::string header() const { return header_ + '\n'; }
-  // Printing may write this far for each row.
+  // The most that print() writes for each row.
   std::size_t max_row_chars() const { return max_row_chars_; }
 
   // Returns the end of the text. Throws std::out_of_range for a value that should have a label.

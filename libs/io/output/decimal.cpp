@@ -33,7 +33,7 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::uint64_t zero_characters = 0x3030'3030'3030'3030;
 constexpr std::uint32_t eight_digit_limit = 100'000'000;
 
-// Halves the number into pairs, and both of those into digits at once.
+// Splits the number into two pairs of digits, and then both pairs into digits at once.
 [[gnu::always_inline]] inline std::uint32_t four_digits(std::uint32_t number) {
   const std::uint32_t hundreds = number * 5243 >> 19;
   const std::uint32_t pairs = hundreds | (number - 100 * hundreds) << 16;

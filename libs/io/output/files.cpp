@@ -84,7 +84,8 @@ void OpenFile::write(std::uint64_t offset, std::string_view data) const {
                     SYNC_FILE_RANGE_WRITE);
 }
 
-// A failed write is reported only once, so it must not be left for sync() to find.
+// The kernel reports a failed writeback only once. So an error that shows here is thrown here,
+// since sync() would not see it again.
 void OpenFile::keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_bytes) const {
   destination_.count_progress();
   if (offset <= max_unwritten_bytes) return;
@@ -100,7 +101,7 @@ void OpenFile::sync() const {
 }
 
 void sync_directory(const Destination& destination, const fs::path& dir) {
-  // One that may be written but not read cannot be synced.
+  // A directory that may be written but not read cannot be synced.
   if (::access(dir.c_str(), R_OK) != 0 && errno == EACCES) return;
   OpenFile(destination, dir, O_RDONLY | O_DIRECTORY).sync();
 }

@@ -53,7 +53,8 @@ class OpenFile {
 
   int fd() const { return fd_; }
 
-  // Also starts the disk on it, so that little is left for sync(). Threads may call it at once.
+  // Writes the data and starts its writeback, so that little is left for sync(). Threads may call
+  // it at once.
   void write(std::uint64_t offset, std::string_view data) const;
   // Waits until the disk is not far behind `offset`, so that the last sync is short, and a writer
   // that counts progress is really getting somewhere.

@@ -11,7 +11,8 @@
 namespace bw::io {
 namespace {
 
-// A machine that starts late adds its marker late.
+// The markers are looked for again at this interval, since a machine that starts late adds its
+// marker late.
 constexpr auto marker_check_interval = std::chrono::seconds(1);
 
 }  // namespace
@@ -72,7 +73,8 @@ std::vector<std::string> Staging::write(std::span<const Bytes> chunks) {
     files.emplace_back(destination_, root_ / name, O_WRONLY | O_CREAT | O_EXCL)
         .write(0, chunk.text());
   }
-  // A commit may follow, and then the block that made them never runs this step again.
+  // The chunks must be synced now. A commit may follow, and then the block that made them never
+  // runs this step again.
   for (const OpenFile& file : files) file.sync();
   sync_directory(destination_, root_ / own_dir_);
   return names;

@@ -14,7 +14,7 @@ struct PackedRows {
   std::vector<Bytes> columns;
 };
 
-// Those of them that belong to one chunk.
+// Those rows of a block that belong to one chunk.
 struct RowSlice {
   PackedRows rows;
   std::int64_t first_row = 0;  // of `rows`, in the table
@@ -33,7 +33,8 @@ struct FinishedChunk {
   std::vector<std::string> staged;  // in place of those: their names in the staging directory
 };
 
-// Rows that follow those of the piece before; or else rows or a chunk that know their place.
+// A piece of the output log. PackedRows follow the rows of the piece before, while the other two
+// kinds say where they belong.
 using TablePiece = std::variant<PackedRows, RowSlice, FinishedChunk>;
 
 // A slice for each chunk that the rows reach into.

@@ -1,5 +1,6 @@
 // A store is put together in a directory of its own, which gets its metadata last and is then
-// renamed. Zarr would read a missing chunk as fill values, so nothing less would be safe.
+// renamed. A reader must never see a partial store, since Zarr reads a missing chunk as fill values
+// without any error.
 
 #include "io/output/zarr_writer.hpp"
 
@@ -22,7 +23,8 @@ namespace {
 
 using nlohmann::json;
 
-// Nothing unless there is a store at `path` that a job has written.
+// Returns the job that wrote the store at `path`, or nothing if there is no store that a job has
+// written.
 std::optional<std::string> job_of_store(const fs::path& path) {
   const json group = json::parse(std::ifstream(path / "zarr.json"), nullptr, false);
   const json::json_pointer where(fmt::format("/attributes/{}", job_attribute));
@@ -117,7 +119,8 @@ class ZarrWriter final : public ArrayWriter {
     file.sync();
   }
 
-  // With slashes in their keys, most chunks would need a directory of their own to make and sync.
+  // Where a chunk's file goes. Its key has no slashes, since with those most chunks would need a
+  // directory of their own to be made and synced.
   fs::path place_of(std::size_t array, const Shape& position) {
     std::string key = "c";
     for (const std::int64_t index : position) key += fmt::format(".{}", index);

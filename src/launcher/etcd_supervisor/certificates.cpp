@@ -24,7 +24,7 @@ struct Identity {
 
 using Extensions = std::initializer_list<std::pair<int, const char*>>;
 
-// Without an authority, it signs itself.
+// Makes a key and its certificate, which is self-signed if no authority is given.
 Identity issue(const char* name, long serial, const Identity* authority, Extensions extensions) {
   Identity made;
   const Identity& signer = authority != nullptr ? *authority : made;
@@ -32,7 +32,7 @@ Identity issue(const char* name, long serial, const Identity* authority, Extensi
   BW_REQUIRE(made.key && certificate != nullptr);
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set(X509_get_serialNumber(certificate), serial);
-  // Valid at any time, because clocks jump.
+  // The certificate is valid at any date, so that a wrong clock cannot stop a job.
   ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19500101000000Z");
   ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "O", MBSTRING_ASC,

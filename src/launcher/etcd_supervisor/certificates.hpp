@@ -4,7 +4,8 @@
 
 namespace bw::storage {
 
-// The files by which the members of one cluster and its clients know each other.
+// The TLS certificates and keys with which the members of one cluster and its clients authenticate
+// each other.
 struct Certificates {
   explicit Certificates(const Path& dir)
       : ca(dir / "ca.crt"),
@@ -13,8 +14,8 @@ struct Certificates {
         client(dir / "client.crt"),
         client_key(dir / "client.key") {}
 
-  // Writes them durably, for the owner's eyes only. The authority's key is never kept, so nobody
-  // can sign more.
+  // Writes the files durably, readable only by their owner. The authority's key is never kept, so
+  // nobody can sign more.
   bool create() const;
 
   Path ca, member, member_key, client, client_key;

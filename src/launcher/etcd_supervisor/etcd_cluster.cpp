@@ -78,7 +78,8 @@ class LocalCluster final : public EtcdCluster {
     }
     const auto deadline = Clock::now() + 60s;
     for (Seat& seat : members_.seats) {
-      // One by one: members that start together each wait 2 s for the others to answer a question.
+      // Members are started one by one, since those that start together each wait 2 s for an answer
+      // from the others.
       launch(seat, "new");
       while (seat.process.running() && seat.disk.file_identity.empty() && Clock::now() < deadline) {
         std::this_thread::sleep_for(2ms);
@@ -121,7 +122,8 @@ class LocalCluster final : public EtcdCluster {
   static void watch(Seat& seat) {
     if (!seat.process.running()) return;
     seat.disk.observe(seat.data_dir);
-    // It would go on acknowledging writes to files that are gone.
+    // A member whose log has been deleted or replaced would go on acknowledging writes that are not
+    // kept.
     if (!seat.disk.file_identity.empty() && !seat.disk.is_same_log(seat.data_dir))
       seat.process.kill();
     seat.process.poll();
@@ -130,7 +132,7 @@ class LocalCluster final : public EtcdCluster {
     seat.quick_failures = quick ? seat.quick_failures + 1 : 0;
   }
 
-  // Takes one step for a seat that has no process.
+  // Takes one step toward restarting or replacing the member of a seat that has no process.
   void repair(Seat& seat) {
     if (!seat.launched) return admit(seat);
     const bool sound = seat.disk.is_intact(seat.data_dir);
@@ -144,8 +146,9 @@ class LocalCluster final : public EtcdCluster {
     }
   }
 
-  // Remove, add, wipe, start. Each step follows from etcd's list of members, so it does not matter
-  // that a call's outcome may be unknown, or that we may die between any two.
+  // Replaces a member: removes it from the cluster, adds a new one, wipes the disk and starts it.
+  // The next step is always worked out from etcd's list of members, so it does not matter if a
+  // call's result is unknown, or if the launcher dies between two steps.
   void admit(Seat& seat) {
     auto gateway = running_members();
     if (!gateway || !members_.save()) return;
@@ -189,8 +192,8 @@ class LocalCluster final : public EtcdCluster {
         "--election-timeout=500",
         "--pre-vote",  // a member that was paused does not depose the leader on waking
         "--max-request-bytes=10485760",
-        // Every coordinator status and record is kept, on disk and in memory, until these two drop
-        // it.
+        // Without these two options, etcd keeps every version of the record and the coordinator
+        // status, on disk and in memory.
         "--auto-compaction-retention=10s", "--snapshot-count=5000", "--logger=zap",
         "--log-level=error"};  // it warns about every request through the gateway
     for (const std::string side : {"--", "--peer-"}) {
@@ -203,7 +206,8 @@ class LocalCluster final : public EtcdCluster {
     seat.started = Clock::now();
   }
 
-  // Made anew for each use, so that no connection is open when our owner forks.
+  // Returns a client for the members that are running. It is made anew for each use, so that no
+  // connection is open when the launcher forks.
   std::unique_ptr<Gateway> running_members() const {
     LedgerPlace running = place();
     running.endpoints.clear();

@@ -18,7 +18,8 @@ class EtcdCluster {
 
   virtual LedgerPlace place() const = 0;
 
-  // Call now and then: restarts a member that died, by the safe procedure if its disk is in doubt.
+  // Call it regularly. It restarts a member that has died, or replaces it if its disk may have lost
+  // writes.
   virtual void supervise() = 0;
 };
 

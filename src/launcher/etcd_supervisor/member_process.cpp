@@ -88,7 +88,8 @@ void MemberProcess::start(const std::vector<std::string>& command, const Path& l
 void MemberProcess::poll() {
   if (!running()) return;
   int status = 0;
-  // An error means that someone else has reaped it, or that we are a fork and it is not ours.
+  // An error means that the child has been reaped elsewhere, or that this process is a fork of its
+  // parent.
   if (::waitpid(pid_, &status, WNOHANG) == 0) return;
   gave_up_ = !WIFSIGNALED(status) || (WTERMSIG(status) != SIGKILL && WTERMSIG(status) != SIGTERM);
   pid_ = 0;

@@ -6,12 +6,13 @@
 
 namespace bw::storage {
 
-// Beside the running executable, or on PATH. Throws BadInput.
+// Looks for etcd beside the running executable, and then on PATH. Throws BadInput.
 Path find_etcd();
 
 bool loopback_port_is_free(std::uint16_t port);
 
-// One that the kernel does not hand to outgoing connections, so it stays free while unused.
+// Picks a port outside the kernel's range for outgoing connections, so that it stays free while the
+// member is down.
 std::uint16_t pick_loopback_port();
 
 // A child that ends with this object, or with the thread that started it.
@@ -24,7 +25,7 @@ class MemberProcess {
   void start(const std::vector<std::string>& command, const Path& log);
   void kill();
 
-  // Notices an end.
+  // Checks whether the process has ended, without waiting.
   void poll();
 
   pid_t pid() const { return pid_; }

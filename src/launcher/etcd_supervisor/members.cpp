@@ -29,7 +29,8 @@ Members::Members(const Path& dir) : dir_(dir) {
 void Members::load(std::string_view text) {
   const json root = json::parse(text);
   root.at("formed").get_to(formed);
-  // In a copy of the whole directory every file's identity has changed, which then says nothing.
+  // If the whole directory has been copied, every file has a new identity, and that is no sign that
+  // one member's disk was replaced.
   const bool copied = root.at("file_identity") != identity_of(dir_);
   for (std::size_t i = 0; i < seats.size(); ++i) {
     const json& member = root.at("members").at(i);

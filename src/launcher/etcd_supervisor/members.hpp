@@ -32,7 +32,7 @@ class Members {
   // Reads the file if there is one. Throws BadInput if it is damaged, or lost while disks remain.
   explicit Members(const Path& dir);
 
-  // Durably, if anything has changed.
+  // Writes the file durably, if anything has changed.
   bool save();
 
   bool formed = false;  // until then nobody has used the cluster, and it may be begun again

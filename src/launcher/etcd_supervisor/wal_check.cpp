@@ -20,8 +20,9 @@ std::string newest_segment(const Path& log) {
   return newest;
 }
 
-// A segment is allocated whole, so its size says nothing. It holds frames, then zeros. A frame is
-// 8 bytes whose low 56 bits are a length, and that many bytes padded to a multiple of 8.
+// Finds how far a segment of etcd's log has been written. A segment is allocated whole, so its size
+// does not tell. It holds frames, then zeros. A frame is 8 bytes whose low 56 bits are a length,
+// and that many bytes padded to a multiple of 8.
 std::uint64_t last_frame_in(const Path& segment, std::uint64_t from) {
   const File file(segment, O_RDONLY);
   std::uint64_t last = from;

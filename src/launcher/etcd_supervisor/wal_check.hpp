@@ -1,6 +1,7 @@
 #pragma once
 
-// etcd cannot tell that its disk has gone back in time, and would vote as if it had not.
+// Detects that a member's disk has been rolled back to an older state. etcd cannot tell that by
+// itself, and would vote as if it had forgotten nothing.
 
 #include "storage/file.hpp"
 
@@ -13,16 +14,17 @@ std::string identity_of(const Path& path);
 // Watches the write-ahead log in a member's data directory.
 class WalCheck {
  public:
-  // Notes how far the log has come. Cheap, and meant for while the member runs.
+  // Notes how far the log has been written. It is cheap, and is called while the member runs.
   void observe(const Path& data_dir);
 
-  // The log is not missing, and is not a copy.
+  // Whether the log is the very file that was observed, and so is neither missing nor a copy.
   bool is_same_log(const Path& data_dir) const;
 
-  // It also still holds all that was observed.
+  // Whether it is the same log, and still holds all that was observed.
   bool is_intact(const Path& data_dir) const;
 
-  // Only this may be kept across a loss of power: the rest may describe what was never synced.
+  // This is the only member that may be saved across a loss of power. The others may describe
+  // writes that were never synced.
   std::string file_identity;
 
  private:

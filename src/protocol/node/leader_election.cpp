@@ -44,10 +44,10 @@ void LeaderElection::take_over_to_unpause() {
   const Record& record = ledger_.record();
   if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
   if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
-  if (std::exchange(stepped_in_at_, record.commit->generation) != record.commit->generation) {
-    stepped_in_for_.clear();
+  if (std::exchange(took_over_at_, record.commit->generation) != record.commit->generation) {
+    took_over_from_.clear();
   }
-  if (stepped_in_for_.insert(record.view->coordinator.instance).second) {
+  if (took_over_from_.insert(record.view->coordinator.instance).second) {
     take_over("it cannot reach replicas that this machine can");
   }
 }
@@ -65,7 +65,7 @@ bool LeaderElection::holds_missing_blocks() const {
 
 void LeaderElection::tick() {
   const auto& view = ledger_.record().view;
-  if (!view) return found();
+  if (!view) return bootstrap();
   if (view->coordinator.instance == context_.self.instance) return;
   // A restarted coordinator takes its role back at once, unless it keeps restarting. While the job
   // is paused no epoch records its restarts, and there is no hurry either.
@@ -117,7 +117,7 @@ std::size_t LeaderElection::rank() const {
 }
 
 // Writes the job's first record, if there is none.
-void LeaderElection::found() {
+void LeaderElection::bootstrap() {
   ledger_.refresh(std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;

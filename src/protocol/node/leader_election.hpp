@@ -27,7 +27,7 @@ class LeaderElection {
 
  private:
   std::size_t rank() const;
-  void found();
+  void bootstrap();
   void take_over(std::string_view why);
   void send_vote();
   bool holds_missing_blocks() const;
@@ -48,8 +48,8 @@ class LeaderElection {
   };
   std::optional<Span> holders_votes_;
   // The coordinators that this node has replaced to end a pause, and the commit at which it did so.
-  std::set<NodeInstanceId> stepped_in_for_;
-  Generation stepped_in_at_;
+  std::set<NodeInstanceId> took_over_from_;
+  Generation took_over_at_;
 };
 
 }  // namespace bw

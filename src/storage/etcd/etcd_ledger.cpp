@@ -16,7 +16,8 @@
 namespace bw::storage {
 namespace {
 
-// Leaves time to hand back what was learned before the ledger's own deadline.
+// A call ends a little before the ledger's own deadline, so that there is time to return what it
+// has learned.
 constexpr Clock::duration call_time = Timeouts::ledger_call * 9 / 10;
 
 // Whether both replies can belong to one history. Members that lost their disks can form a quorum
@@ -61,7 +62,8 @@ class EtcdLedger final : public BlockingLedger {
       if (reply && accept(*reply, earlier)) return entry_in(*reply, known_version);
       reads_.turn_to_next_member();
     }
-    // No member follows what we saw. An older version tells the protocol to refuse the ledger.
+    // No member's history continues the one that we have seen, so etcd has lost writes. Returning
+    // the older version makes the protocol refuse the ledger.
     if (reply && reply->record.version < std::min(known_version, earlier.record.version)) {
       return entry_in(*reply, known_version);
     }
@@ -73,7 +75,7 @@ class EtcdLedger final : public BlockingLedger {
     if (expected_version < earlier.record.version) return Ledger::CasResult::lost;
     const EtcdValue expected =
         expected_version == earlier.record.version ? earlier.record : EtcdValue{expected_version};
-    const auto request = swap_request(keys_, expected, wrap_checked(expected_version + 1, record));
+    const auto request = cas_request(keys_, expected, wrap_checked(expected_version + 1, record));
     const auto answer = swaps_.call(transaction_path, request, Clock::now() + call_time);
     if (!answer.body) return Ledger::CasResult::unknown;
     const auto reply = parse_reply(*answer.body);
@@ -102,7 +104,8 @@ class EtcdLedger final : public BlockingLedger {
     return latest_;
   }
 
-  // `earlier` was the latest before the request left: replies to calls that overlap may cross.
+  // `earlier` is the newest reply from before this request was sent. Later ones are no test, since
+  // replies to overlapping calls may arrive in any order.
   bool accept(const EtcdReply& reply, const EtcdReply& earlier) {
     if (!follows(reply, earlier)) return false;
     const std::lock_guard lock(mutex_);

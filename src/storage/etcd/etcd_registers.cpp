@@ -19,10 +19,11 @@ class EtcdRegisters final : public Registers {
   }
 
   std::optional<Bytes> propose(const std::string& name, const Bytes& value, Durable) override {
-    // Most machines come second, and a read is cheaper than a write that fails.
+    // Most machines find the register written already, and a read is cheaper than a write that
+    // fails.
     std::optional<Bytes> found = read(name);
     if (!found || !found->empty()) return found;
-    const std::optional<EtcdReply> reply = call(swap_request(EtcdKeys(prefix_ + name), {}, value));
+    const std::optional<EtcdReply> reply = call(cas_request(EtcdKeys(prefix_ + name), {}, value));
     if (!reply) return std::nullopt;
     found = reply->succeeded ? value : read(name);
     return found && !found->empty() ? found : std::nullopt;

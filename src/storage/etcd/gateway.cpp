@@ -24,8 +24,8 @@ std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* t
   return size;
 }
 
-// The job waits, since a clock or a certificate can be put right. But it must not look like a
-// partition.
+// A bad certificate makes the job wait, since a clock or a certificate can be put right. This tells
+// the user, who would otherwise suspect a partition.
 void explain_bad_certificate(const std::string& url, const char* why) {
   static std::atomic_flag explained;
   if (explained.test_and_set()) return;
@@ -43,7 +43,8 @@ struct Gateway::Curl {
     multi = curl_multi_init();
     easy = curl_easy_init();
     BW_REQUIRE(initialised == CURLE_OK && multi != nullptr && easy != nullptr);
-    // The last makes a member without a leader say so at once, instead of waiting for one.
+    // The last of these headers makes a member without a leader say so at once, instead of waiting
+    // for one.
     for (const char* header :
          {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
       headers = curl_slist_append(headers, header);
@@ -153,7 +154,8 @@ Gateway::Outcome Gateway::attempt(std::string_view path, const std::string& requ
     explain_bad_certificate(place_.endpoints[member_], curl_->error.data());
   }
   if (result == CURLE_OPERATION_TIMEDOUT) return Outcome::timed_out;
-  // When an old connection breaks, libcurl tries a new one by itself: the error alone does not say.
+  // Whether the request may have reached etcd. When an old connection breaks, libcurl tries a new
+  // one by itself, so a failure to connect does not prove that nothing was sent.
   const bool sent = result != CURLE_COULDNT_CONNECT || curl_->info(CURLINFO_REQUEST_SIZE) > 0;
   return sent ? Outcome::failed : Outcome::not_sent;
 }

@@ -29,7 +29,7 @@ class Gateway {
 
   void turn_to_next_member();
 
-  // From any thread: ends the call in hand, and all later ones.
+  // Ends the call that is under way, and makes all later ones fail. Any thread may call it.
   void abandon() { abandoned_ = true; }
 
  private:

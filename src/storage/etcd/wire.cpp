@@ -90,7 +90,7 @@ std::string read_request(const EtcdKeys& keys, std::uint64_t known_version) {
                      get(keys.record, true));
 }
 
-std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record) {
+std::string cas_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record) {
   return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{2}]}})",
                      is_at(keys.record, expected), put(keys.record, record),
                      get(keys.record, false));

@@ -38,10 +38,10 @@ struct EtcdReply {
 // Transactions. The reply to a read leaves out the record's bytes if they are known.
 std::string read_request(const EtcdKeys& keys, std::uint64_t known_version);
 // `expected.revision` is compared too, unless it is 0.
-std::string swap_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record);
+std::string cas_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record);
 std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status);
 
-// For the reply to a read or a compare-and-swap. Nothing if it is anything else.
+// Parses the reply to a read or a compare-and-swap. Returns nothing if it is anything else.
 std::optional<EtcdReply> parse_reply(std::string_view body);
 
 struct EtcdPeer {

@@ -48,7 +48,8 @@ class Commits : public Checker {
     compare(states, commit, truth_.history_with(rolls));
   }
 
-  // Those are checked by what comes of them after a recovery.
+  // A saved block without its partial values of a merge. Those are checked through the results that
+  // come of them after a recovery.
   static Bytes without_partial_values(const Bytes& saved) {
     std::vector<Bytes> partial_values;
     Reader reader(saved);

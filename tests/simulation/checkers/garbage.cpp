@@ -1,4 +1,5 @@
-// Disks do not fill up: once a commit has been replaced, what only it named is soon let go.
+// Disks do not fill up: once a commit has been replaced, the blobs that only it named are soon
+// deleted.
 
 #include "checkers/checker.hpp"
 

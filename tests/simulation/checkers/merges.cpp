@@ -18,7 +18,8 @@ class Merges : public Checker {
     if (!phases.empty()) compare(call.block, phases.front()->merged, "a callback");
   }
 
-  // Whatever was rolled and rolled again, the answer is that of one run of the model.
+  // Even if callbacks drew random numbers, and drew others after a recovery, the answer must be
+  // that of some one run of the model.
   void on_record(const Record* before, const Record& after) override {
     if (!is_new_answer(before, after)) return;
     const std::optional<Result> result =

@@ -29,7 +29,8 @@ class Outcomes : public Checker {
       failed_on_.insert(machine);
   }
 
-  // The job cannot be expected to try a machine that it has no touch with, or whose disk fails.
+  // Whether a failed callback could have been tried elsewhere. A machine that is partitioned from
+  // the job, or whose disk fails, does not count.
   bool has_another_machine(const View& view) const {
     const std::vector<std::string>& struck = truth_.faults.struck();
     const auto is_local = [](const std::string& kind) {

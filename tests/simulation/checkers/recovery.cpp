@@ -28,7 +28,8 @@ class Recoveries : public Checker {
       if (!view.find_alive(old.member(range.worker.machine).worker_group.incarnation)) continue;
       for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
         const Placement::Range& now = view.placement.find(block);
-        // It may move, but only at a commit that it has not range past: that costs no replay.
+        // A block may move, but only at a commit that it has not run past, since that costs no
+        // replay.
         const bool moves_freely = now.worker != range.worker && is_new_commit(before, after) &&
                                   furthest_[{range.since, block}] <= after.commit->round;
         expect(moves_freely || (now.since == range.since && now.worker == range.worker),
@@ -112,7 +113,8 @@ class Recoveries : public Checker {
     return flaw == Flaw::crashes_always || flaw == Flaw::crashes_twice;
   }
 
-  // Or faults that no machine should be blamed for.
+  // Whether every fault so far was a death, a worker's crash or a request to save. None of those
+  // justifies evicting a machine that it did not strike.
   bool only_deaths() const {
     return std::ranges::all_of(truth_.faults.struck(), [](const std::string& kind) {
       return is_death(kind) || kind == "worker-crash" || kind == "save-soon";

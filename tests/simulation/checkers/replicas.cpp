@@ -1,5 +1,5 @@
-// Promise 2: what the ledger calls saved is synced on two machines, the protocol never takes that
-// away, and it makes good what faults take away.
+// Promise 2: what the ledger calls saved is synced on two machines, the protocol never deletes
+// those replicas, and it replaces any that faults destroy.
 
 #include "checkers/checker.hpp"
 
@@ -11,8 +11,8 @@ class Replicas : public Checker {
   explicit Replicas(const Truth& truth) : Checker(truth, "replicas") {}
 
  private:
-  // A compare-and-swap cannot be called back and may land late, so its exemption is decided when it
-  // is sent.
+  // A compare-and-swap cannot be cancelled and may land late. So whether a result may have only one
+  // replica is decided by the state of the disks when the record is sent.
   void on_proposal(const Record& next) override {
     if (!next.outcome || next.outcome->kind != OutcomeKind::done) return;
     const Shard& result = next.outcome->result;

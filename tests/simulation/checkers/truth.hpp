@@ -32,8 +32,8 @@ class Truth : public Observer {
   // The manifest itself, and all that it names.
   std::vector<Hash> blobs_of(const Shard& shard) const;
 
-  // With the output's log as one more, if it is not empty. Like the plan state, no block can do
-  // without it, so it has that one's id.
+  // The commit's shards, and its output log as one more if that is not empty. No block can go on
+  // without the log, so it is given the id of the plan state.
   std::vector<Shard> shards_of(const Commit& commit) const;
   // Whether the log with this head holds exactly what these phases emit, in order.
   bool is_log_of(Hash head, std::span<const Phase> phases) const;

@@ -22,7 +22,8 @@ struct Tile {
 // Each block's rolls. With them, a job that is not deterministic can be run again by the model.
 using Rolls = std::map<BlockId, std::vector<std::uint64_t>>;
 
-// What a callback must never depend on or do. The model and the real run each have their own.
+// The things that a correct callback never does, such as drawing random numbers or throwing. The
+// model and the real run each have their own implementation.
 class Mischief {
  public:
   virtual ~Mischief() = default;

@@ -231,7 +231,7 @@ class Model final : private detail::PieceSink {
   History history_;
 };
 
-// Those between a step's send and its receive.
+// The number of rounds that lie between a step's send and its receive.
 std::uint32_t extra_rounds(const detail::Plan& plan, const detail::Step& step) {
   const auto* route = std::get_if<detail::Route>(&step);
   if (route == nullptr) return 0;

@@ -16,7 +16,7 @@ class RealMischief : public Mischief {
 
   RealMischief(World& world, Flaw flaw) : world_(world), flaw_(flaw) {}
 
-  // One of two, so that a replay sometimes matches by luck.
+  // Returns 0 or 1, so that a replay sometimes matches by luck.
   std::uint64_t roll(BlockId /*block*/, std::size_t /*index*/) override {
     return world_.random.below(2);
   }

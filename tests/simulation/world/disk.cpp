@@ -13,7 +13,8 @@ void Disk::enqueue(Action operation) {
                      std::move(operation));
 }
 
-// An event of its own, so that a fault can fall between an effect and the news of it.
+// A completion is an event of its own, so that a fault can strike after an operation has taken
+// effect and before the node hears of it.
 void Disk::answer(Action completion) {
   world_.timeline.after(10us, *machine_.node(), std::move(completion));
 }

@@ -42,9 +42,9 @@ class Disk : public Store {
   const Contents& contents() const { return blobs_; }
   std::optional<Time> last_refusal() const { return last_refusal_; }  // of a write or a sync
   bool readable(Hash hash) const;
-  // Good, synced and not discarded.
+  // Whether the blob is intact, synced and not discarded.
   bool keeps(Hash hash) const;
-  // Or it was, until a fault destroyed it at `since` or later.
+  // The same, or it was so until a fault destroyed it at `since` or later.
   bool kept(Hash hash, Time since) const;
 
  private:
