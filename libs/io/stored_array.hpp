@@ -67,7 +67,7 @@ class StoredArray {
   void load_range(std::int64_t chunk, std::int64_t offset, std::span<std::byte> out) const;
 
   // The three steps of load(), for callers that run them on different threads or machines. The
-  // first may read a piece of the file's chunk index, which it then remembers. None of them is for
+  // first may read a page of the file's chunk index, which it then remembers. None of them is for
   // an array that is in memory.
   ChunkLocation locate(std::int64_t chunk) const;
   static void read(const ChunkLocation& location, std::span<std::byte> stored);

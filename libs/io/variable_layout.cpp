@@ -41,7 +41,7 @@ ChunkPart ChunkPart::in_whole_chunk() const {
   return {{chunk.array, chunk.index}, box, offset + chunk.range_offset, strides};
 }
 
-Piece ChunkPart::piece(std::shared_ptr<const std::byte> cells) const {
+ChunkView ChunkPart::view(std::shared_ptr<const std::byte> cells) const {
   const std::byte* first = cells.get();
   return {box, first, strides, &chunk.array->encoding(),
           std::make_shared<std::pair<Chunk, std::shared_ptr<const std::byte>>>(chunk,

@@ -12,22 +12,22 @@
 namespace bw {
 namespace {
 
-// Calls `convert(encoding, stored, count, out)` for each row of the piece, with adjacent cells.
-void convert_rows(const Piece& piece, const detail::Cells& values, auto convert) {
-  const int last = piece.box.lower.size() - 1;
-  const Piece target{
+// Calls `convert(encoding, stored, count, out)` for each row of the view, with adjacent cells.
+void convert_rows(const ChunkView& view, const detail::Cells& values, auto convert) {
+  const int last = view.box.lower.size() - 1;
+  const ChunkView target{
       values.box, values.data,
       io::c_strides(values.box.shape(), static_cast<std::int64_t>(values.cell_bytes))};
-  const std::int64_t count = piece.box.shape()[last];
-  const std::int64_t cell_bytes = piece.encoding->cell_bytes();
-  std::vector<std::byte> gathered(piece.strides[last] != cell_bytes ? count * cell_bytes : 0);
-  io::for_each_row(piece.box, [&](const Coords& cell) {
-    const std::byte* stored = piece.at(cell);
+  const std::int64_t count = view.box.shape()[last];
+  const std::int64_t cell_bytes = view.encoding->cell_bytes();
+  std::vector<std::byte> gathered(view.strides[last] != cell_bytes ? count * cell_bytes : 0);
+  io::for_each_row(view.box, [&](const Coords& cell) {
+    const std::byte* stored = view.at(cell);
     if (!gathered.empty()) {
-      io::gather_cells(stored, piece.strides[last], count, cell_bytes, gathered.data());
+      io::gather_cells(stored, view.strides[last], count, cell_bytes, gathered.data());
       stored = gathered.data();
     }
-    convert(*piece.encoding, stored, count, values.data + (target.at(cell) - target.first));
+    convert(*view.encoding, stored, count, values.data + (target.at(cell) - target.first));
   });
 }
 
@@ -37,9 +37,9 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
     throw std::out_of_range("the box to be read is not within the array that is to hold it");
   }
-  io::ChunkReader::of_this_process().for_each_piece(
+  io::ChunkReader::of_this_process().for_each_view(
       variable.layout(), box, io::ChunkReader::Afterwards::release,
-      [&](std::size_t, const Piece& piece) { convert_rows(piece, values, convert); });
+      [&](std::size_t, const ChunkView& view) { convert_rows(view, values, convert); });
   if (detail::running_job != 0) return;  // which checks its input before it gives an answer
   for (const io::Segment& segment : variable.layout().segments_in(box)) {
     segment.array->check_unchanged();

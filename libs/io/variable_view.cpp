@@ -4,14 +4,14 @@ namespace bw {
 
 using io::ChunkReader;
 
-std::vector<Piece> Variable::view(const Box& box) const {
-  std::vector<Piece> pieces;
-  const auto keep = [&](std::size_t position, Piece piece) {
-    if (position >= pieces.size()) pieces.resize(position + 1);
-    pieces[position] = std::move(piece);
+std::vector<ChunkView> Variable::view(const Box& box) const {
+  std::vector<ChunkView> views;
+  const auto keep = [&](std::size_t position, ChunkView view) {
+    if (position >= views.size()) views.resize(position + 1);
+    views[position] = std::move(view);
   };
-  ChunkReader::of_this_process().for_each_piece(*layout_, box, ChunkReader::Afterwards::keep, keep);
-  return pieces;
+  ChunkReader::of_this_process().for_each_view(*layout_, box, ChunkReader::Afterwards::keep, keep);
+  return views;
 }
 
 void Variable::prefetch(const Box& box) const {

@@ -36,10 +36,10 @@ std::int64_t read_whole(const bw::Variable& u, const bw::Box& box) {
   return weighted_sum(box, value_at);
 }
 
-std::int64_t sum_of(const bw::Piece& piece) {
-  return weighted_sum(piece.box, [&](const bw::Coords& cell) {
+std::int64_t sum_of(const bw::ChunkView& view) {
+  return weighted_sum(view.box, [&](const bw::Coords& cell) {
     float value = 0;
-    piece.encoding->unpack(piece.at(cell), 1, &value);
+    view.encoding->unpack(view.at(cell), 1, &value);
     return std::isnan(value) ? 0 : value;
   });
 }
@@ -54,7 +54,7 @@ std::int64_t view_in_batches(const bw::Variable& u, const bw::Box& bounds) {
   std::int64_t sum = 0;
   for (std::int64_t z = bounds.lower[1]; z < bounds.upper[1]; ++z) {
     u.prefetch(level(z + 1));
-    for (const bw::Piece& piece : u.view(level(z))) sum += sum_of(piece);
+    for (const bw::ChunkView& view : u.view(level(z))) sum += sum_of(view);
     u.release(level(z));
   }
   return sum;
@@ -63,10 +63,10 @@ std::int64_t view_in_batches(const bw::Variable& u, const bw::Box& bounds) {
 // The file is cut short while the block holds a view of it.
 std::int64_t view_and_truncate(const bw::Variable& u, const bw::Box& bounds,
                                const std::string& path) {
-  const std::vector<bw::Piece> pieces = u.view(bounds);
+  const std::vector<bw::ChunkView> views = u.view(bounds);
   std::filesystem::resize_file(path, 10'000);
   std::int64_t sum = 0;
-  for (const bw::Piece& piece : pieces) sum += sum_of(piece);
+  for (const bw::ChunkView& view : views) sum += sum_of(view);
   return sum;
 }
 

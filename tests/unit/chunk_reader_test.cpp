@@ -83,12 +83,12 @@ class ChunkReaderTest : public testing::Test {
     return detail::input_counters().chunks_inflated - inflated_before;
   }
 
-  // Returns how many of its pieces begin with the right cell.
+  // Returns how many of its views begin with the right cell.
   static int read(ChunkReader& reader, const Variable& u, const Box& box,
                   ChunkReader::Afterwards afterwards) {
     int right = 0;
-    reader.for_each_piece(u.layout(), box, afterwards, [&](std::size_t, const Piece& piece) {
-      right += *reinterpret_cast<const int*>(piece.first) == index_of(piece.box.lower, u.shape());
+    reader.for_each_view(u.layout(), box, afterwards, [&](std::size_t, const ChunkView& view) {
+      right += *reinterpret_cast<const int*>(view.first) == index_of(view.box.lower, u.shape());
     });
     return right;
   }
@@ -117,15 +117,15 @@ TEST_F(ChunkReaderTest, ReadersThatShareMemoryGetTheRightCellsUnderAnyBudget) {
           box.upper[axis] -= random() % (box.upper[axis] - box.lower[axis]);
         }
         if (turn % 3 == 0) reader.prefetch(u.layout(), box);
-        std::vector<Piece> pieces;  // all are pinned at once
-        reader.for_each_piece(u.layout(), box, ChunkReader::Afterwards(turn % 2),
-                              [&](std::size_t, const Piece& piece) { pieces.push_back(piece); });
+        std::vector<ChunkView> views;  // all are pinned at once
+        reader.for_each_view(u.layout(), box, ChunkReader::Afterwards(turn % 2),
+                             [&](std::size_t, const ChunkView& view) { views.push_back(view); });
         reader.cache().trim();
         std::int64_t right_cells = 0;
-        for (const Piece& piece : pieces) {
-          for_each_row(piece.box, [&](const Coords& cell) {
-            const auto* row = reinterpret_cast<const int*>(piece.at(cell));
-            for (std::int64_t i = 0; i < piece.box.shape()[2]; ++i) {
+        for (const ChunkView& view : views) {
+          for_each_row(view.box, [&](const Coords& cell) {
+            const auto* row = reinterpret_cast<const int*>(view.at(cell));
+            for (std::int64_t i = 0; i < view.box.shape()[2]; ++i) {
               right_cells += row[i] == index_of(cell, u.shape()) + i ? 1 : 0;
             }
           });
@@ -141,7 +141,7 @@ TEST_F(ChunkReaderTest, ReadersThatShareMemoryGetTheRightCellsUnderAnyBudget) {
 TEST_F(ChunkReaderTest, GoingThroughAVariableTouchesOnlyWhatOneChunkNeeds) {
   const Variable u = open({path}, "u");
   ChunkReader reader(zeros(100 * chunk_bytes), nullptr);
-  reader.for_each_piece(u.layout(), u.box(), ChunkReader::Afterwards::release, [](auto...) {});
+  reader.for_each_view(u.layout(), u.box(), ChunkReader::Afterwards::release, [](auto...) {});
   EXPECT_LT(reader.cache().extent_bytes(), 2U * chunk_bytes);
 }
 

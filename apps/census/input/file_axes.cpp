@@ -16,10 +16,10 @@ std::vector<double> read_values(const bw::Variable& variable) {
   using enum bw::DataType;
   const bw::VariableInfo& info = variable.info();
   std::vector<double> values(variable.shape()[0]);
-  for (const bw::Piece& piece : variable.view(variable.box())) {
-    bw::Encoding stored{.missing = piece.encoding->missing, .swapped = piece.encoding->swapped};
+  for (const bw::ChunkView& view : variable.view(variable.box())) {
+    bw::Encoding stored{.missing = view.encoding->missing, .swapped = view.encoding->swapped};
     std::visit([](auto& missing) { missing.clear(); }, stored.missing);
-    stored.unpack(piece.first, piece.box.cells(), &values[piece.box.lower[0]]);
+    stored.unpack(view.first, view.box.cells(), &values[view.box.lower[0]]);
   }
   const double scale = info.number_or("scale_factor", 1);
   const double offset = info.number_or("add_offset", 0);

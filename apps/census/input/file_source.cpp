@@ -27,10 +27,10 @@ class PlainReader : public Reader {
   Rect band(std::int64_t level, const Rect& rest) override {
     view(level);
     Rect band = rest;
-    for (const std::vector<bw::Piece>& pieces : pieces_) {
+    for (const std::vector<bw::ChunkView>& views : views_) {
       const bw::Coords corner{slice_.lower[time_axis], level, rest.first_row, rest.first_column};
-      const auto has_corner = [&](const bw::Piece& piece) { return piece.box.contains(corner); };
-      band = band.intersect(Rect::of(std::ranges::find_if(pieces, has_corner)->box));
+      const auto has_corner = [&](const bw::ChunkView& view) { return view.box.contains(corner); };
+      band = band.intersect(Rect::of(std::ranges::find_if(views, has_corner)->box));
     }
     return band;
   }
@@ -40,25 +40,25 @@ class PlainReader : public Reader {
     if (level == level_) return;
     slice_.lower[depth_axis] = level;
     slice_.upper[depth_axis] = level + 1;
-    pieces_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
+    views_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
     level_ = level;
   }
 
-  // Copies only if the rectangle lies in several pieces.
+  // Copies only if the rectangle lies in several views.
   Plane read_component(int component, const Rect& rect) {
-    const std::int64_t cell_bytes = pieces_[component][0].encoding->cell_bytes();
+    const std::int64_t cell_bytes = views_[component][0].encoding->cell_bytes();
     const auto offset = [&](const Rect& part, const Rect& whole, std::int64_t stride) {
       return (part.first_row - whole.first_row) * stride +
              (part.first_column - whole.first_column) * cell_bytes;
     };
     std::vector<std::byte>& joined = joined_[component];
     const std::int64_t row_bytes = rect.columns * cell_bytes;
-    for (const bw::Piece& piece : pieces_[component]) {
-      const Rect whole = Rect::of(piece.box);
+    for (const bw::ChunkView& view : views_[component]) {
+      const Rect whole = Rect::of(view.box);
       const Rect part = rect.intersect(whole);
       if (part.cells() == 0) continue;
-      const std::int64_t stride = piece.strides[y_axis];
-      const Plane from{piece.first + offset(part, whole, stride), stride};
+      const std::int64_t stride = view.strides[y_axis];
+      const Plane from{view.first + offset(part, whole, stride), stride};
       if (part.cells() == rect.cells()) return from;
       joined.resize(std::max<std::size_t>(joined.size(), rect.rows * row_bytes));
       copy_rows(from, part.rows, part.columns * cell_bytes, &joined[offset(part, rect, row_bytes)],
@@ -70,7 +70,7 @@ class PlainReader : public Reader {
   const std::vector<ModelField>& fields_;
   bw::Box slice_;
   std::int64_t level_ = -1;
-  Components<std::vector<bw::Piece>> pieces_;
+  Components<std::vector<bw::ChunkView>> views_;
   Components<std::vector<std::byte>> joined_;
 };
 

@@ -51,10 +51,10 @@ void read_part(const bw::Variable& map, const bw::Box& box, double* out) {
     return;
   }
   const std::int64_t columns = box.shape()[1];
-  for (const bw::Piece& piece : map.view(box)) {
-    for (bw::Coords cell = piece.box.lower; cell[0] < piece.box.upper[0]; ++cell[0]) {
-      piece.encoding->unpack(piece.at(cell), piece.box.shape()[1],
-                             out + (cell[0] - box.lower[0]) * columns + cell[1] - box.lower[1]);
+  for (const bw::ChunkView& view : map.view(box)) {
+    for (bw::Coords cell = view.box.lower; cell[0] < view.box.upper[0]; ++cell[0]) {
+      view.encoding->unpack(view.at(cell), view.box.shape()[1],
+                            out + (cell[0] - box.lower[0]) * columns + cell[1] - box.lower[1]);
     }
   }
 }

@@ -34,10 +34,10 @@ void ModelRows::select(const bw::Box& cells) {
   if (cells == selected_) return;
   std::vector<Part> parts;
   for_each_stored_box(cells, [&](const bw::Box& box, std::int64_t column) {
-    for (bw::Piece& piece : variable_.view(box)) {
-      Rect rect = Rect::of(piece.box);
+    for (bw::ChunkView& view : variable_.view(box)) {
+      Rect rect = Rect::of(view.box);
       rect.first_column += column - box.lower[x_axis];
-      parts.push_back({std::move(piece), rect});
+      parts.push_back({std::move(view), rect});
     }
   });
   std::ranges::sort(parts, {}, [](const Part& part) { return part.rect.first_column; });
@@ -54,9 +54,9 @@ void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t
     const std::int64_t count =
         std::min(first_column + columns, part.rect.first_column + part.rect.columns) - west;
     if (count <= 0 || !part.rect.has_row(row)) continue;
-    // The pieces of a row come from west to east.
+    // The views of a row come from west to east.
     std::fill(out + done, out + (west - first_column), undefined);
-    part.piece.encoding->unpack(part.at(row, west), count, out + (west - first_column));
+    part.view.encoding->unpack(part.at(row, west), count, out + (west - first_column));
     done = west - first_column + count;
   }
   std::fill(out + done, out + columns, undefined);
@@ -74,7 +74,7 @@ void ModelRows::unpack(const Rect& rect, float* out) {
     }
     return;
   }
-  const Encoding& encoding = *parts_.at(0).piece.encoding;  // One level lies in one file.
+  const Encoding& encoding = *parts_.at(0).view.encoding;  // One level lies in one file.
   const std::int64_t cell_bytes = encoding.cell_bytes();
   gathered_.resize(rect.cells() * cell_bytes);
   for (const Part& part : parts_) {
@@ -82,7 +82,7 @@ void ModelRows::unpack(const Rect& rect, float* out) {
     if (common.cells() == 0) continue;
     const std::int64_t before = (common.first_row - rect.first_row) * rect.columns +
                                 common.first_column - rect.first_column;
-    copy_rows({part.at(common.first_row, common.first_column), part.piece.strides[y_axis]},
+    copy_rows({part.at(common.first_row, common.first_column), part.view.strides[y_axis]},
               common.rows, common.columns * cell_bytes, &gathered_[before * cell_bytes],
               rect.columns * cell_bytes);
   }
@@ -92,7 +92,7 @@ void ModelRows::unpack(const Rect& rect, float* out) {
 void ModelRows::expect(std::int64_t row, PrefetchQueue& queue) const {
   for (const Part& part : parts_) {
     if (!part.rect.has_row(row)) continue;
-    queue.add(part.at(row, part.rect.first_column), part.rect.columns * part.piece.strides[x_axis]);
+    queue.add(part.at(row, part.rect.first_column), part.rect.columns * part.view.strides[x_axis]);
   }
 }
 

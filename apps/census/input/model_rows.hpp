@@ -29,12 +29,12 @@ class ModelRows {
 
  private:
   struct Part {
-    bw::Piece piece;
+    bw::ChunkView view;
     Rect rect;  // across the seam, its columns lie outside the grid
 
     const std::byte* at(std::int64_t row, std::int64_t column) const {
-      return piece.first + (row - rect.first_row) * piece.strides[y_axis] +
-             (column - rect.first_column) * piece.strides[x_axis];
+      return view.first + (row - rect.first_row) * view.strides[y_axis] +
+             (column - rect.first_column) * view.strides[x_axis];
     }
   };
 

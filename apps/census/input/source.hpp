@@ -91,7 +91,7 @@ class Source {
   virtual const Axes& axes() const = 0;
   virtual const Components<Encoding>& encodings(std::int64_t snapshot) const = 0;
 
-  // The shape of the pieces that can only be read whole.
+  // The shape of the chunks, which can only be read whole.
   virtual bw::Coords chunk_shape() const { return {1, 1, 1, 1}; }
   // The first snapshot of each of those but the first. With several files they may be uneven.
   virtual std::vector<std::int64_t> chunk_starts() const;

@@ -40,8 +40,8 @@ struct VariableInfo {
 };
 
 // The stored cells of a box that lie in one chunk, seen without a copy. The cells and the encoding
-// stay valid while any copy of the piece exists, so do not keep one beyond a callback.
-struct Piece {
+// stay valid while any copy of the view exists, so do not keep one beyond a callback.
+struct ChunkView {
   Box box;
   const std::byte* first = nullptr;  // the cell at `box.lower`, which need not be aligned
   // In bytes. Unless Variable::with_axes reordered the axes, cells along the last are adjacent.
@@ -135,8 +135,8 @@ class Variable {
   template <std::floating_point T = float>
   Array<T> sample(const Box& box) const;
 
-  // The stored cells of a box, as pieces that cover it once.
-  std::vector<Piece> view(const Box& box) const;
+  // The stored cells of a box, as views that cover it once.
+  std::vector<ChunkView> view(const Box& box) const;
   // Hints that the box will be read soon, so that other threads read its chunks meanwhile; and that
   // the calling block has finished with it. A chunk's memory is used for another once every block
   // has released its own cells of it. The read() calls release what they read; view() does not.

@@ -23,7 +23,7 @@ bool contains(const ChunkPart& outer, const ChunkPart& inner) {
 
 }  // namespace
 
-Piece ChunkFetcher::Fetch::piece(const Box& box) const {
+ChunkView ChunkFetcher::Fetch::view(const Box& box) const {
   const Box& all = order.part.box;
   ChunkPart part{.chunk = order.part.chunk, .box = box, .strides = all.shape()};
   std::int64_t stride = part.chunk.array->encoding().cell_bytes();
@@ -31,7 +31,7 @@ Piece ChunkFetcher::Fetch::piece(const Box& box) const {
     part.offset += (box.lower[axis] - all.lower[axis]) * stride;
     stride *= std::exchange(part.strides[axis], std::int64_t{stride});
   }
-  return part.piece({std::make_shared<const Bytes>(cells), cells.data() + part.offset});
+  return part.view({std::make_shared<const Bytes>(cells), cells.data() + part.offset});
 }
 
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {

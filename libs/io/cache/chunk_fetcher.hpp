@@ -36,7 +36,7 @@ class ChunkFetcher {
     std::chrono::steady_clock::time_point sent_at{};
     Bytes cells{};
 
-    Piece piece(const Box& box) const;  // once it has arrived; `box` lies within the order's
+    ChunkView view(const Box& box) const;  // once it has arrived; `box` lies within the order's
   };
 
   // `on_called_off` is told of each order that is not sent after all, since the network is too

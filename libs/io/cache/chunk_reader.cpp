@@ -80,8 +80,8 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
               {*worker, cache_, read_ahead_, decoders_}});
 }
 
-void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
-                                 Afterwards afterwards, const Visit& visit) {
+void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
+                                Afterwards afterwards, const Visit& visit) {
   const detail::ActivityScope activity(detail::Activity::reading);
   ChunkPlanner planner(worker_, memo_, variable, box);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
@@ -108,10 +108,10 @@ void ChunkReader::for_each_piece(const VariableLayout& variable, const Box& box,
     }
     const std::uint64_t version = cache_.version();
     const auto done = std::erase_if(pending, [&](Pending& one) {
-      std::optional<Piece> piece = try_get(planner, one, began_at);
-      if (!piece) return false;
-      detail::input_counters().bytes_used += piece->box.cells() * piece->encoding->cell_bytes();
-      visit(one.position, std::move(*piece));
+      std::optional<ChunkView> view = try_get(planner, one, began_at);
+      if (!view) return false;
+      detail::input_counters().bytes_used += view->box.cells() * view->encoding->cell_bytes();
+      visit(one.position, std::move(*view));
       while (const auto node = to_release.extract(key_of(one.part->chunk))) {
         release(planner, node.mapped());
       }
@@ -202,12 +202,12 @@ bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need ne
   return true;
 }
 
-std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
-                                          std::uint64_t began_at) {
+std::optional<ChunkView> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
+                                              std::uint64_t began_at) {
   const ChunkPart& part = *pending.part;
-  if (pending.at_hand) return part.piece(pending.at_hand);
+  if (pending.at_hand) return part.view(pending.at_hand);
   if (pending.fetch && pending.fetch->state == FetchState::arrived) {
-    return pending.fetch->piece(part.box);
+    return pending.fetch->view(part.box);
   }
   if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
   if (std::exchange(pending.fetch, nullptr)) {
@@ -218,7 +218,7 @@ std::optional<Piece> ChunkReader::try_get(ChunkPlanner& planner, Pending& pendin
   Cells cells = cache_.try_get(part.chunk, {part.offset, part.span_bytes()}, began_at);
   if (!cells) return std::nullopt;
   if (cache_.version() != version) serve();  // that may have taken a while
-  return part.piece(std::move(cells));
+  return part.view(std::move(cells));
 }
 
 // The network has turned out too slow for these cells. Of an uncompressed chunk, the block will

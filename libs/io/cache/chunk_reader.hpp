@@ -25,7 +25,7 @@ namespace bw::io {
 class ChunkReader final : public detail::InputService {
  public:
   enum class Afterwards : std::uint8_t { keep, release };
-  using Visit = std::function<void(std::size_t position, Piece)>;
+  using Visit = std::function<void(std::size_t position, ChunkView)>;
 
   static ChunkReader& of_this_process();
   // Lets other workers have the array's chunks read or decoded here, for as long as it lives.
@@ -37,8 +37,8 @@ class ChunkReader final : public detail::InputService {
 
   // Calls `visit` for each part of `variable.chunks_in(box)`, in the order in which they are ready.
   // If it releases all of a block's cells, it also reads ahead for the blocks that come next.
-  void for_each_piece(const VariableLayout& variable, const Box& box, Afterwards afterwards,
-                      const Visit& visit);
+  void for_each_view(const VariableLayout& variable, const Box& box, Afterwards afterwards,
+                     const Visit& visit);
   // For the running block, unless another of this worker's is named.
   void prefetch(const VariableLayout& variable, const Box& box, std::optional<BlockId> block = {});
   void release(const VariableLayout& variable, const Box& box);
@@ -60,7 +60,7 @@ class ChunkReader final : public detail::InputService {
   bool may_use_network() const;
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
-  std::optional<Piece> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
+  std::optional<ChunkView> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
   void read_here(const ChunkFetcher::Order& order);
   bool serve();
   void wait(std::span<const Pending> parts, std::uint64_t known_version);
