@@ -11,7 +11,7 @@
 #include "core/require.hpp"
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "storage/io_thread.hpp"
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 
 namespace {
 

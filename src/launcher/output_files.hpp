@@ -11,7 +11,7 @@
 
 #include "protocol/output_log.hpp"
 #include "runtime/system.hpp"
-#include "storage/store_reader.hpp"
+#include "storage/store/store_reader.hpp"
 
 namespace bw {
 

@@ -7,7 +7,7 @@
 #include "launcher/job_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/memory.hpp"
-#include "storage/blocking_ledger.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw {
 namespace {

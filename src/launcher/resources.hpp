@@ -3,7 +3,7 @@
 #include <blockwork/options.hpp>
 
 #include "launcher/job_dir.hpp"
-#include "storage/registers.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw {
 

@@ -4,7 +4,7 @@
 #include <chrono>
 
 #include "protocol/timeouts.hpp"
-#include "storage/registers.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw {
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "storage/etcd/wire.hpp"
+#include "storage/ledger/etcd/wire.hpp"
 #include "target.hpp"
 
 namespace bw::fuzz {

@@ -2,7 +2,7 @@
 #include <sys/mman.h>
 #include <xxhash.h>
 
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 #include "target.hpp"
 
 namespace bw::fuzz {

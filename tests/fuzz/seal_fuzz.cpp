@@ -1,6 +1,6 @@
 // A ledger's file, or its value in etcd.
 
-#include "storage/checked_value.hpp"
+#include "storage/ledger/checked_value.hpp"
 #include "target.hpp"
 
 namespace bw::fuzz {

@@ -6,8 +6,8 @@
 
 #include <blockwork/errors.hpp>
 
-#include "storage/blocking_ledger.hpp"
-#include "storage/pack_set.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/store/pack_set.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {

@@ -5,7 +5,7 @@
 
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "ledger_rig.hpp"
-#include "storage/blocking_ledger.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw::storage_rig {
 namespace {

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "launcher/output_files.hpp"
-#include "storage/pack_set.hpp"
+#include "storage/store/pack_set.hpp"
 #include "storage_rig.hpp"
 
 namespace bw {

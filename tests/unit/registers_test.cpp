@@ -1,6 +1,6 @@
 // What machines agree on before a job begins: registers, and the two things that are built on them.
 
-#include "storage/registers.hpp"
+#include "storage/ledger/registers.hpp"
 
 #include <fmt/format.h>
 

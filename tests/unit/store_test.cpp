@@ -3,7 +3,7 @@
 
 #include <blockwork/errors.hpp>
 
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {

@@ -11,8 +11,8 @@
 
 #include "launcher/etcd_supervisor/certificates.hpp"
 #include "launcher/etcd_supervisor/members.hpp"
-#include "storage/etcd/gateway.hpp"
-#include "storage/etcd/wire.hpp"
+#include "storage/ledger/etcd/gateway.hpp"
+#include "storage/ledger/etcd/wire.hpp"
 #include "storage/lock.hpp"
 #include "storage/permissions.hpp"
 

@@ -16,9 +16,9 @@
 #include <atomic>
 #include <blockwork/errors.hpp>
 
-#include "storage/blocking_ledger.hpp"
-#include "storage/checked_value.hpp"
 #include "storage/file.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/checked_value.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw::storage {

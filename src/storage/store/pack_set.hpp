@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "storage/lock.hpp"
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 
 namespace bw::storage {
 

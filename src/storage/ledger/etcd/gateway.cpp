@@ -1,4 +1,4 @@
-#include "storage/etcd/gateway.hpp"
+#include "storage/ledger/etcd/gateway.hpp"
 
 #include <curl/curl.h>
 #include <fmt/format.h>

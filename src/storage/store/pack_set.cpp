@@ -1,4 +1,4 @@
-#include "storage/pack_set.hpp"
+#include "storage/store/pack_set.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>

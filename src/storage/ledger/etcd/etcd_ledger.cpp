@@ -8,10 +8,10 @@
 #include <blockwork/errors.hpp>
 
 #include "protocol/timeouts.hpp"
-#include "storage/blocking_ledger.hpp"
-#include "storage/checked_value.hpp"
-#include "storage/etcd/gateway.hpp"
-#include "storage/etcd/wire.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/checked_value.hpp"
+#include "storage/ledger/etcd/gateway.hpp"
+#include "storage/ledger/etcd/wire.hpp"
 
 namespace bw::storage {
 namespace {

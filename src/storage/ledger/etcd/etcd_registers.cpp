@@ -1,9 +1,9 @@
 // Each register is like a ledger's record that never gets beyond its first version.
 
-#include "storage/blocking_ledger.hpp"
-#include "storage/etcd/gateway.hpp"
-#include "storage/etcd/wire.hpp"
-#include "storage/registers.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/etcd/gateway.hpp"
+#include "storage/ledger/etcd/wire.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw::storage {
 namespace {

@@ -3,8 +3,8 @@
 #include <future>
 
 #include "storage/io_thread.hpp"
-#include "storage/pack_set.hpp"
 #include "storage/storage.hpp"
+#include "storage/store/pack_set.hpp"
 
 namespace bw {
 namespace storage {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 
 namespace bw {
 

@@ -1,9 +1,9 @@
-// Compiled in place of storage/etcd/ when BLOCKWORK_WITH_ETCD is off.
+// Compiled in place of storage/ledger/etcd/ when BLOCKWORK_WITH_ETCD is off.
 
 #include <blockwork/errors.hpp>
 
-#include "storage/blocking_ledger.hpp"
-#include "storage/registers.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw::storage {
 namespace {

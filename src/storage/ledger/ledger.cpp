@@ -1,6 +1,6 @@
 #include <atomic>
 
-#include "storage/blocking_ledger.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw {
 namespace storage {

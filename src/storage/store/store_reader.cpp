@@ -1,4 +1,4 @@
-#include "storage/store_reader.hpp"
+#include "storage/store/store_reader.hpp"
 
 #include <fcntl.h>
 

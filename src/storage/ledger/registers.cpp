@@ -1,9 +1,9 @@
-#include "storage/registers.hpp"
+#include "storage/ledger/registers.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "storage/checked_value.hpp"
+#include "storage/ledger/checked_value.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw::storage {

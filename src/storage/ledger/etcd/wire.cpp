@@ -1,4 +1,4 @@
-#include "storage/etcd/wire.hpp"
+#include "storage/ledger/etcd/wire.hpp"
 
 #include <fmt/format.h>
 #include <openssl/evp.h>

@@ -1,4 +1,4 @@
-#include "storage/checked_value.hpp"
+#include "storage/ledger/checked_value.hpp"
 
 #include <blockwork/serialize.hpp>
 

@@ -1,4 +1,4 @@
-#include "storage/pack.hpp"
+#include "storage/store/pack.hpp"
 
 #include <fcntl.h>
 #include <xxhash.h>
