@@ -1,6 +1,5 @@
 #include "storage/ledger/etcd/wire.hpp"
 
-#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include <blockwork/errors.hpp>
@@ -33,22 +32,24 @@ Bytes from_base64(std::string_view text) {
   return bytes.slice(0, size - padding);
 }
 
-std::string get(const std::string& key, bool with_bytes) {
-  return fmt::format(R"({{"request_range":{{"key":"{}","keys_only":{}}}}})", to_base64(key),
-                     !with_bytes);
+json get(const std::string& key, bool with_bytes) {
+  return {{"request_range", {{"key", to_base64(key)}, {"keys_only", !with_bytes}}}};
 }
 
-std::string put(const std::string& key, const Bytes& bytes) {
-  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key),
-                     to_base64(bytes.text()));
+json put(const std::string& key, const Bytes& bytes) {
+  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(bytes.text())}}}};
 }
 
-std::string is_at(const std::string& key, const EtcdValue& expected) {
-  constexpr auto compare = R"({{"key":"{}","result":"EQUAL","target":"{}","{}":"{}"}})";
-  auto tests = fmt::format(compare, to_base64(key), "VERSION", "version", expected.version);
-  if (expected.revision == 0) return tests;
-  return tests + "," +
-         fmt::format(compare, to_base64(key), "MOD", "mod_revision", expected.revision);
+json is_at(const std::string& key, const EtcdValue& expected) {
+  const auto equals = [&](const char* target, const char* field, std::uint64_t number) {
+    return json{{"key", to_base64(key)},
+                {"result", "EQUAL"},
+                {"target", target},
+                {field, std::to_string(number)}};
+  };
+  json tests = json::array({equals("VERSION", "version", expected.version)});
+  if (expected.revision != 0) tests.push_back(equals("MOD", "mod_revision", expected.revision));
+  return tests;
 }
 
 std::uint64_t number_at(const json& object, const char* name) {
@@ -84,20 +85,23 @@ std::optional<Result> parse(std::string_view body, Result (*read)(const json&)) 
 // The last response to a read or a compare-and-swap is always the record. A read's first is the
 // coordinator status.
 std::string read_request(const EtcdKeys& keys, std::uint64_t known_version) {
-  return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{1},{3}]}})",
-                     is_at(keys.record, {.version = known_version}),
-                     get(keys.coordinator_status, true), get(keys.record, false),
-                     get(keys.record, true));
+  const json status = get(keys.coordinator_status, true);
+  const json request{{"compare", is_at(keys.record, {.version = known_version})},
+                     {"success", json::array({status, get(keys.record, false)})},
+                     {"failure", json::array({status, get(keys.record, true)})}};
+  return request.dump();
 }
 
 std::string cas_request(const EtcdKeys& keys, const EtcdValue& expected, const Bytes& record) {
-  return fmt::format(R"({{"compare":[{0}],"success":[{1},{2}],"failure":[{2}]}})",
-                     is_at(keys.record, expected), put(keys.record, record),
-                     get(keys.record, false));
+  const json version = get(keys.record, false);
+  const json request{{"compare", is_at(keys.record, expected)},
+                     {"success", json::array({put(keys.record, record), version})},
+                     {"failure", json::array({version})}};
+  return request.dump();
 }
 
 std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status) {
-  return fmt::format(R"({{"success":[{}]}})", put(keys.coordinator_status, coordinator_status));
+  return json{{"success", json::array({put(keys.coordinator_status, coordinator_status)})}}.dump();
 }
 
 std::optional<EtcdReply> parse_reply(std::string_view body) {
