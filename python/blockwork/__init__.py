@@ -6,7 +6,7 @@ from ._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Windows
-from ._job import Job, Result
+from ._job import Job
 from ._label import label
 from ._model_grids import CurvilinearGrid, faces_to_cells
 from ._options import arguments
@@ -14,6 +14,7 @@ from ._outputs import Table
 from ._overlap import map_overlap
 from ._particles import advect
 from ._persistence import persistence
+from ._result import Result
 from ._statistics import histogram, quantile, reduce, top
 
 __all__ = [

@@ -2,20 +2,22 @@ import concurrent.futures
 import contextlib
 import itertools
 import operator
-import os
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _outputs,
-               _pickling, _sources, _state)
+from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _pickling,
+               _sources, _state)
+from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
-from ._label_step import LabelStep, checked_measure
+from ._output_steps import OutputSteps
 from ._random import Generators
+from ._result import Result, printable
+from ._returned import check_nothing_is_lost, is_busy, new_or
 from ._steps import StatisticsSteps
 from ._variables import Variables
 
@@ -23,41 +25,7 @@ T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
 
 
-class Result:
-    """A complete answer, and how the run went."""
-
-    def __init__(self, grid: Grid, result: Any) -> None:
-        self._grid = grid
-        self._result = result
-        self.read_seconds: float = result.read_seconds
-        self.schedules: list[list[int]] = result.schedules
-        self.commits: int = result.commits
-        self.recoveries: int = result.recoveries
-        self.blocks_moved: int = result.blocks_moved
-        self.notes: dict[str, str | int | float] = {}
-        """The script's own fields for the outcome that --json prints; set them in `finish`."""
-
-    def __repr__(self) -> str:
-        return _notebook.listing("blockwork.Result: read its values with get()", self._summary())
-
-    def _repr_html_(self) -> str:
-        return _notebook.table("blockwork.Result: read its values with get()", self._summary())
-
-    def _summary(self) -> list[tuple[str, Any]]:
-        return [("blocks", f"{self._grid.block_count:,}"), ("reading", f"{self.read_seconds:.2f} s"),
-                ("commits", self.commits), ("recoveries", self.recoveries), ("blocks moved", self.blocks_moved),
-                *self.notes.items()]
-
-    def get(self, merged: Merged[T] | Answer[T]) -> T:
-        """The last result of a merge, a gathered list, or the answer of one of the library's steps."""
-        if isinstance(merged, Answer):
-            if merged._grid is not self._grid:
-                raise LookupError("that answer is another job's; read it from that job's result")
-            return merged._read(self._result)
-        return merged._value(self._grid, self._result, writable=True)
-
-
-class Job(StatisticsSteps):
+class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
     """A plan over blocks that each hold a state: declare the steps in order, then call `run`.
 
     The arguments are those of `Grid`. States, messages and merged values are anything picklable.
@@ -198,7 +166,7 @@ class Job(StatisticsSteps):
     def each(self, work: Callback) -> Callback:
         """`work(state)` changes the state in place and returns None, or returns a new state."""
         call = self._callback(work, 1)
-        self._plan.each(lambda state, lent: _new_or(state, call(lent, state)))
+        self._plan.each(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
     def read(self, work: Callback) -> Callback:
@@ -207,7 +175,7 @@ class Job(StatisticsSteps):
         Its time counts as reading. Name the input in `load(..., rereadable=)`.
         """
         call = self._callback(work, 1)
-        self._plan.read(lambda state, lent: _new_or(state, call(lent, state)))
+        self._plan.read(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
     def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all") -> None:
@@ -230,7 +198,7 @@ class Job(StatisticsSteps):
         The inbox is a list of (sender, message), by rising sender and then in the order of sending.
         `receive` may return a new state, as in `each`.
         """
-        self._plan.exchange(links, self._sender(send, Outbox, _check_nothing_is_lost),
+        self._plan.exchange(links, self._sender(send, Outbox, check_nothing_is_lost),
                             self._receiver(receive))
 
     def exchange_until_quiet(self, links: _engine.Links, send: Callable[..., bool | None],
@@ -241,7 +209,7 @@ class Job(StatisticsSteps):
         has just received something, or if its last `send` returned True, for "still busy". This is
         a loop, so `block.iteration` counts its exchanges.
         """
-        sender = self._sender(send, Outbox, _is_busy)
+        sender = self._sender(send, Outbox, is_busy)
         self._plan.exchange_until_quiet(links, sender, self._receiver(receive))
 
     def redistribute(self, send: Callable[..., None], receive: Callable[..., Any],
@@ -250,7 +218,7 @@ class Job(StatisticsSteps):
 
         Messages are routed, so that in each round a block writes to fewer than `ways` others.
         """
-        self._plan.redistribute(self._sender(send, RoutedOutbox, _check_nothing_is_lost),
+        self._plan.redistribute(self._sender(send, RoutedOutbox, check_nothing_is_lost),
                                 self._receiver(receive), ways)
 
     def merge(self, value_of: Callable[..., T], combine: Callable[[T, T], T], *,
@@ -282,7 +250,7 @@ class Job(StatisticsSteps):
         self._plan.merge_along(
             self.grid.axis_numbers(axes), lambda state, lent: call(lent, state),
             self._combiner(combine),
-            lambda state, result, lent: _new_or(state, tell(lent, state, result)), to == "all", ways)
+            lambda state, result, lent: new_or(state, tell(lent, state, result)), to == "all", ways)
 
     def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
              receive: Callable[..., Any], *, schedule: Sequence[int] = ()) -> Merged[T]:
@@ -294,7 +262,7 @@ class Job(StatisticsSteps):
         call, tell = self._callback(value_of, 1), self._callback(receive, 2)
         return Merged(self.grid, self._plan.scan(
             lambda state, lent: call(lent, state), initial, self._combiner(combine),
-            lambda state, before, lent: _new_or(state, tell(lent, state, before)),
+            lambda state, before, lent: new_or(state, tell(lent, state, before)),
             _merging.hints(schedule)))
 
     def merge_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
@@ -324,7 +292,7 @@ class Job(StatisticsSteps):
         elements, call = _merging.Elements(shape, dtype), self._callback(keep, 3)
 
         def keep_slice(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
-            return _new_or(state, call(lent, state, first, elements.flat(memory)))
+            return new_or(state, call(lent, state, first, elements.flat(memory)))
 
         self._merge_arrays(elements, value_of, combine, keep_slice, True,
                            _merging.hints(schedule, split))
@@ -356,102 +324,6 @@ class Job(StatisticsSteps):
         call = self._callback(list_of, 1)
         index = self._plan.gather(lambda state, lent: _merging.checked_list(call(lent, state)))
         return Answer(self.grid, lambda result: _merging.joined_lists(result.gathered(index)))
-
-    def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
-              connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,
-              track: int | Hashable | None = None, output: str | os.PathLike | None = None,
-              receive_labels: Callable[..., Any] | None = None,
-              receive_regions: Callable[..., Any] | None = None) -> Answer | None:
-        """The steps of `bw.label`, which describes the other arguments, on this job's grid and seams.
-
-        With windows, they stand inside `each_window`, and `track` is the windows' dimension.
-
-        Args:
-            cells: a variable on the grid; or an array of the state, with or without ghosts, as
-                `swap_ghosts` names one; or None if the state is the array. So is each of `measure`.
-            receive_labels: `receive_labels(state, labels)` is given the id of the region of each of the
-                block's cells, or -1. It may return a new state, as in `each`.
-            receive_regions: `receive_regions(state, regions)` is given some rows of the DataFrame, and
-                may return a new state. Each region goes to one block, which need not be near it.
-
-        Returns:
-            What `Result.get` takes to give the whole DataFrame; in a loop, that of the last iteration.
-            None with `receive_regions`, since the rows are then not kept.
-
-        Example:
-            >>> import blockwork as bw, numpy as np
-            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
-            >>> _ = job.load(np.array([1., 2., 4., 9.]))
-            >>> regions = job.label(np.sqrt, above=1.2)
-            >>> job.run().get(regions)[["id", "cells", "max"]]
-               id  cells  max
-            0   1      3  3.0
-        """
-        if self.grid.windows and not self._open_scopes:
-            raise BadInput("the grid has windows: declare label inside `with job.each_window():`")
-        file = None
-        if output is not None:
-            self._check_may_write_field(output)
-            file = _outputs.new_field(self.grid, output, self.grid._dimensions.names(),
-                                      getattr(cells, "coords", {}), "label", {})
-        keep_labels = output is not None or receive_labels is not None
-        step = LabelStep(self, cells, self._source(cells),
-                         {name: self._source(field) for name, field in checked_measure(measure).items()},
-                         above=above, below=below, connectivity=connectivity, min_cells=min_cells,
-                         track_axis=None if track is None else self.grid.axis_numbers([track])[0],
-                         keep_labels=keep_labels)
-        if keep_labels:
-            step.use_labels(file, receive_labels)
-        if output is not None:
-            self._field_paths.add(_outputs.absolute(output))
-        if receive_regions is None:
-            return step.gather_regions()
-        step.receive_regions(receive_regions)
-        return None
-
-    def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
-        """The steps of `bw.persistence`, for a variable or for an array in the state.
-
-        Args:
-            cells: a variable, the name of an array in the state, or a function of the state.
-            of, min_persistence: as for `bw.persistence`. The job's grid says which axes are periodic.
-
-        Returns:
-            What `Result.get` takes to give the DataFrame.
-
-        Example:
-            >>> import blockwork as bw, numpy as np
-            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
-            >>> _ = job.load(np.array([1., 2., 4., 9.]))
-            >>> peaks = job.persistence(lambda cells: cells % 4)
-            >>> job.run().get(peaks)["id"].tolist()
-            [1, 3]
-        """
-        from . import _persistence
-
-        return _persistence.declare(self, self._source(cells), of, min_persistence)
-
-    def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
-               duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:
-        """The steps of `bw.advect`, which describes the arguments.
-
-        The job's dimensions are time, y and x, with one block along time.
-
-        Returns:
-            What `Result.get` takes to give the Dataset.
-
-        Example:
-            >>> import blockwork as bw, numpy as np, xarray as xr
-            >>> u = xr.DataArray(np.ones((2, 2, 2)), coords={"time": [0, 3], "y": [0, 10], "x": [0, 10]})
-            >>> job = bw.Job.like(u, blocks={"x": 2})
-            >>> _ = job.load(lambda: None)
-            >>> ends = job.advect(u, u, x=[1], y=[2], step=0.5)
-            >>> job.run().get(ends).y.values
-            array([5.])
-        """
-        from . import _particles
-
-        return _particles.declare_in_own_job(self, u, v, x, y, step, start, end, duration, record_every, sphere)
 
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:
         """`with job.repeat(count):` runs the steps declared inside it `count` times."""
@@ -495,46 +367,6 @@ class Job(StatisticsSteps):
         period = operator.index(period)
         return self._scope(("every", period), lambda: self._plan.open_every(period), self._plan.close_when)
 
-    def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
-        """Adds `rows_of(state)` of every block to a table. It may stand in a loop.
-
-        The rows are a DataFrame, a dict of arrays, a structured array, or None. They are in the order
-        in which such steps are reached, and within a step in the declared order of the blocks. No
-        block keeps them, and the file appears, complete, before `run` returns. For CSV and NetCDF
-        this takes no round; for Zarr, a scan and a redistribution.
-        """
-        call = self._callback(rows_of, 1)
-        self._plan.write_table(table._file, lambda state, lent: table._arrays(call(lent, state)))
-        return rows_of
-
-    def write_field(self, path: str | os.PathLike, like: Any = None, attrs: Mapping[str, Any] | None = None,
-                    along: str | None = None,
-                    **fields: _fields.Field | tuple[_fields.Field, Mapping[str, Any]]) -> None:
-        """Has every block write its cells, compressed. The file appears when the job is complete.
-
-        Args:
-            path: ends in .zarr or .nc. The machines need not share it.
-            like: an xarray variable on the same grid, whose dimensions and coordinates to use.
-            attrs: the attributes of the whole file.
-            along: inside `repeat`, or `every` within that, the name of a new first dimension. It has a
-                position for each time that the step runs, and the iteration as its coordinate.
-            fields: for each variable to write, its array as `swap_ghosts` names one, with or
-                without the ghost layer; or a pair of that and its attributes. Masked cells become NaN.
-        """
-        def finder(field: _fields.Field) -> Callable:
-            self._variables.check(field)
-            return finder_of(field, self.grid)
-
-        self._check_may_write_field(path, along)
-        file, arrays_of = _outputs.declare_field(self.grid, path, like, attrs, fields, finder)
-        if along is not None:
-            counts = dict(self._open_scopes)
-            _outputs.declare_loop(file, str(along), counts["repeat"], counts.get("every", 1))
-        self._plan.write_field(file, arrays_of)
-        self._field_paths.add(_outputs.absolute(path))
-
-    write_zarr = write_field  # its earlier name
-
     def run(self, finish: Callable[[Result], None] | None = None, **options: Any) -> Result:
         """Runs the job, and returns only a complete answer; otherwise BadInput or JobFailed.
 
@@ -568,7 +400,7 @@ class Job(StatisticsSteps):
             if finish is not None:
                 finish(result)
             _forking.flush_streams()
-            return {name: _printable(note) for name, note in result.notes.items()}
+            return {name: printable(note) for name, note in result.notes.items()}
 
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads)
@@ -581,20 +413,6 @@ class Job(StatisticsSteps):
                                  lambda: meanwhile and background.submit(meanwhile),
                                  bar.show if _notebook.is_in_notebook() else None)
         return results[0] if results else Result(self.grid, raw)
-
-    def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
-        scopes = [kind for kind, _ in self._open_scopes]
-        if self.grid.windows and scopes[:1] != ["each_window"]:
-            raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
-        loops = scopes[1:] if scopes[:1] == ["each_window"] else scopes
-        if loops not in ([], ["repeat"], ["repeat", "every"]):
-            raise BadInput("a field's shape must be known before the job runs, so it cannot be written inside "
-                           f"{' and '.join(loops)}: use one `repeat`, with or without `every`")
-        if bool(loops) != (along is not None):
-            raise BadInput("write_field writes each cell once: give it `along`, such as along='step', if and "
-                           "only if it stands inside `repeat`")
-        if _outputs.absolute(path) in self._field_paths:
-            raise BadInput(f"{path} is written twice: give all of its fields in one call")
 
     def _source(self, cells: Any) -> Any:
         """The engine's Source for a step of the library: a variable, or an array in the state."""
@@ -633,13 +451,13 @@ class Job(StatisticsSteps):
 
         def receiver(state: Any, messages: list, lent: Any) -> Any:
             inbox = [(sender, _pickling.unpack(parts)) for sender, parts in messages]
-            return _new_or(state, call(lent, state, inbox))
+            return new_or(state, call(lent, state, inbox))
 
         return receiver
 
     def _receiver_of_value(self, receive: Callable) -> Callable:
         call = self._callback(receive, 2)
-        return lambda state, value, lent: _new_or(state, call(lent, state, value))
+        return lambda state, value, lent: new_or(state, call(lent, state, value))
 
     def _merge_arrays(self, elements: _merging.Elements, value_of: Callable, combine: Callable,
                       end: Callable, spread: bool, hints: Any) -> int:
@@ -667,41 +485,3 @@ class Job(StatisticsSteps):
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
         close(scope)
         self._open_scopes.pop()
-
-
-def _new_or(state: Any, returned: Any) -> Any:
-    return state if returned is None else returned
-
-
-def _check_nothing_is_lost(returned: Any, state: Any) -> None:
-    """Of what `send` returned."""
-    if returned is None or returned is state:
-        return
-    if isinstance(returned, Iterator):
-        raise TypeError("send gave a generator, which nothing runs: call outbox.send in a loop")
-    if type(returned) is type(state) and not _is_only_sends(returned):
-        raise TypeError("send cannot return a new state: change it in place, or in receive")
-
-
-def _is_only_sends(returned: Any) -> bool:
-    """A list of None is what a comprehension of sends gives."""
-    return isinstance(returned, (list, tuple)) and all(item is None for item in returned)
-
-
-def _is_busy(returned: Any, state: Any) -> bool:
-    """Of what `send` returned in a quiet loop. A count or a queue may or may not mean "busy"."""
-    if isinstance(returned, (bool, np.bool_)):
-        return bool(returned)
-    _check_nothing_is_lost(returned, state)
-    if returned is None or returned is state or _is_only_sends(returned):
-        return False
-    if isinstance(returned, np.ndarray) or returned:
-        raise TypeError("in a quiet loop, send returns True if it is still busy, or else False or "
-                        f"None, and not a {type(returned).__name__}")
-    return False
-
-
-def _printable(note: Any) -> str | int | float:
-    """The job's work is done by now, so no note is worth failing it."""
-    plain = note.item() if isinstance(note, (np.generic, np.ndarray)) and note.size == 1 else note
-    return plain if isinstance(plain, (int, float)) else str(plain)

@@ -9,7 +9,8 @@ import numpy as np
 from . import _engine, _identity, _input, _options, _outputs, _sources
 from ._datasets import Variable
 from ._errors import BadInput
-from ._job import Job, Result
+from ._job import Job
+from ._result import Result
 
 if TYPE_CHECKING:
     import xarray
