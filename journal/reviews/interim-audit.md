@@ -18,7 +18,7 @@ This is not the round's final audit. The code kept changing, so each result name
    6abc6e1 removed it. The audit was not repeated after that. Only tables with very small pieces could meet it, which is why no census did.
 2. **A holder of the result exited with status 0 without writing it again** (2dfc2fb). The command of a finished job was repeated on its
    second holder, which was paused for 15 s as it began. It then named itself as a machine on which the same command writes the output again.
-   Nothing was lost. By our reading, `take_up_ledger` treats a first read that times out as a job that has not ended.
+   Nothing was lost. By our reading, `read_earlier_launches` treats a first read that times out as a job that has not ended.
    17ba10f makes it wait for the ledger; the audit was not repeated after that.
 3. **Healthy machines were evicted with no fault** (2dfc2fb, in code that 19c4ca3 has too). At least 12 of 26 windowed jobs had a
    machine "cut off from another" while no fault was in force, mostly after about 4 s. `PathWatch` polls the kernel, and counted
