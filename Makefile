@@ -23,6 +23,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 .NOTPARALLEL:
 .PHONY: blockwork everything demo test test-release test-address test-thread test-fuzz \
 	test-python venv lint format soak bench install bundle clean
+.PHONY: docs docs-tools
 
 blockwork:
 	$(call need,build etcd map)
@@ -52,7 +53,17 @@ venv:
 	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
 
-test-python: everything venv
+# The reference is read from the sources, so nothing is compiled.
+docs-tools:
+	$(call need,docs)
+	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet -r tools/site/requirements.txt
+
+docs: docs-tools
+	NO_MKDOCS_2_WARNING=1 $(VENV)/bin/mkdocs build
+	@echo "Open build/site/index.html"
+
+test-python: everything venv docs-tools
 	$(VENV)/bin/python $(PYTEST) tests/python
 
 # With Clang 19, because older sanitizers can deadlock a child forked from a process with threads.
