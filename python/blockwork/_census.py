@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from . import _census_input, _engine, _identity, _node, _notebook, _options
+from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
 if TYPE_CHECKING:
@@ -32,7 +33,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     """Lists every eddy core in an ocean's currents, and links them into tracks.
 
     Args:
-        files: NetCDF files or Zarr stores in order of time, and a model's grid file; or an
+        files: NetCDF files or Zarr stores in order of time, and a model's grid file; a pattern; or an
             `xarray.Dataset`. One that was only opened is read from its files. One that was sliced
             or computed is first copied, a slice at a time, to a temporary file (under $TMPDIR).
         u, v: the names of the velocities along x and y, if they are not the usual ones.
@@ -89,7 +90,7 @@ def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
     if not hasattr(files, "data_vars"):
         if hasattr(files, "dims"):
             raise BadInput("the census takes a Dataset with u and v or a height, not one DataArray")
-        return [files] if isinstance(files, (str, os.PathLike)) else list(files)
+        return list(expanded_paths(files))
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(files.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(files.data_vars)}")

@@ -137,7 +137,7 @@ class Dataset(Mapping[str, Variable]):
     """The variables of some files, by name. See `open`."""
 
     def __init__(self, paths: Paths) -> None:
-        self.paths: list[str] = _expanded(paths)
+        self.paths: list[str] = expanded_paths(paths)
         self._raw = _engine.Dataset(self.paths)
         self._variable = functools.cache(self._raw.variable)
 
@@ -175,7 +175,7 @@ def _whole(raw: Any) -> Variable:
     return Variable(raw, [] if dims == [""] else dims)
 
 
-def _expanded(paths: Paths) -> list[str]:
+def expanded_paths(paths: Paths) -> list[str]:
     """A lone string may be a pattern."""
     if isinstance(paths, str) and glob.has_magic(paths) and not os.path.exists(paths):
         if not (found := sorted(glob.glob(paths))):
