@@ -67,6 +67,7 @@ nav:
   - How to:
       - docs/how-do-i.md
       - Analyse:
+          - docs/library.md
           - docs/stencils.md
           - docs/labelling.md
           - docs/merge-trees.md
