@@ -58,7 +58,7 @@ void add_seed(CLI::App& app, std::uint64_t& seed) {
       ->transform(whole_number(0, UINT64_MAX));
 }
 
-// Those of grids.md.
+// Adds the options of docs/spec/grids.md.
 void add_input_options(CLI::App& app, InputOptions& input) {
   app.add_option("--u", input.u,
                  "the velocity along the last axis; by default u, uo, UVEL or such");
@@ -143,7 +143,8 @@ struct Request {
     if (map) check_is_no_input("map", *map);
   }
 
-  // Every machine does this, so a new output costs no request for each of thousands of files.
+  // Refuses an output that is also an input. Every machine checks this, so an output that does not
+  // exist yet must not cost a request for each of thousands of files.
   void check_is_no_input(const char* what, const std::string& output) const {
     std::error_code absent;
     if (!std::filesystem::exists(output, absent)) return;

@@ -29,7 +29,8 @@ struct CurvilinearSums {
     for (int k = 0; k < 4; ++k) moments[k] += cells[column][k];
   }
   void store(Cores& cores, std::size_t run, std::uint32_t column) const {
-    // The eddy goes on in the next rows, which lie too far away for the processor to foresee.
+    // The eddy continues in the next rows, which lie too far away in memory for the processor to
+    // prefetch by itself.
     prefetch(reinterpret_cast<const std::byte*>(later_row + column), 192);
     cores.vorticity[run] = vorticity;
     for (int k = 0; k < 4; ++k) cores.moments[run][k] = static_cast<float>(moments[k]);

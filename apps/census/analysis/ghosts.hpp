@@ -18,10 +18,10 @@ struct Patch {
   Velocities cells;
 };
 
-// What a block has for the ghost layers of others.
+// The cells of a block that lie in the ghost layers of others, by the block that needs them.
 using BoundaryCells = std::map<bw::BlockId, std::vector<Patch>>;
 
-// To each block whose ghost layer holds any of a block's cells.
+// Links each block to those whose ghost layers hold any of its cells.
 bw::Links ghost_links(const bw::Decomposition& decomposition);
 
 // The parts of a block that lie in ghost layers.
@@ -38,7 +38,8 @@ class BoundaryRects {
   std::vector<std::pair<bw::BlockId, Rect>> destinations_;
 };
 
-// Of some of the block's levels: `box` is as wide and as long in time as the block.
+// Reads the boundary cells of some of the block's levels. `box` is as wide and as long in time as
+// the block.
 BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::Block& block,
                                   const bw::Links& links);
 

@@ -14,8 +14,8 @@ namespace census {
 
 class LineBuffer {
  public:
-  // Each pass leaves one more of the `columns` at either end without meaning. The cell in
-  // `aligned_column`, which is 1 or more, is aligned to the widest vector.
+  // Each pass makes one more of the `columns` invalid at either end. The cell in `aligned_column`,
+  // which is 1 or more, is aligned to the widest vector.
   LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column = 1);
 
   void restart() { may_overflow_ = false; }
@@ -58,7 +58,8 @@ class LineBuffer {
   // Several passes in a row read the rows of the same steps, and so share these.
   std::vector<Stretch> stretches_;
   std::pair<const LandMask*, const LandMask*> stretches_of_;
-  // Overflow makes NaN, which then counts as land but is in no mask. So every cell is tested.
+  // Overflow makes a NaN, which then counts as land but is not in the land mask. So once it is
+  // possible, every cell is tested.
   bool may_overflow_ = false;
 };
 

@@ -142,8 +142,9 @@ class Smoother {
   }
 
  private:
-  // A curvilinear grid has eight planes of numbers, which are too many for the processor's cache to
-  // keep from one level to the next. They are wanted only at sea, which is much where it was.
+  // Prefetches the metrics for a step. A curvilinear grid has eight planes of them, which are too
+  // many for the processor's cache to keep from one level to the next. They are needed only at sea,
+  // and the sea lies mostly where it did in the previous level.
   PrefetchQueue::Cursor expect_step(std::int64_t first, std::int64_t reach) {
     queue_.clear();
     for (std::int64_t row = first; row < first + step_rows; ++row) {
@@ -239,7 +240,8 @@ class Sweep {
     return {ax_.data(), geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
   }
 
-  // The threshold cannot lie above this, as the rest of the slice can only add to the squares.
+  // An upper bound for the slice's threshold. It holds because the rest of the slice can only add
+  // to the sum of squares.
   float ceiling(const Moments& so_far) const {
     if (criteria_.threshold) return static_cast<float>(*criteria_.threshold);
     const auto slice_cells = static_cast<double>(geometry_.ax.size() * geometry_.ay.size());

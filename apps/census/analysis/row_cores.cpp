@@ -1,5 +1,5 @@
-// Which candidates are cores, and where runs end, cannot be foreseen. So nothing here branches on
-// it.
+// The processor cannot predict which candidates are cores, or where runs end. So nothing here
+// branches on either.
 
 #include "census/analysis/row_cores.hpp"
 

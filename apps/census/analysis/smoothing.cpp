@@ -98,7 +98,8 @@ HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
 }
 
 bool mask_land(const Lines& given, Land land, LandMask* mask) {
-  // Stores might change what is given, for all that the compiler knows, but not these copies.
+  // These are local copies. The compiler must assume that a store may change the arguments, but it
+  // can keep these in registers.
   std::array<float*, step_rows> rows{};
   std::copy_n(given.u, step_rows, rows.begin());
   const Lines lines{rows.data(), given.v_offset, given.groups, given.first_column,

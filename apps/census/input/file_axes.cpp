@@ -68,7 +68,7 @@ Coordinate read_horizontal(const FileVariable& variable) {
   return coordinate;
 }
 
-// To the precision of float32, which one of two files may have used.
+// Compares to the precision of float32, which one of the two files may have used.
 bool same_values(const FileVariable& a, const FileVariable& b) {
   const auto close = [](double p, double q) { return !(std::abs(p - q) > 1e-7 * std::abs(p)); };
   return std::ranges::equal(read_coordinate(a).values, read_coordinate(b).values, close);

@@ -143,7 +143,8 @@ class VelocityReader : public Reader {
     if (staggered_) mark_cells_that_lack_a_face(rect, u);
   }
 
-  // For the side of a block, where no smoothing does it.
+  // Prefetches the rotation of a row. This is for reading a block's side, since elsewhere the
+  // smoothing prefetches it.
   [[gnu::always_inline]] void prefetch_turn(std::int64_t row) const {
     for (const float* plane : stored_.turn) {
       __builtin_prefetch(plane + row * stored_.turn_stride);
@@ -160,7 +161,8 @@ class VelocityReader : public Reader {
     return falls && model_.components == Orientation::grid ? -1 : 1;
   }
 
-  // A face outside its array makes land, unlike a missing one. Only the outermost cells have any.
+  // A cell is land if one of its faces lies outside the array, though not if the face is merely
+  // missing. That affects only the outermost cells.
   void mark_cells_that_lack_a_face(const Rect& rect, float* cells) const {
     if (lacks_face(rect.first_row, v_faces_, 0)) std::fill_n(cells, rect.columns, undefined);
     for (const std::int64_t i : {std::int64_t{0}, rect.columns - 1}) {

@@ -93,7 +93,8 @@ class Source {
 
   // The shape of the chunks, which can only be read whole.
   virtual bw::Coords chunk_shape() const { return {1, 1, 1, 1}; }
-  // The first snapshot of each of those but the first. With several files they may be uneven.
+  // The first snapshot of every chunk but the first. With several files, chunks may differ in
+  // length.
   virtual std::vector<std::int64_t> chunk_starts() const;
 
   // Whether it reads no input, and so needs no cache.
