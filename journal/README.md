@@ -31,6 +31,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
 | [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
+| [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
