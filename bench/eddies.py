@@ -1,4 +1,4 @@
-"""The main job: against the reference and Dask, through a silent death, and its memory."""
+"""The main job: against the reference and Dask, through a machine that hangs, and its memory."""
 import filecmp
 import functools
 import random

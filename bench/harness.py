@@ -82,7 +82,7 @@ def family(pid):
 
 
 def stop_machine(index, after_seconds):
-    """A silent death: its sockets stay open, and nothing tells the others."""
+    """The machine hangs: its sockets stay open, and nothing tells the others."""
     def act(process, start):
         time.sleep(max(0, start + after_seconds - time.monotonic()))
         if nodes := children(process.pid):  # otherwise the job has ended, and its caller says how

@@ -1,4 +1,4 @@
-"""Cuts any picklable value into parts: a pickle, a table of its arrays, and their memory.
+"""Splits any picklable value into parts: a pickle, a table of its arrays, and their memory.
 
 Plain pickle falls short in two ways. Its bytes depend on which equal strings and dtypes happen to
 be one object, which changes when a state is restored, and replay compares bytes. And it turns an

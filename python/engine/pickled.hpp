@@ -1,6 +1,6 @@
 #pragma once
 
-// Python objects as values that bw::Writer and bw::Reader understand. blockwork/_pickling.py cuts
+// Python objects as values that bw::Writer and bw::Reader understand. blockwork/_pickling.py splits
 // an object into parts, most of them the memory of arrays, which is copied once in each direction.
 
 #include <nanobind/nanobind.h>

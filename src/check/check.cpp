@@ -264,7 +264,7 @@ class Checker {
 
 Result check_job(const detail::Plan& plan, const RunOptions& options) {
   if (Handover::from_environment().node) {
-    throw BadInput("--check makes stand-in machines of its own; run it on one host");
+    throw BadInput("--check makes local machines of its own; run it on one host");
   }
   check_plan(plan, {});
   return check::Checker(plan, options).run();

@@ -1,6 +1,6 @@
 #pragma once
 
-// How the census cuts its grid into blocks.
+// How the census divides its grid into blocks.
 
 #include <blockwork/grid.hpp>
 #include <blockwork/options.hpp>
