@@ -1,4 +1,5 @@
-# Every target installs the Debian packages that it needs (packages.txt). CMake does the building.
+# Every target installs the Debian packages that it needs (packages.txt), and says which first.
+# INSTALL_PACKAGES=no declines that. CMake does the building (CMakePresets.json).
 # CONTRIBUTING.md says what each target is for.
 
 JOBS ?= $(shell nproc)
@@ -11,9 +12,8 @@ export BLOCKWORK := $(CURDIR)/build/bin/blockwork
 
 # $(call need,GROUPS)
 need = @tools/install_packages.sh $(1)
-# $(call configure,DIR,OPTIONS)
-configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING \
-	$$(command -v ccache >/dev/null && echo -DCMAKE_CXX_COMPILER_LAUNCHER=ccache) $(2)
+# $(call configure,PRESET)
+configure = cmake --preset $(1) --log-level=WARNING
 sources = $(shell find include src libs apps examples python tests bench -name '*.[ch]pp')
 
 # A cluster test runs about a dozen processes that mostly wait.
@@ -21,27 +21,44 @@ PYTEST = -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
-.PHONY: blockwork everything demo test test-release test-address test-thread test-fuzz \
-	test-python venv lint format soak bench install bundle clean
-.PHONY: docs docs-tools
+.PHONY: blockwork everything demo check test test-packages test-release test-address test-thread test-fuzz \
+	test-python test-wheel test-source wheel venv docs docs-tools lint format soak bench install bundle clean
 
 blockwork:
 	$(call need,build etcd map)
-	@test -f build/build.ninja || $(call configure,build)
+	@test -f build/build.ninja || $(call configure,default)
 	@ninja -C build -j $(JOBS) bin/blockwork blockwork_shared \
 		blockwork_algorithms_shared blockwork_grids_shared blockwork_io_shared
 
 # With the programs that only `make bench` and `make soak` run, so that they never stop compiling.
 everything:
 	$(call need,build python etcd bundle test)
-	$(call configure,build)
+	$(call configure,default)
 	ninja -C build -j $(JOBS) all merge_bench read_floor fast_cells chunk_bench storage_bench tls_bench huge_merge
 
-demo: blockwork
-	$(call need,python)
+demo:
+	$(call need,build etcd map python)
+	@$(MAKE) --no-print-directory blockwork
 	$(PYTHON) tools/demo.py
 
-test: lint test-fuzz test-thread test-address test-release test-python
+# About a minute once built. It leaves out the unit tests that wait for real timeouts.
+check:
+	$(call need,build etcd python format check)
+	$(call configure,default)
+	@clang-format-14 --dry-run --Werror $(sources)
+	$(PYTHON) -m flake8
+	$(PYTHON) tools/check_layers.py
+	ninja -C build -j $(JOBS) bin/blockwork simulate simulation_stories unit_tests
+	$(PYTHON) tools/check_portability.py build
+	$(CTEST) --test-dir build --progress -E '^(Etcd|Tcp|Scale|Planted|Simulation.Seeds)'
+	build/bin/simulate --seeds 1000 --processes $(JOBS)
+	$(PYTHON) $(PYTEST) tests/packaging/test_documents.py tests/cluster/test_census.py
+
+test: test-packages lint test-fuzz test-thread test-address test-release test-python
+
+# All at once, so that the whole list is shown, and any password asked for, at the start.
+test-packages:
+	$(call need,build map python etcd bundle check test clang format lint docs)
 
 test-release: everything
 	$(CTEST) --test-dir build
@@ -51,6 +68,7 @@ test-release: everything
 venv:
 	$(call need,build)
 	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
+	@echo "Installing Blockwork into $(VENV), with what pyproject.toml lists from PyPI"
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
 
 # The reference is read from the sources, so nothing is compiled.
@@ -66,11 +84,10 @@ docs: docs-tools
 test-python: everything venv docs-tools
 	$(VENV)/bin/python $(PYTEST) tests/python
 
-# With Clang 19, because older sanitizers can deadlock a child forked from a process with threads.
 test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
 test-address:
 	$(call need,build python etcd test clang)
-	$(call configure,build-address,-DBLOCKWORK_SANITIZE=address -DCMAKE_CXX_COMPILER=clang++-19)
+	$(call configure,address)
 	ninja -C build-address -j $(JOBS)
 	$(CTEST) --test-dir build-address -E Simulation.Seeds
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
@@ -80,16 +97,29 @@ test-address:
 # and the chunk cache.
 test-thread:
 	$(call need,build etcd test)
-	$(call configure,build-thread,-DBLOCKWORK_SANITIZE=thread)
+	$(call configure,thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
 	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers|ChunkReader'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10
 
+wheel:
+	$(call need,wheel)
+	JOBS=$(JOBS) tools/manylinux/build.sh build/wheel dist
+
+# These two are too slow for `make test`, so `make soak` runs them.
+test-wheel: wheel
+	$(call need,python check roots)
+	JOBS=$(JOBS) $(PYTHON) -m pytest -q tests/installing/test_wheel.py
+
+test-source:
+	$(call need,build etcd python check roots)
+	JOBS=$(JOBS) $(PYTHON) -m pytest -q tests/installing/test_source.py tests/installing/test_parts.py
+
 lint:
 	$(call need,build test format lint)
-	$(call configure,build)
+	$(call configure,default)
 	@clang-format-14 --dry-run --Werror $(sources)
 	$(PYTHON) -m flake8
 	$(PYTHON) tools/check_layers.py
@@ -99,10 +129,10 @@ format:
 	$(call need,format)
 	@clang-format-14 -i $(sources)
 
-soak: everything
+soak: everything test-source test-wheel
 	for campaign in tests/soak/*.sh; do bash $$campaign || exit; done
 
-bench: everything venv
+bench: everything venv wheel
 	$(call need,bench)
 	$(PYTHON) bench/run.py
 
@@ -114,4 +144,4 @@ bundle: blockwork
 	tools/bundle.sh build $(BUNDLE)
 
 clean:
-	rm -rf build build-address build-thread build-fuzz
+	rm -rf build $(addprefix build-,address thread fuzz debug release minimal parts) dist

@@ -60,6 +60,7 @@ nav:
   - Start:
       - Overview: README.md
       - docs/quick-start.md
+      - docs/installing.md
       - docs/from-xarray.md
       - docs/from-mpi.md
       - "Tutorial: a job of your own": docs/tutorial.md

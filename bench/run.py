@@ -20,6 +20,7 @@ import memory
 import output
 import reading
 import slow_machine
+import wheel_speed
 from harness import ROOT, SCRATCH
 
 
@@ -41,6 +42,7 @@ BENCHMARKS = {
     "census-deaths": census_speed.many_deaths,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
+    "wheel": wheel_speed.compare,
     "baseline": baseline.compare}
 
 if __name__ == "__main__":

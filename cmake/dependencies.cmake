@@ -1,6 +1,12 @@
 # Finds every library that the chosen parts need, and names all the missing ones in one message.
 # CMAKE_PREFIX_PATH says where else to look. docs/installing.md has the list for other systems.
 
+# GCC 11 cannot compile one function for several levels of x86-64, as the kernels need.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 12)
+  message(FATAL_ERROR "Blockwork needs GCC 12 or later, and ${CMAKE_CXX_COMPILER} is "
+    "${CMAKE_CXX_COMPILER_VERSION}. Name another in CXX, and configure again with --fresh.")
+endif()
+
 find_package(Threads REQUIRED)
 find_package(PkgConfig QUIET)
 set(missing_packages "")
@@ -71,7 +77,7 @@ endif()
 
 if(BLOCKWORK_WITH_NETCDF)
   need_library(hdf5 libhdf5-dev HEADER hdf5.h LIBRARY hdf5 MODULE hdf5
-               STATIC_NEEDS external::szip external::zlib ${CMAKE_DL_LIBS})
+               STATIC_NEEDS external::szip external::zlib Threads::Threads ${CMAKE_DL_LIBS})
   need_library(hdf5_hl libhdf5-dev HEADER hdf5_hl.h LIBRARY hdf5_hl MODULE hdf5 STATIC_NEEDS external::hdf5)
   need_library(netcdf libnetcdf-dev HEADER netcdf.h LIBRARY netcdf MODULE netcdf
                STATIC_NEEDS external::hdf5_hl external::blosc external::bzip2)

@@ -97,6 +97,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [merge-trees](merge-trees.md) | Only the extrema whose regions reach a block's faces go up a hierarchy of groups, and their final branches come back down. |
 | [particles](particles.md) | A particle changes blocks between the stages of a Runge-Kutta step, so no step is too long for the halo. |
+| [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
 | [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |

@@ -1,18 +1,14 @@
-"""`make test-parts`: each build that leaves a part out compiles, does the rest, and refuses what it lacks."""
+"""`make test-source`: each build that leaves a part out compiles, does the rest, and refuses what it lacks."""
 
 import json
 import os
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).resolve().parents[2]
-sys.path.append(str(ROOT / "tests/cluster"))
-
-from harness import TIMEOUT_SECONDS, drill_answer, words  # noqa: E402
-from oceans import check, swirls  # noqa: E402
+from harness import ROOT, TIMEOUT_SECONDS, drill_answer, words
+from oceans import check, swirls
 
 BUILD = ROOT / "build-parts"  # one tree serves all, so that what they share is compiled once
 LIBRARIES = {"ETCD": ["curl"], "NETCDF": ["netcdf", "hdf5", "hdf5_hl"], "CENSUS": ["highway"]}
