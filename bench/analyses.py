@@ -1,6 +1,7 @@
 """bw.reduce, bw.quantile and bw.map_overlap beside xarray with Dask distributed and flox.
 
-The contenders are in analysis_calls.py. Both get the same 16 cores.
+The contenders are in analysis_calls.py. Both get the same 16 cores. BENCH_DAYS, BENCH_ANALYSES and
+BENCH_STORAGES shorten it. Each run's seconds, whole-process seconds and peak GB go to the standard error.
 """
 import ast
 import functools
@@ -20,12 +21,13 @@ CALLS = ROOT / "bench/analysis_calls.py"
 CORES = 16
 DAYS = int(os.environ.get("BENCH_DAYS", 1024))  # of 720 x 1440 cells: 4.2 GB
 CHUNKS = {"maps": "1,720,1440", "tiles": "32,180,360", "series": f"{DAYS},36,36"}
-ANALYSES = "mean", "climatology", "spread", "quantile", "fronts"
+ANALYSES = os.environ.get("BENCH_ANALYSES", "mean climatology spread quantile fronts").split()
+STORAGES = os.environ.get("BENCH_STORAGES", "nc zarr").split()
 
 
 def compare():
     subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", "dask[distributed]", "flox"], check=True)
-    for storage in "nc", "zarr":
+    for storage in STORAGES:
         for shape in CHUNKS:
             with tempfile.TemporaryDirectory(dir=SCRATCH.absolute()) as folder:
                 path = Path(folder, f"{shape}.{storage}")
@@ -39,7 +41,7 @@ def measure(system, analysis, path):
     peaks, output = [], path.with_name("result.zarr")
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:CORES]))
     whole, out = timed(["taskset", "-c", cores, PYTHON, CALLS, system, analysis, path, output, CORES],
-                       watch_memory(peaks, period_seconds=0.1))
+                       watch_memory(peaks, period_seconds=0.2))
     shutil.rmtree(output, ignore_errors=True)
     told = json.loads(out)
     print(f"{path.name},{analysis},{system},{told['seconds']:.2f},{whole:.2f},{peaks[0][0] / 1e9:.2f}", file=sys.stderr)

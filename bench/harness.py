@@ -71,10 +71,13 @@ def run_job(words, meanwhile=None, program=BLOCKWORK):
 
 
 def children(pid):
-    """In the order in which they were forked."""
+    """Those of the main thread first, in the order in which they were forked."""
+    found = []
     with contextlib.suppress(OSError):
-        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
-    return []
+        for thread in sorted(os.listdir(f"/proc/{pid}/task"), key=lambda thread: thread != str(pid)):
+            with contextlib.suppress(OSError):
+                found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
+    return found
 
 
 def family(pid):
