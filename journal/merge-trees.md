@@ -36,6 +36,18 @@ graph at the top of the hierarchy small.
 We did not build the triplet merge trees of Smirnov and Morozov, which need no sorting. A radix sort over only the bits that differ takes
 three passes for a float, and it made the worst case easy to bound.
 
+## Against the target
+`bench/run.py persistence` takes 512^3 cells from a file to a DataFrame, on 16 cores of an idle host, at 06ace60. Times are seconds, as the median (and the
+worst) of three, without Python's start-up. [Raw figures](../bench/algorithms/persistence.csv).
+
+| field | pairs | deflated NetCDF | Zarr | target |
+| --- | --- | --- | --- | --- |
+| hills with noise, about as many pairs as the plain port had | 8.9 million | 2.26 (2.36) | 2.32 (2.40) | 4: met |
+| almost pure noise | 19.2 million | 3.46 (3.54) | 3.64 (3.73) | 4: met |
+
+GUDHI 3.13 was timed once, on an eighth of the first field's size (256^3) in memory. It took 123 s on one core, and we took 0.53 s on 16, for the same
+diagram. GUDHI also finds the pairs of the higher dimensions, which we do not.
+
 ## What went wrong
 - **Two edges each made the other redundant.** At first the edges between tiles were pruned on a face that spanned the whole block. Where four
   tiles meet, two edges that end in the same cell were each dropped in favor of a path through the other. That gave 5 pairs too many among
