@@ -20,6 +20,6 @@ We built only the options in bold, so there are no figures to compare. The site 
 ## How it is tested
 [test_site.py](../tests/python/test_site.py) runs each guide's Python on [sample files](../docs/sample-data.md), runs both sides of the page on Dask and compares their
 results, and compiles the programs of the page on MPI. DIY is in no Debian package, so its program runs only where a copy is at hand; it agreed at DIY's commit fd67ad6.
-The test follows every link of the built site, and searches it in a browser for the words that analysts use. Fragments of C++ in the other guides are not compiled.
+The test follows every link of the built site, and searches it in a browser for the words that analysts use. In the other guides, whole C++ programs are run, and fragments of C++ are not compiled.
 
 Running the pages found a call that failed as it was shown: `bw.census` took no pattern such as `"currents_*.nc"`, though `bw.open` did.

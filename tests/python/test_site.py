@@ -18,9 +18,10 @@ from harness import BLOCKWORK, ROOT, TIMEOUT_SECONDS
 import blockwork as bw
 
 REAL_CURRENTS = ROOT.parent / "shared/data/nrt_global_allsat_phy_l4_20190223_20190226.nc"
+LIBRARIES = ":".join(str(BLOCKWORK.parents[1] / folder) for folder in ("", "libs/algorithms", "libs/io"))
 ENVIRONMENT = os.environ | {
     "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "CPATH": ROOT / "include",
-    "LIBRARY_PATH": BLOCKWORK.parents[1], "LD_LIBRARY_PATH": BLOCKWORK.parents[1], "PYTHONWARNINGS": "ignore",
+    "LIBRARY_PATH": LIBRARIES, "LD_LIBRARY_PATH": LIBRARIES, "PYTHONWARNINGS": "ignore",
     "OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1", "OMPI_MCA_btl": "self,vader"}
 
 
@@ -95,12 +96,23 @@ def test_the_analysis_in_the_readme(folder):
 
 
 # Other tests run these pages.
-RUN_ELSEWHERE = {"from-xarray.md", "model-grids.md", "quick-start.md", "sample-data.md", "tutorial.md"}
-GUIDES = [page.name for page in sorted(ROOT.glob("docs/*.md"))
-          if page.name not in RUN_ELSEWHERE and "```python" in page.read_text()]
+RUN_ELSEWHERE = {"from-mpi.md", "from-xarray.md", "model-grids.md", "quick-start.md", "sample-data.md", "tutorial.md"}
 
 
-@pytest.mark.parametrize("page", GUIDES)
+def guides_with(text):
+    return [page.name for page in sorted(ROOT.glob("docs/*.md"))
+            if page.name not in RUN_ELSEWHERE and text in page.read_text()]
+
+
+@pytest.mark.parametrize("page", guides_with("int main("))
+def test_the_program_of_a_guide_runs(folder, page):
+    (code,) = [code for _, _, code in blocks_of(f"docs/{page}") if "int main(" in code]
+    (folder / "page.cpp").write_text(code)
+    run("g++ -std=c++20 page.cpp -lblockwork_algorithms -lblockwork_io -lblockwork".split(), folder)
+    run(["./a.out", "sst.nc", "--processes", "2"], folder)
+
+
+@pytest.mark.parametrize("page", guides_with("```python"))
 def test_the_python_of_a_guide_runs(folder, page):
     blocks = [code for language, _, code in blocks_of(f"docs/{page}") if language == "python"]
     run_python((folder / "preamble.py").read_text() + "\n".join(blocks), folder)
