@@ -161,7 +161,7 @@ const CostModel::Shape& CostModel::shape(std::uint64_t span) {
 }
 
 double CostModel::fold_seconds(double values, double bytes_each) const {
-  if (values <= 1) return bytes_each * copy_seconds_per_byte;  // pieces are only joined
+  if (values <= 1) return bytes_each * copy_seconds_per_byte;  // slices are only joined
   const MergeSample& sample = facts_.sample;
   const double per_byte = sample.combine_time.count() > 0
                               ? std::chrono::duration<double>(sample.combine_time).count() /
@@ -198,7 +198,7 @@ CostModel::Pairing CostModel::pairing_of(Stage from, Stage to) const {
                 .bytes = facts_.sample.bytes_of(count(from.span, 1))};
   round.envelopes_in = round.runs * std::max(1.0, round.senders / round.receivers);
   round.envelopes_out = std::max(1.0, round.receivers / round.senders);
-  const bool folds = round.runs > 1;  // otherwise the pieces of one value only change hands
+  const bool folds = round.runs > 1;  // otherwise the slices of one value only change hands
   round.reach = folds ? to.span : std::max(from.stride, to.stride);
   round.parties =
       folds ? round.runs * round.senders : std::max(round.envelopes_in, round.envelopes_out);
@@ -227,7 +227,7 @@ double CostModel::moving_seconds(const Pairing& round, Scatter Shape::*homes,
 
 // What one receiver does once its envelopes are there.
 double CostModel::receiving_seconds(const Pairing& round) {
-  const double piece_bytes = round.bytes / round.receivers;
+  const double slice_bytes = round.bytes / round.receivers;
   const double result_bytes = facts_.sample.bytes_of(std::min<double>(round.to.span, block_count_));
   // A worker's share of one group's values is all there before any of it is folded.
   const double together = std::max(1.0, round.receivers / shape(round.reach).workers.per_run);
@@ -235,8 +235,8 @@ double CostModel::receiving_seconds(const Pairing& round) {
       waiting_seconds(together * round.runs * round.bytes / round.receivers, result_bytes);
   // A value that grows cannot be folded in place: every level writes all of it anew.
   const double rewriting = facts_.sample.exponent() * result_bytes * fresh_seconds_per_byte;
-  const double copying = round.receivers > 1 ? piece_bytes * copy_seconds_per_byte : 0;
-  return round.envelopes_in * envelope_seconds + fold_seconds(round.runs, piece_bytes) +
+  const double copying = round.receivers > 1 ? slice_bytes * copy_seconds_per_byte : 0;
+  return round.envelopes_in * envelope_seconds + fold_seconds(round.runs, slice_bytes) +
          holding / together + rewriting + copying;
 }
 

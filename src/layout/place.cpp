@@ -1,5 +1,6 @@
-// Chooses a worker for each block. Each machine gets one stretch of blocks, which is dealt out to
-// its workers in laps: a lap gives every worker one run. See journal/placement.md.
+// Chooses a worker for each block. Each machine gets one range of consecutive blocks, which goes to
+// its workers round-robin: each cycle gives every worker one shorter range. See
+// journal/placement.md.
 
 #include <fmt/format.h>
 
@@ -17,14 +18,14 @@ namespace bw {
 namespace {
 
 // More ranges spread a hot region over more workers. Fewer keep more links and merges inside one.
-constexpr std::uint32_t max_runs_per_worker = 8;
-// A job that can afford that many gets still more if they cut fewer links. They do when each lap is
-// one row of the grid, so that a worker holds the same columns in every row.
-constexpr std::uint32_t max_runs_that_fit = 64;
-constexpr std::uint32_t runs_without_links = 4;
-constexpr std::uint32_t min_run_blocks = 4;
+constexpr std::uint32_t max_ranges_per_worker = 8;
+// A job that can afford that many gets still more if they cut fewer links. They do when each cycle
+// is one row of the grid, so that a worker holds the same columns in every row.
+constexpr std::uint32_t max_ranges_that_fit = 64;
+constexpr std::uint32_t ranges_without_links = 4;
+constexpr std::uint32_t min_range_blocks = 4;
 
-// The links that may leave a worker for the sake of more runs: a modest share and number of them,
+// The links that may leave a worker for the sake of more ranges: a modest share and number of them,
 // or else little more than must leave anyway.
 constexpr double affordable_share_of_links = 0.25;
 constexpr double affordable_links_per_worker = 512;
@@ -48,7 +49,7 @@ std::vector<double> weights_of(const PlacementHints& hints, std::uint32_t block_
   return weights;
 }
 
-// Weighs and cuts a sequence of blocks.
+// Weighs and divides a sequence of blocks.
 class Scale {
  public:
   explicit Scale(std::span<const double> weights) : before_(weights.size() + 1) {
@@ -59,11 +60,11 @@ class Scale {
     return before_[range.end.value] - before_[range.first.value];
   }
 
-  // Consecutive pieces of `whole`, perhaps empty, whose weights are in proportion to `shares`.
-  std::vector<BlockRange> cut(BlockRange whole, std::span<const double> shares) const {
+  // Consecutive ranges of `whole`, perhaps empty, whose weights are in proportion to `shares`.
+  std::vector<BlockRange> divide(BlockRange whole, std::span<const double> shares) const {
     const double total = std::reduce(shares.begin(), shares.end());
     BW_REQUIRE(total > 0);
-    std::vector<BlockRange> pieces;
+    std::vector<BlockRange> ranges;
     BlockId next = whole.first;
     double given = 0;
     for (const double share : shares) {
@@ -73,10 +74,10 @@ class Scale {
       while (next < whole.end && before_[next.value] + before_[next.value + 1] <= 2 * goal) {
         ++next.value;
       }
-      pieces.push_back({first, next});
+      ranges.push_back({first, next});
     }
-    pieces.back().end = whole.end;
-    return pieces;
+    ranges.back().end = whole.end;
+    return ranges;
   }
 
  private:
@@ -89,14 +90,14 @@ struct Assignment {
   std::uint16_t slot;
 };
 
-// Goes round the workers a few times. Each lap makes up for the rounding of those before it.
+// Goes round the workers a few times. Each cycle makes up for the rounding of those before it.
 std::vector<Assignment> assign_round_robin(const Scale& scale, BlockRange blocks,
                                            std::uint16_t workers, std::uint32_t max_cycles) {
   const std::vector<double> cycles(
-      std::clamp(blocks.size() / workers / min_run_blocks, 1U, max_cycles), 1);
+      std::clamp(blocks.size() / workers / min_range_blocks, 1U, max_cycles), 1);
   std::vector<Assignment> assignments;
   std::vector<double> owed(workers);
-  for (const BlockRange cycle : scale.cut(blocks, cycles)) {
+  for (const BlockRange cycle : scale.divide(blocks, cycles)) {
     if (cycle.size() == 0) continue;
     std::vector<double> shares;
     for (double& weight : owed) {
@@ -104,9 +105,9 @@ std::vector<Assignment> assign_round_robin(const Scale& scale, BlockRange blocks
       shares.push_back(std::max(weight, 0.0));
     }
     std::uint16_t slot = 0;
-    for (const BlockRange piece : scale.cut(cycle, shares)) {
-      owed[slot] -= scale.weigh(piece);
-      assignments.push_back({piece, slot++});
+    for (const BlockRange range : scale.divide(cycle, shares)) {
+      owed[slot] -= scale.weigh(range);
+      assignments.push_back({range, slot++});
     }
   }
   return assignments;
@@ -142,14 +143,14 @@ Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t st
     BW_REQUIRE(machine.workers > 0);
     shares.push_back(machine.workers);
   }
-  const std::vector<BlockRange> pieces = scale.cut({BlockId(0), BlockId(block_count)}, shares);
+  const std::vector<BlockRange> ranges = scale.divide({BlockId(0), BlockId(block_count)}, shares);
 
   Placement placement;
   for (std::size_t i = 0; i < machines.size(); ++i) {
     const auto [machine, workers] = machines[i];
     for (const Assignment& assignment :
-         stripe > 0 ? assign_stripes(scale, pieces[i], workers, stripe)
-                    : assign_round_robin(scale, pieces[i], workers, cycles)) {
+         stripe > 0 ? assign_stripes(scale, ranges[i], workers, stripe)
+                    : assign_round_robin(scale, ranges[i], workers, cycles)) {
       placement.append({assignment.blocks, {machine, assignment.slot}, epoch});
     }
   }
@@ -163,8 +164,8 @@ struct LinkCount {
 
 LinkCount count_links(const Placement& placement, std::span<const Links> exchanges) {
   std::vector<WorkerId> workers;
-  for (const Placement::Range& run : placement.ranges)
-    workers.resize(run.blocks.end.value, run.worker);
+  for (const Placement::Range& range : placement.ranges)
+    workers.resize(range.blocks.end.value, range.worker);
   std::uint64_t all = 0;
   std::uint64_t leaving = 0;
   for (const Links& links : exchanges) {
@@ -242,12 +243,12 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
   const auto in_cycles = [&](std::uint32_t cycles) {
     return assign(scale, block_count, hints.stripe, cycles, machines, epoch);
   };
-  if (hints.stripe > 0 || exchanges.empty()) return in_cycles(runs_without_links);
+  if (hints.stripe > 0 || exchanges.empty()) return in_cycles(ranges_without_links);
 
-  std::map<std::uint32_t, double, std::greater<>> leaving;  // by laps
+  std::map<std::uint32_t, double, std::greater<>> leaving;  // by cycles
   double all = 0;
   double fewest = std::numeric_limits<double>::max();
-  for (std::uint32_t cycles = 1; cycles <= max_runs_per_worker; cycles *= 2) {
+  for (std::uint32_t cycles = 1; cycles <= max_ranges_per_worker; cycles *= 2) {
     const LinkCount count = count_links(in_cycles(cycles), exchanges);
     leaving[cycles] = count.leaving;
     all = count.all;
@@ -260,9 +261,9 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
                fewest * affordable_beyond_fewest);
   const auto is_affordable = [&](const auto& entry) { return entry.second <= affordable; };
   std::uint32_t cycles = std::ranges::find_if(leaving, is_affordable)->first;
-  if (cycles < max_runs_per_worker) return in_cycles(cycles);
+  if (cycles < max_ranges_per_worker) return in_cycles(cycles);
 
-  for (std::uint32_t more = 2 * cycles; more <= max_runs_that_fit; more *= 2) {
+  for (std::uint32_t more = 2 * cycles; more <= max_ranges_that_fit; more *= 2) {
     leaving[more] = count_links(in_cycles(more), exchanges).leaving;
     if (leaving[more] < leaving[cycles]) cycles = more;
   }
@@ -279,12 +280,12 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
 
   std::vector<BlockId> moving;
   std::vector<double> moving_weights;
-  auto range = lost.begin();
-  for (const Placement::Range& run : placement.ranges) {
-    const auto holder = kept.find(run.worker);
-    for (BlockId block = run.blocks.first; block < run.blocks.end; ++block.value) {
-      while (range != lost.end() && range->end <= block) ++range;
-      if (range != lost.end() && range->contains(block)) {
+  auto next_lost = lost.begin();
+  for (const Placement::Range& range : placement.ranges) {
+    const auto holder = kept.find(range.worker);
+    for (BlockId block = range.blocks.first; block < range.blocks.end; ++block.value) {
+      while (next_lost != lost.end() && next_lost->end <= block) ++next_lost;
+      if (next_lost != lost.end() && next_lost->contains(block)) {
         moving.push_back(block);
         moving_weights.push_back(weights[block.value]);
       } else if (holder != kept.end()) {
@@ -296,12 +297,13 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
   BW_REQUIRE(!kept.empty());
   narrow(kept, machines, moving.size());
 
-  // These pieces count places in `moving`, and not block ids.
+  // These ranges count places in `moving`, and not block ids.
   const BlockRange all{BlockId(0), BlockId(moving.size())};
   std::map<BlockId, WorkerId> moves;
   auto taker = kept.begin();
-  for (const BlockRange piece : Scale(moving_weights).cut(all, replay_shares(kept, all.size()))) {
-    for (const BlockId block : std::span(moving).subspan(piece.first.value, piece.size())) {
+  for (const BlockRange range :
+       Scale(moving_weights).divide(all, replay_shares(kept, all.size()))) {
+    for (const BlockId block : std::span(moving).subspan(range.first.value, range.size())) {
       moves.emplace_hint(moves.end(), block, taker->first);
     }
     ++taker;

@@ -47,8 +47,9 @@ struct MergeChoice {
 // Such as "16,8,4 with the last 2 split".
 std::string describe(const Schedule& schedule, std::uint32_t split_levels);
 
-// Where the partial values are between two rounds. The order is cut into runs of `span` blocks, and
-// each run's value is shared, in even pieces and in order, among every `stride`-th of its blocks.
+// Where the partial values are between two rounds. The order is divided into runs of `span` blocks,
+// and each run's value is shared, in even slices and in order, among every `stride`-th of its
+// blocks.
 struct Stage {
   std::uint64_t span = 1;
   std::uint64_t stride = 1;
@@ -59,7 +60,7 @@ struct Stage {
 // The stage after a level with groups of `size`.
 Stage after_level(Stage stage, std::uint32_t size, bool split);
 
-// Every stage: each block with its own value, one for each level, and those that bring the pieces
+// Every stage: each block with its own value, one for each level, and those that bring the slices
 // of an array to the root, or spread them.
 std::vector<Stage> stages_of(const MergeChoice& choice, MergeKind kind, std::uint32_t block_count);
 
