@@ -109,6 +109,13 @@ def test_a_cache_that_is_too_small_only_costs_time(jobs, chunks, megabytes, how,
     assert outcome["input"]["chunks_inflated"] > file.chunks or outcome["input"]["bytes_spilled"] > 0
 
 
+def test_a_reader_that_has_no_room_to_read_ahead_still_inflates_for_the_others(jobs):
+    file = write(jobs, (1, 1, 200, 400), shape=(8, 4, 200, 400))
+    outcome = start(jobs, file, "1,1,3,4 own --machines 3 --processes 2 --read-cache 2 --failure-timeout 60").outcome()
+    assert outcome["sum"] == file.weighted.sum()
+    assert (outcome["input"]["chunks_inflated"], outcome["input"]["fetches_abandoned"]) == (file.chunks, 0)
+
+
 @pytest.mark.parametrize("layout", ["--processes 4", "--machines 3 --processes 2"])
 def test_a_damaged_chunk_is_one_line_whoever_waits_for_it(jobs, layout):
     file = write(jobs, SLICES)

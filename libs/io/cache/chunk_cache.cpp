@@ -251,7 +251,7 @@ Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
     table.end_spill(*victim, is_written);
     shared_.monitor.announce_change(EventCount::all_topics);
   }
-  if (priority == Priority::ahead || is_room_coming(bytes)) return {};
+  if (priority < Priority::now || is_room_coming(bytes)) return {};
   return table.allocate(bytes, Priority::at_any_cost);
 }
 
@@ -344,8 +344,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
   for (const Chunk& chunk : chunks) {
     Read read{&chunk, &claimed(chunk)};
     try {
-      if (!is_read_directly(chunk)) read.location = chunk.array->locate(chunk.index);
-      if (!allocate_for(read)) {
+      if (!locate_and_allocate(read)) {
         deferred.push_back(chunk);
       } else if (read.is_direct()) {
         load_directly(read);
@@ -369,15 +368,19 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 }
 
 // The room for the cells is taken now too, or stored chunks could fill the memory and leave none in
-// which to decode them. If there is no room, the chunk is deferred.
-bool ChunkCache::allocate_for(Read& read) {
+// which to decode them. If there is no room, the chunk is deferred. Locating it may open a file,
+// so that comes second, and the stored bytes may then use the reserve.
+bool ChunkCache::locate_and_allocate(Read& read) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
-  entry.skipped_codecs = read.location.skipped_codecs;
   entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
-  if (!entry.cells.empty() && !read.is_direct()) {
-    entry.stored = allocate(lock, read.location.bytes, Priority::ahead);
+  if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
+    lock.unlock();
+    read.location = read.chunk->array->locate(read.chunk->index);
+    lock.lock();
+    entry.skipped_codecs = read.location.skipped_codecs;
+    if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);
   }
   const bool has_room = read.is_direct() ? !entry.cells.empty() : !entry.stored.empty();
   if (!has_room) settle(entry, State::deferred);

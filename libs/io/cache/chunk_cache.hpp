@@ -103,7 +103,7 @@ class ChunkCache {
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
-  bool allocate_for(Read& read);
+  bool locate_and_allocate(Read& read);
   void load_directly(const Read& read);
   void finish_reads(std::span<const Read> reads);
   void read_in_steps(const InputFile& file, std::int64_t offset, std::span<Buffer> buffers);

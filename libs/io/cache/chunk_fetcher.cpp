@@ -71,8 +71,9 @@ std::shared_ptr<const ChunkFetcher::Fetch> ChunkFetcher::ask(Order order) {
 }
 
 void ChunkFetcher::hurry(const Fetch& fetch) {
-  if (const auto found = unsent_.find(fetch.order.wanted.serial); found != unsent_.end())
-    send(found);
+  const std::uint64_t serial = fetch.order.wanted.serial;
+  kept_.at(serial)->order.wanted.is_awaited = true;
+  if (const auto found = unsent_.find(serial); found != unsent_.end()) send(found);
 }
 
 void ChunkFetcher::send(Fetches::iterator unsent) {
@@ -148,6 +149,19 @@ void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const By
   }
   unanswered_bytes_ -= bytes_of(fetch.order.part);
   unanswered_.erase(found);
+  send_what_may_go();
+}
+
+// A prefetch is forgotten, so that the block asks anew when it needs the cells.
+void ChunkFetcher::on_deferred(detail::Peer from, const CellsDeferred& deferred) {
+  const auto found = unanswered_.find(deferred.serial);
+  if (found == unanswered_.end() || found->second->order.machine != from.machine) return;
+  unanswered_bytes_ -= bytes_of(found->second->order.part);
+  if (found->second->order.wanted.is_awaited) {
+    return send(unsent_.insert(unanswered_.extract(found)).position);
+  }
+  unanswered_.erase(found);
+  if (const auto kept = kept_.find(deferred.serial); kept != kept_.end()) forget(kept);
   send_what_may_go();
 }
 

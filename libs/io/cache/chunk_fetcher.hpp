@@ -54,13 +54,14 @@ class ChunkFetcher {
   // Forgets the oldest fetches if that is needed to make room. The request waits its turn to be
   // sent, unless it is hurried.
   std::shared_ptr<const Fetch> ask(Order order);
-  void hurry(const Fetch& fetch);
+  void hurry(const Fetch& fetch);  // a block is waiting for it
   // The block has finished with these cells of a chunk. Returns whether they were fetched.
   bool release(BlockId block, const ChunkPart& part);
   void decline(std::uint16_t machine, const CellsDeclined& declined);
   void forget_windows_before(std::int64_t window);
 
   void on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells);
+  void on_deferred(detail::Peer from, const CellsDeferred& deferred);
   void on_heard(std::uint16_t machine) { policy_.on_heard(machine); }
   void on_lost(std::uint16_t machine);
   void on_waited(Duration time);  // with nothing else to do

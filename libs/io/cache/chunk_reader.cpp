@@ -196,6 +196,7 @@ bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need ne
   std::optional<ChunkFetcher::Order> order = planner.order_for(pending.part->in_whole_chunk());
   if (!order || !fetcher.is_worth_asking(order->machine)) return false;
   if (cache_.state(pending.part->chunk) != State::absent) return false;
+  order->wanted.is_awaited = need == Need::now;
   if (need == Need::now || fetcher.has_room_for(order->part))
     pending.fetch = fetcher.ask(std::move(*order));
   if (need == Need::now) fetcher.hurry(*pending.fetch);
@@ -270,6 +271,8 @@ void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes
   network_->fetcher.on_heard(from.machine);
   if (const auto* given = std::get_if<CellsGiven>(&message)) {
     network_->fetcher.on_cells(from, *given, payload);
+  } else if (const auto* deferred = std::get_if<CellsDeferred>(&message)) {
+    network_->fetcher.on_deferred(from, *deferred);
   }
 }
 

@@ -77,27 +77,37 @@ bool ChunkServer::step() {
   if (version == searched_version_) return false;
   const std::size_t before = requests_.size();
   bool has_decoded = false;
-  for (auto request = requests_.begin(); request != requests_.end();) {
-    const State state = cache_.state(request->chunk);
-    if (state == State::queued || state == State::reading || state == State::decoding ||
-        (state == State::stored && (decoders_.are_running() || std::exchange(has_decoded, true)))) {
-      ++request;
-      continue;
-    }
-    Cells cells;
-    try {
-      cells = cache_.try_decode(request->chunk, range_of(request->wanted, *request->chunk.array));
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
-    }
-    if (!cells && cache_.state(request->chunk) != state) {  // another worker came between
-      ++request;
-      continue;
-    }
-    answer(*request, cells);
-    request = requests_.erase(request);
-  }
+  requests_.remove_if([&](const Request& request) { return try_answer(request, has_decoded); });
   if (!has_decoded) searched_version_ = version;
   return has_decoded || requests_.size() < before;
+}
+
+// It decodes no chunk if `has_decoded` is set, and sets that if it does.
+bool ChunkServer::try_answer(const Request& request, bool& has_decoded) {
+  const State state = cache_.state(request.chunk);
+  if (state == State::queued || state == State::reading || state == State::decoding) return false;
+  if (state == State::stored && (decoders_.are_running() || std::exchange(has_decoded, true))) {
+    return false;
+  }
+  const bool lacked_room = state == State::deferred || state == State::absent;
+  if (lacked_room && !request.wanted.is_awaited) {
+    worker_.send(request.from, to_bytes(ChunkMessage(CellsDeferred{request.wanted.serial})), {});
+    return true;
+  }
+  if (lacked_room && has_decoded) return false;
+
+  const ByteRange range = range_of(request.wanted, *request.chunk.array);
+  Cells cells;
+  try {
+    cells = lacked_room ? cache_.try_get(request.chunk, range, cache_.version())
+                        : cache_.try_decode(request.chunk, range);
+    // Room is being made, or another worker came between.
+    if (!cells && (lacked_room || cache_.state(request.chunk) != state)) return false;
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
+  }
+  has_decoded = has_decoded || lacked_room;
+  answer(request, cells);
+  return true;
 }
 
 // Refuses if `decoded` is null.

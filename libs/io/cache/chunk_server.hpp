@@ -33,6 +33,7 @@ class ChunkServer {
     std::chrono::steady_clock::time_point arrived_at = std::chrono::steady_clock::now();
   };
 
+  bool try_answer(const Request& request, bool& has_decoded);
   void answer(const Request& request, const Cells& decoded);
   void reassure_askers();
 

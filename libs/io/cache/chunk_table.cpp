@@ -90,7 +90,7 @@ ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
   if (!can_spill()) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
-    if (priority == Priority::ahead && !entry->is_long_lived_) continue;
+    if (priority < Priority::now && !entry->is_long_lived_) continue;
     if (!find_place_on_disk(*entry)) return nullptr;
     pin(*entry);
     ++unfinished_spills_;

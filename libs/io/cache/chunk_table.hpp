@@ -54,7 +54,8 @@ class ChunkTable {
   // What a new buffer may cost.
   enum class Priority : std::uint8_t {
     ahead,        // no chunk that is still wanted, and an eighth of the memory stays free
-    now,          // no chunk that is still wanted
+    reserve,      // the same, but it may use that eighth
+    now,          // chunks that are still wanted may go to the disk
     at_any_cost,  // any chunk that is not pinned
   };
 

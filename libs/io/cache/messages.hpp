@@ -21,6 +21,7 @@ struct CellsWanted {
   std::int64_t released_cells = 0;
   std::int64_t demand_cells = 0;
   Lifetime lifetime;
+  bool is_awaited = false;  // otherwise it is a prefetch
 };
 
 // Its payload has them in C order, or is empty if the asker had better read the chunk itself.
@@ -28,6 +29,11 @@ struct CellsGiven {
   std::uint64_t serial = 0;
   std::int64_t cost_ns = 0;  // of reading and decoding the whole chunk
   std::int64_t held_ns = 0;  // from the request's arrival to this answer
+};
+
+// The reader has no room to read this chunk ahead. It will make some once the cells are awaited.
+struct CellsDeferred {
+  std::uint64_t serial = 0;
 };
 
 // The reader is getting on with its chunks, though those that were asked for are not ready.
@@ -40,6 +46,7 @@ struct CellsDeclined {
   std::int64_t demand_cells = 0;
 };
 
-using ChunkMessage = std::variant<CellsWanted, CellsGiven, StillReading, CellsDeclined>;
+using ChunkMessage =
+    std::variant<CellsWanted, CellsGiven, CellsDeferred, StillReading, CellsDeclined>;
 
 }  // namespace bw::io
