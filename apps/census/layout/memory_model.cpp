@@ -153,7 +153,8 @@ std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
   constexpr double max_batches = 16;
   if (needs.batch_input == 0) return 1;
   const double wanted = std::min(needs.decoding / decoding_overhead, cache) / needs.batch_input;
-  return std::llround(std::clamp(wanted, 1.0, max_batches));
+  const int trial = std::getenv("BLOCKWORK_TRIAL_AHEAD") != nullptr ? 2 : 1;
+  return trial * std::llround(std::clamp(wanted, 1.0, max_batches));
 }
 
 // The engine's usual share of the memory, unless two batches need more, or the rest needs it.
