@@ -123,14 +123,18 @@ ChunkPlan BlockMap::plan(const Box& chunk, std::optional<std::uint64_t> turn, st
                          const MachineOf& machine_of) const {
   std::map<std::uint16_t, Share> shares;
   std::set<std::pair<BlockId, std::int64_t>> counted;  // with its window
-  for (const Box& part : wrapped(grown(chunk))) {
+  const std::vector<Box> parts = wrapped(grown(chunk));
+  for (const Box& part : parts) {
     for (const auto& [id, bounds] : blocks_meeting(part)) {
-      if (!counted.emplace(id, last_window(bounds)).second) continue;
+      if (parts.size() > 1 && !counted.emplace(id, last_window(bounds)).second) continue;
       const std::int64_t own = bounds.intersect(chunk).cells();
-      const std::int64_t read = cells_read(bounds, chunk);
+      std::int64_t read = 0;
       Share& share = shares[machine_of(id)];
-      for (const Box& cells : with_margin(bounds, bounds))
-        take_in(share.hull, cells.intersect(chunk));
+      for (const Box& cells : with_margin(bounds, bounds)) {
+        const Box inside = cells.intersect(chunk);
+        take_in(share.hull, inside);
+        read += inside.cells();
+      }
       share.own_cells += own;
       share.cells_read += read;
       share.cells_read_by_owners += own > 0 ? read : 0;

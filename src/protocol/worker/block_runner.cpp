@@ -50,7 +50,11 @@ bool BlockRunner::make_room() {
 // A turn does the real work of at most one round, so that other blocks and the network are served.
 void BlockRunner::take_turn(LocalBlock& block) {
   if (block.phase == Phase::absent || block.phase == Phase::finished) return;
-  if (block.phase == Phase::unloaded) load(block);
+  if (block.phase == Phase::unloaded) {
+    load(block);
+    // Loading is when blocks prefetch their first window, so all do that before one waits for it.
+    if (!env_.commit && env_.plan.decomposition.grid().windows) return scheduler_.wake(block);
+  }
   for (bool has_worked = false; !execution_->is_halted();) {
     const RoundSpec& spec = execution_->sequence->at(block.round);
     if (block.phase == Phase::ready) {
