@@ -38,8 +38,6 @@ HugePageMapper::HugePageMapper(std::span<std::byte> memory, std::size_t small_by
 void HugePageMapper::prepare(std::span<std::byte> buffer, std::uint32_t generation) {
   const std::size_t begin = buffer.data() - memory_.data();
   const std::size_t end = std::min(begin + buffer.size(), prepared_.size() * huge_page_bytes);
-  const char* trial = std::getenv("BLOCKWORK_TRIAL_PAGES");
-  if (trial != nullptr && trial[0] == 's') return;
   std::span<std::byte> run;
   const auto finish_run = [&] {
     if (!run.empty()) madvise(run.data(), run.size(), collapse);
@@ -48,14 +46,12 @@ void HugePageMapper::prepare(std::span<std::byte> buffer, std::uint32_t generati
   for (std::size_t page = std::max(begin, small_bytes_) / huge_page_bytes;
        page * huge_page_bytes < end; ++page) {
     const std::span<std::byte> bytes = memory_.subspan(page * huge_page_bytes, huge_page_bytes);
-    if (prepared_[page].exchange(generation + 1) == generation + 1 ||
-        (trial == nullptr && ends_in_memory(bytes))) {
+    if (prepared_[page].exchange(generation + 1) == generation + 1 || ends_in_memory(bytes)) {
       finish_run();
       continue;
     }
     madvise(bytes.data(), 1, populate_read);  // a range with no page at all is not collapsed
     run = {run.empty() ? bytes.data() : run.data(), run.size() + huge_page_bytes};
-    if (trial != nullptr) finish_run();
   }
   finish_run();
 }

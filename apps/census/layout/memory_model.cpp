@@ -146,15 +146,17 @@ bool MemoryModel::fits(const Portion& portion) const {
   return needs.within(needs.wanted_cache()) <= usable_bytes_;
 }
 
-// Enough for every worker to have a chunk to decode, as far as the cache has room for them.
+// Enough for every worker and its decoding thread to have a chunk each, as far as the cache has
+// room for them.
 std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
   const MemoryNeeds needs = needs_of(portion);
   const double cache = cache_bytes(portion);
   constexpr double max_batches = 16;
   if (needs.batch_input == 0) return 1;
-  const double wanted = std::min(needs.decoding / decoding_overhead, cache) / needs.batch_input;
-  const int trial = std::getenv("BLOCKWORK_TRIAL_AHEAD") != nullptr ? 2 : 1;
-  return trial * std::llround(std::clamp(wanted, 1.0, max_batches));
+  const double for_workers = needs.decoding / decoding_overhead;
+  const double bytes = std::max(std::min(for_workers, cache), std::min(2 * for_workers, cache / 2));
+  const double wanted = bytes / needs.batch_input;
+  return std::llround(std::clamp(wanted, 1.0, max_batches));
 }
 
 // The engine's usual share of the memory, unless two batches need more, or the rest needs it.

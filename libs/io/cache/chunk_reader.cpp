@@ -49,7 +49,7 @@ int decoder_threads(const detail::WorkerContext* worker) {
 std::size_t lookahead(const ChunkPart& part) {
   const StoredArray& array = *part.chunk.array;
   const std::size_t sharers =
-      array.is_compressed() && !std::getenv("BLOCKWORK_TRIAL_NARROW") ? array.chunk_shape().product() / part.box.cells() : 1;
+      array.is_compressed() ? array.chunk_shape().product() / part.box.cells() : 1;
   return std::clamp<std::size_t>(lookahead_bytes / part.chunk.decoded_bytes(),
                                  std::clamp(sharers, min_lookahead_chunks, max_shared_chunks),
                                  max_lookahead_chunks);
