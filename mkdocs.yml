@@ -53,6 +53,8 @@ plugins:
             merge_init_into_class: true
             separate_signature: true
             show_bases: false
+            show_attribute_values: false
+            show_if_no_docstring: true
             show_root_heading: true
             show_source: false
 
