@@ -37,6 +37,7 @@ struct MergeStats {
   std::vector<std::uint32_t> schedule;
   bool automatic = false;           // the group sizes were the library's choice
   std::uint32_t split_levels = 0;   // the last so many levels went radix-k
+  std::uint32_t swap_levels = 0;    // the last so many were an all-reduce, with no way down
   std::uint64_t absent_blocks = 0;  // that pad the block count to the schedule's product
   std::uint32_t fan_out = 0;        // of the tree of machines that broadcasts the result
   std::uint64_t value_bytes = 0;    // of one block, as sampled

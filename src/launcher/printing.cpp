@@ -24,6 +24,7 @@ Json json_of(const MergeStats& merge) {
   return {{"schedule", merge.schedule},
           {"auto", merge.automatic},
           {"split_levels", merge.split_levels},
+          {"swap_levels", merge.swap_levels},
           {"absent_blocks", merge.absent_blocks},
           {"fan_out", merge.fan_out},
           {"value_bytes", merge.value_bytes},
@@ -39,7 +40,7 @@ void say_what_auto_chose(const Result& result) {
     const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
     const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
     say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", merge.number,
-                    describe(merge.schedule, merge.split_levels),
+                    describe(merge.schedule, merge.split_levels, merge.swap_levels),
                     merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
                     merge.measured_seconds > 0 ? measured : ""));
   }

@@ -8,7 +8,8 @@
 namespace bw {
 namespace {
 
-constexpr NetworkSpeed inside_machine;
+// Through shared memory, between workers that poll for their messages.
+constexpr NetworkSpeed inside_machine{5e-6, 1e-6, 2e9, 3e9};
 constexpr double block_round_seconds = 40e-9;  // every block passes through every round
 // Sending a message costs this share more than `message_seconds`, and receiving one this much less.
 constexpr double sending_excess = 0.7;
@@ -47,6 +48,12 @@ constexpr double split_handicap = 1.1;
 constexpr std::uint32_t widest_fan_out = 64;
 // Every worker of a group dials its leader, at a cost that no echo between nodes shows.
 constexpr double max_workers_in_group = 64;
+
+// A swap round multiplies the messages and the folding by the size of its groups, so it is only for
+// small values and groups, and must promise a clear gain.
+constexpr double max_swapped_bytes = 4 << 10;
+constexpr std::uint32_t max_swap_group = 16;
+constexpr double swap_handicap = 1.05;
 
 // One round as its busiest worker, or machine, sees it.
 struct Traffic {
@@ -222,7 +229,9 @@ double CostModel::moving_seconds(const Pairing& round, Scatter Shape::*homes,
   const bool is_split = round.runs > 1 && round.receivers > 1;
   if (is_split) return seconds_for({sources, targets, std::max(bytes_in, bytes_out)}, network);
   if (round.receivers > round.senders) return seconds_for({0, targets, bytes_out}, network);
-  return seconds_for({sources, 0, bytes_in}, network);
+  // Each worker sends its own message, even if several of them are on one machine.
+  const double workers = std::min(shape(round.reach).workers.per_run, round.envelopes_in);
+  return seconds_for({std::max(sources, workers * (1 - 1 / homes_in_group)), 0, bytes_in}, network);
 }
 
 // What one receiver does once its envelopes are there.
@@ -286,6 +295,72 @@ MergeChoice CostModel::price(Schedule schedule, std::uint32_t split_levels) {
   return choice;
 }
 
+// Each block that takes part sends to the others of its group, and then receives from them.
+double CostModel::swap_seconds(std::uint64_t stride, std::uint64_t from_span,
+                               std::uint64_t to_span) {
+  const Pairing round = pairing_of({from_span, from_span}, {to_span, to_span});
+  const auto moving = [&](Scatter Shape::*homes, const NetworkSpeed& network) {
+    const double spread = (shape(to_span).*homes).per_run / (shape(from_span).*homes).per_run;
+    const bool is_scattered = (shape(from_span).*homes).per_run > 1;
+    const double homes_in_group =
+        is_scattered && spread < 2 ? round.runs : std::min(spread, round.runs);
+    const double peers = (shape(stride).*homes).max_runs * round.runs * (1 - 1 / homes_in_group);
+    return seconds_for({0, peers, peers * round.bytes}, network) +
+           peers * (1 - sending_excess) * network.message_seconds;
+  };
+  return std::max(moving(&Shape::machines, network_), moving(&Shape::workers, inside_machine)) +
+         shape(stride).workers.max_runs * receiving_seconds(round) +
+         shape(1).workers.max_runs * block_round_seconds;
+}
+
+MergeChoice CostModel::price_swapped(Schedule schedule, std::uint32_t swap_levels) {
+  MergeChoice choice{.schedule = std::move(schedule),
+                     .swap_levels = swap_levels,
+                     .value_bytes = facts_.sample.value_bytes};
+  const std::uint64_t stride = result_stride(choice);
+  const std::vector<Stage> stages = stages_of(choice, facts_.kind, block_count_);
+  for (std::size_t i = 1; i < stages.size(); ++i) {
+    choice.predicted_seconds += i + swap_levels < stages.size()
+                                    ? round_seconds(stages[i - 1], stages[i])
+                                    : swap_seconds(stride, stages[i - 1].span, stages[i].span);
+  }
+  // Each block that has the result gives it to the workers of the blocks that follow it.
+  const double bytes = facts_.sample.bytes_of(block_count_);
+  const double workers = shape(stride).workers.per_run;
+  const double near = workers / shape(stride).machines.per_run;
+  choice.predicted_seconds += seconds_for({0, near - 1, (near - 1) * bytes}, inside_machine) +
+                              seconds_for({0, workers - near, (workers - near) * bytes}, network_);
+  return choice;
+}
+
+// For each level at which swapping might begin, the ways of going on in groups of one size.
+std::vector<MergeChoice> CostModel::swapped_choices(const MergeHints& hints) {
+  std::vector<MergeChoice> choices;
+  const bool may_swap = can_swap(facts_.kind) && facts_.hands_back && facts_.repeats &&
+                        facts_.sample.bytes_of(block_count_) <= max_swapped_bytes;
+  if (!may_swap) return choices;
+  if (const Schedule& given = hints.schedule; !given.empty()) {
+    for (std::uint32_t levels = 1;
+         levels <= given.size() && given[given.size() - levels] <= max_swap_group; ++levels) {
+      choices.push_back(price_swapped(given, levels));
+    }
+    return choices;
+  }
+  const std::vector<Path> whole = cheapest_paths({}, {}, false);
+  for (std::size_t doublings = 0; doublings + 1 < whole.size(); ++doublings) {
+    const std::uint32_t groups = 1U << (whole.size() - 1 - doublings);
+    for (std::uint32_t size = 2; size <= std::min(groups, max_swap_group); size *= 2) {
+      Schedule schedule = whole[doublings].schedule;
+      for (std::uint32_t left = groups; left > 1; left /= schedule.back()) {
+        schedule.push_back(std::min(size, left));
+      }
+      choices.push_back(
+          price_swapped(schedule, schedule.size() - whole[doublings].schedule.size()));
+    }
+  }
+  return choices;
+}
+
 // The cheapest levels from `start` to each doubling of its span, until that covers every block.
 std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& so_far,
                                                        bool split) {
@@ -333,8 +408,10 @@ MergeChoice CostModel::choose(const MergeHints& hints) {
     }
   }
   if (must_split && choices.size() > 1) choices.erase(choices.begin());
+  if (!must_split) std::ranges::move(swapped_choices(hints), std::back_inserter(choices));
   MergeChoice best = std::ranges::min(choices, {}, [](const MergeChoice& choice) {
-    return choice.predicted_seconds * (choice.split_levels > 0 ? split_handicap : 1);
+    return choice.predicted_seconds * (choice.split_levels > 0 ? split_handicap : 1) *
+           (choice.swap_levels > 0 ? swap_handicap : 1);
   });
   best.automatic = hints.schedule.empty();
   return best;

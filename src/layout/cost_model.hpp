@@ -10,7 +10,7 @@
 
 namespace bw {
 
-// What it costs to get bytes from one worker to another. The defaults hold inside a machine.
+// What it costs to get bytes from one worker to another. The defaults hold for TCP inside one host.
 struct NetworkSpeed {
   double latency_seconds = 40e-6;        // one way, which is mostly waking up
   double message_seconds = 6e-6;         // for each further peer that a worker deals with at once
@@ -50,6 +50,7 @@ struct MergeFacts {
   // The size of what is handed back, where that is not the merged value.
   std::optional<std::uint64_t> result_bytes;
   bool hands_back = true;
+  bool repeats = false;  // it is in a loop, so the cost of opening connections is soon paid off
 };
 
 // A large result is handed back in chunks of this size, each passed on as soon as it has arrived.
@@ -66,6 +67,8 @@ class CostModel {
 
   // The best fan-out for these levels, and the time that they take.
   MergeChoice price(Schedule schedule, std::uint32_t split_levels);
+  // The same for a merge whose last levels are swap rounds.
+  MergeChoice price_swapped(Schedule schedule, std::uint32_t swap_levels);
 
  private:
   // How the runs of some number of consecutive blocks lie on their homes: workers, or machines.
@@ -91,7 +94,9 @@ class CostModel {
   double receiving_seconds(const Pairing& round);
   double fold_seconds(double values, double bytes_each) const;
   double broadcast_seconds(std::uint32_t fan_out);
+  double swap_seconds(std::uint64_t stride, std::uint64_t from_span, std::uint64_t to_span);
   std::vector<Path> cheapest_paths(Stage start, const Path& so_far, bool split);
+  std::vector<MergeChoice> swapped_choices(const MergeHints& hints);
 
   MergeFacts facts_;
   NetworkSpeed network_;

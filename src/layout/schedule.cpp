@@ -69,11 +69,22 @@ std::uint64_t count_absent(const Schedule& schedule, std::uint32_t block_count) 
   return product - block_count;
 }
 
-std::string describe(const Schedule& schedule, std::uint32_t split_levels) {
+std::uint64_t result_stride(const MergeChoice& choice) {
+  std::uint64_t stride = 1;
+  for (std::size_t level = 0; level + choice.swap_levels < choice.schedule.size(); ++level) {
+    stride *= choice.schedule[level];
+  }
+  return stride;
+}
+
+std::string describe(const Schedule& schedule, std::uint32_t split_levels,
+                     std::uint32_t swap_levels) {
   std::string sizes = schedule.empty() ? "1" : fmt::to_string(fmt::join(schedule, ","));
-  if (split_levels == 0) return sizes;
-  if (split_levels == schedule.size()) return sizes + " split";
-  return fmt::format("{} with the last {} split", sizes, split_levels);
+  const std::uint32_t levels = std::max(split_levels, swap_levels);
+  const char* how = split_levels > 0 ? "split" : "swapped";
+  if (levels == 0) return sizes;
+  if (levels == schedule.size()) return fmt::format("{} {}", sizes, how);
+  return fmt::format("{} with the last {} {}", sizes, levels, how);
 }
 
 Stage after_level(Stage stage, std::uint32_t size, bool split) {

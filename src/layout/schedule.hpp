@@ -30,12 +30,19 @@ inline bool can_split(MergeKind kind) {
   return kind == MergeKind::array || kind == MergeKind::scatter;
 }
 
+inline bool can_swap(MergeKind kind) {
+  return kind == MergeKind::plain || kind == MergeKind::array;
+}
+
 // All that workers must agree on before they run a merge.
 struct MergeChoice {
   Schedule schedule;
   std::uint32_t split_levels = 0;  // the last so many go radix-k
   std::uint32_t fan_out = 8;       // machines below each, in the tree that hands the result back
   bool throttled = false;          // its streams would overflow the queue of a slow link
+  // The last so many levels are swap rounds, which leave the result with many blocks and not only
+  // with the root. A merge has either these or split levels.
+  std::uint32_t swap_levels = 0;
   // For the report.
   std::uint64_t value_bytes = 0;
   double predicted_seconds = 0;
@@ -44,8 +51,13 @@ struct MergeChoice {
   friend bool operator==(const MergeChoice&, const MergeChoice&) = default;
 };
 
+// The blocks at every so-manyth position of the order end up with the result of a merge. Without
+// swap levels, that is only the root.
+std::uint64_t result_stride(const MergeChoice& choice);
+
 // Such as "16,8,4 with the last 2 split".
-std::string describe(const Schedule& schedule, std::uint32_t split_levels);
+std::string describe(const Schedule& schedule, std::uint32_t split_levels,
+                     std::uint32_t swap_levels = 0);
 
 // Where the partial values are between two rounds. The order is divided into runs of `span` blocks,
 // and each run's value is shared, in even slices and in order, among every `stride`-th of its

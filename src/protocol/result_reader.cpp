@@ -15,6 +15,7 @@ MergeStats heartbeat_of(const detail::Merge& merge, std::uint32_t number, const 
           .schedule = choice.schedule,
           .automatic = choice.automatic,
           .split_levels = choice.split_levels,
+          .swap_levels = choice.swap_levels,
           .absent_blocks = count_absent(choice.schedule, block_count),
           .fan_out = choice.fan_out,
           .value_bytes = choice.value_bytes,

@@ -65,7 +65,24 @@ TEST(CostModel, GathersALongListFromManyMachinesInOneLevel) {
 TEST(CostModel, NeverHasHundredsOfWorkersDialOne) {
   const MergeFacts facts{.sample = {8}, .hands_back = false};
   const Schedule best = choice(facts, {50e-3, 1e-6, 70e6, 70e6}, placed(4096, 256, 16)).schedule;
-  EXPECT_EQ(best, (Schedule{64, 64}));
+  EXPECT_EQ(best, (Schedule{16, 16, 16}));
+}
+
+// Every worker's message costs the leader its time, even if several come from one machine.
+TEST(CostModel, FoldsInsideEachMachineBeforeItUsesTheNetwork) {
+  EXPECT_EQ(choice({.sample = {64}}, {40e-6, 14e-6}, placed(64, 4, 4)).schedule,
+            (Schedule{4, 4, 4}));
+}
+
+TEST(CostModel, SwapsOnlySmallValuesThatEveryBlockNeedsAgainAndAgain) {
+  const auto swap_levels = [](const MergeFacts& facts) {
+    return choice(facts, far, placed(64, 8, 4)).swap_levels;
+  };
+  EXPECT_EQ(swap_levels({.sample = {64}, .repeats = true}), 1U);
+  EXPECT_EQ(swap_levels({.sample = {64}, .repeats = false}), 0U);
+  EXPECT_EQ(swap_levels({.sample = {64}, .hands_back = false, .repeats = true}), 0U);
+  EXPECT_EQ(swap_levels({.sample = {64 << 10}, .repeats = true}), 0U);
+  EXPECT_EQ(swap_levels({.kind = MergeKind::scan, .sample = {64}, .repeats = true}), 0U);
 }
 
 TEST(CostModel, ThrottlesOnlySplitMergesOnANearAndNarrowWire) {

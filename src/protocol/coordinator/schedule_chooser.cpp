@@ -5,12 +5,23 @@
 namespace bw {
 namespace {
 
+bool is_in_a_loop(const detail::Plan& plan, const detail::Merge& merge) {
+  int depth = 0;
+  for (const detail::Step& step : plan.steps) {
+    if (std::get_if<detail::Merge>(&step) == &merge) break;
+    if (std::holds_alternative<detail::Loop>(step)) ++depth;
+    if (std::holds_alternative<detail::EndLoop>(step)) --depth;
+  }
+  return depth > 0;
+}
+
 MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
                     const MergeSample& sample) {
   return {.kind = kind_of(merge),
           .sample = sample,
           .result_bytes = merge.array ? merge.array->result_bytes : std::nullopt,
-          .hands_back = is_broadcast(plan, merge)};
+          .hands_back = is_broadcast(plan, merge),
+          .repeats = is_in_a_loop(plan, merge)};
 }
 
 }  // namespace
@@ -40,11 +51,12 @@ std::optional<Record> ScheduleChooser::choose(const ClusterSnapshot& cluster) {
             .choose(hints);
     if (!next) next = cluster.record;
     next->schedules[merge->index] = choice;
-    host_.note(Event::schedule,
-               fmt::format(
-                   "index {}: {}, for {} bytes that grow {:.2f} times and combine in {} ns, on {}",
-                   merge->index, describe(choice.schedule, choice.split_levels), sample.value_bytes,
-                   sample.growth, sample.combine_time.count(), describe(*network)));
+    host_.note(
+        Event::schedule,
+        fmt::format(
+            "index {}: {}, for {} bytes that grow {:.2f} times and combine in {} ns, on {}",
+            merge->index, describe(choice.schedule, choice.split_levels, choice.swap_levels),
+            sample.value_bytes, sample.growth, sample.combine_time.count(), describe(*network)));
   }
   return next;
 }

@@ -19,6 +19,8 @@ namespace bw {
 struct ValueWanted {
   Round round;
   std::uint32_t fan_out = 1;  // of the tree for this value
+  // After swap rounds, the block whose worker is asked directly, in place of the tree.
+  std::optional<BlockId> source{};
 };
 struct ValueGiven {
   Round round;

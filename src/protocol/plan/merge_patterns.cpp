@@ -7,6 +7,7 @@
 #include "core/require.hpp"
 #include "protocol/plan/pattern.hpp"
 #include "protocol/plan/radix_round.hpp"
+#include "protocol/plan/swap_round.hpp"
 
 namespace bw {
 namespace {
@@ -129,9 +130,13 @@ class PrefixRound final : public GroupRound {
 Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order) {
   const std::vector<Stage> stages = stages_of(choice, kind_of(merge), order.size());
   BW_REQUIRE(stages.back().span >= order.size());
+  BW_REQUIRE(choice.swap_levels == 0 || (choice.split_levels == 0 && can_swap(kind_of(merge))));
   Patterns rounds;
   for (std::size_t i = 1; i < stages.size(); ++i) {
-    if (stages[i - 1].is_whole() && stages[i].is_whole()) {
+    if (i + choice.swap_levels >= stages.size()) {
+      rounds.push_back(std::make_unique<SwapRound>(merge, order, result_stride(choice),
+                                                   stages[i - 1].span, stages[i].span));
+    } else if (stages[i - 1].is_whole() && stages[i].is_whole()) {
       rounds.push_back(std::make_unique<FoldRound>(merge, order, stages[i - 1], stages[i]));
     } else {
       rounds.push_back(std::make_unique<RadixRound>(merge, order, stages[i - 1], stages[i]));
@@ -143,11 +148,11 @@ Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const 
   return rounds;
 }
 
-Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
-               const Block& block) {
+Bytes conclude(const detail::Merge& merge, const BlockOrder& order, bool has_result,
+               BlockData& data, const Block& block) {
   const bool is_root = block.id() == order.root();
   const MergeKind kind = kind_of(merge);
-  BW_REQUIRE(data.partial_values.size() == (is_root || kind == MergeKind::scan ? 1 : 0) ||
+  BW_REQUIRE(data.partial_values.size() == (has_result || kind == MergeKind::scan ? 1 : 0) ||
              (kind == MergeKind::scatter && data.partial_values.size() == 1));
   Bytes value = data.partial_values.empty() ? Bytes() : data.take_last();
   if (kind == MergeKind::scatter) {
@@ -159,7 +164,7 @@ Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& d
   if (kind == MergeKind::scan) {
     merge.scan->receive(data.state.get(), is_root ? merge.scan->initial : value, block);
   }
-  return kind == MergeKind::array && is_root ? merge.array->finish(value) : value;
+  return kind == MergeKind::array && has_result ? merge.array->finish(value) : value;
 }
 
 }  // namespace bw

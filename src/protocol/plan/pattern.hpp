@@ -41,8 +41,9 @@ Patterns rounds_of(const detail::GroupMerge& merge, const Decomposition& decompo
 // Before the first of these rounds, every block must hold its own value as its only partial value.
 Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order);
 
-// Every block calls this after the last round of a merge. For the root, it returns the result.
-Bytes conclude(const detail::Merge& merge, const BlockOrder& order, BlockData& data,
-               const Block& block);
+// Every block calls this after the last round of a merge. It returns the result for a block that
+// has it: see result_stride().
+Bytes conclude(const detail::Merge& merge, const BlockOrder& order, bool has_result,
+               BlockData& data, const Block& block);
 
 }  // namespace bw

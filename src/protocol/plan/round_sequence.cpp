@@ -197,6 +197,8 @@ void RoundSequence::classify(RoundSpec& spec) {
     spec.ends_step = true;
     spec.kind =
         is_broadcast(plan_, *spec.merge) ? RoundSpec::Kind::broadcast : RoundSpec::Kind::end;
+    const MergeChoice& choice = schedules_.at(spec.merge->index);
+    if (choice.swap_levels > 0) spec.result_stride = result_stride(choice);
   }
 }
 

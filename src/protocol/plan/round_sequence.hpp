@@ -41,6 +41,10 @@ struct RoundSpec {
   const Pattern* pattern = nullptr;  // null in a round of envelopes until `merge` has a schedule
   bool ends_step = true;             // false if the next round belongs to the same step
 
+  // In a broadcast, the blocks at every so-manyth position have the result of `merge`, and give it
+  // to those in between. It is 0 if only the root has it.
+  std::uint32_t result_stride = 0;
+
   bool starts_inside_window() const { return start.cursor.window && !follows_window; }
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
   bool is_broadcast() const { return kind == Kind::broadcast || kind == Kind::decision; }

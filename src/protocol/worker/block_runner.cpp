@@ -120,17 +120,19 @@ bool BlockRunner::send(LocalBlock& block, const RoundSpec& spec) {
   return true;
 }
 
-// The root block makes the value, and every block asks for it.
+// The root block has the value, or after swap rounds several blocks do. Every block asks for it.
 void BlockRunner::broadcast(LocalBlock& block, const RoundSpec& spec) {
-  const bool is_root = block.id == env_.order.root();
+  const BlockId source = execution_->executor.source_of_result(block, spec);
+  ValueWanted wanted{block.round, BroadcastTree::fan_out_for_small_values};
   if (spec.kind == RoundSpec::Kind::decision) {
-    if (is_root) router_.broadcast(block.round, execution_->sequence->decide(spec));
-    execution_->broadcasts.need({block.round, BroadcastTree::fan_out_for_small_values});
+    if (source == block.id) router_.broadcast(block.round, execution_->sequence->decide(spec));
   } else {
     const Bytes merged = execution_->executor.conclude_merge(block, spec);
-    if (is_root) router_.broadcast(block.round, merged);
-    execution_->broadcasts.need({block.round, env_.schedules.at(spec.merge->index).fan_out});
+    wanted.fan_out = env_.schedules.at(spec.merge->index).fan_out;
+    if (spec.result_stride > 0) wanted.source = source;
+    if (source == block.id) router_.broadcast(block.round, merged, wanted.source);
   }
+  execution_->broadcasts.need(wanted);
 }
 
 void BlockRunner::finish(LocalBlock& block, const RoundSpec& spec) {

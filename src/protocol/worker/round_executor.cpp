@@ -92,7 +92,8 @@ void RoundExecutor::receive(LocalBlock& block, const RoundSpec& spec,
 }
 
 Bytes RoundExecutor::conclude_merge(LocalBlock& block, const RoundSpec& spec) {
-  return conclude(*spec.merge, env_.order, block.data, describe(block, spec));
+  return conclude(*spec.merge, env_.order, source_of_result(block, spec) == block.id, block.data,
+                  describe(block, spec));
 }
 
 void RoundExecutor::gather(LocalBlock& block, const RoundSpec& spec) {

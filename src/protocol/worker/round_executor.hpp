@@ -35,8 +35,15 @@ class RoundExecutor {
   // The block's envelopes for a round that has a pattern. They are valid until the next call.
   std::span<Envelope> send(LocalBlock& block, const RoundSpec& spec);
   void receive(LocalBlock& block, const RoundSpec& spec, std::span<Envelope> envelopes);
-  // Ends the round's merge for this block. For the root, it returns the merged value.
+  // Ends the round's merge for this block. It returns the merged value if the block is its own
+  // source.
   Bytes conclude_merge(LocalBlock& block, const RoundSpec& spec);
+  // The block from which this one gets the value of a broadcast.
+  BlockId source_of_result(const LocalBlock& block, const RoundSpec& spec) const {
+    if (spec.result_stride == 0) return env_.order.root();
+    return env_.order.at(env_.order.position_of(block.id) / spec.result_stride *
+                         spec.result_stride);
+  }
   // Makes the block's chunk of the gathered result, and leaves it as its only partial value.
   void gather(LocalBlock& block, const RoundSpec& spec);
 

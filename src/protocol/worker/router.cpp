@@ -46,8 +46,8 @@ bool Router::is_throttled(Round round) const {
   return merge != nullptr && env_.schedules.at(merge->index).throttled;
 }
 
-void Router::broadcast(Round round, const Bytes& value) {
-  on_value(execution_->broadcasts.on_made(round, value));
+void Router::broadcast(Round round, const Bytes& value, std::optional<BlockId> source) {
+  on_value(execution_->broadcasts.on_made(round, value, source));
 }
 
 void Router::send(WorkerId worker, PeerMessage::Body body) {

@@ -22,8 +22,8 @@ class Router {
   // Moves the envelopes out of the span. Those for other workers wait for send_batches().
   void post(std::span<Envelope> envelopes);
   void send_batches();
-  // Starts the broadcast of a value that the root block has made.
-  void broadcast(Round round, const Bytes& value);
+  // Starts the broadcast of a value that a block here has made: `source`, or else the root.
+  void broadcast(Round round, const Bytes& value, std::optional<BlockId> source = {});
   void send(WorkerId worker, PeerMessage::Body body);
 
   // ---- Receiving

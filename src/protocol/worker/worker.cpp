@@ -73,8 +73,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
     if (!env_.commit) execution_->begin_sequence(blocks_.all().front(), nullptr);
   }
   if (is_halted(execution_)) return;
-  const BlockId root = env_.order.root();
-  execution_->broadcasts.on_epoch(placement, env_.self, root, placement.find(root).since > known);
+  execution_->broadcasts.on_epoch(placement, env_.self, env_.order.root(), known);
   receiver_.request_missing_states();
 }
 
