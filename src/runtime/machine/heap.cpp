@@ -12,6 +12,7 @@ namespace {
 
 constexpr int stride_bytes = 64 << 20;
 constexpr int max_idle_bytes = 1 << 30;
+constexpr std::uint64_t max_idle_bytes_in_node = 256 << 20;
 constexpr int min_mapped_bytes = 32 << 20;  // the most that glibc allows
 
 constexpr Round min_rounds(16);
@@ -66,6 +67,12 @@ void Heap::shrink() {
     madvise(begin_, advised_ - begin_, MADV_NOHUGEPAGE);
   BufferCache::free_spares();
   malloc_trim(0);
+}
+
+void keep_freed_blobs(std::uint64_t machine_memory_bytes) {
+  const auto idle_bytes = std::min(machine_memory_bytes / 64, max_idle_bytes_in_node);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(idle_bytes));
+  mallopt(M_MMAP_THRESHOLD, std::min(static_cast<int>(idle_bytes), min_mapped_bytes));
 }
 
 }  // namespace bw

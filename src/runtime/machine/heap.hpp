@@ -35,4 +35,8 @@ class Heap {
   Pages pages_ = Pages::undecided;
 };
 
+// For a node, through whose heap every replica passes. It makes malloc keep a part of the machine's
+// memory once that is freed, and not fault in new pages for each blob.
+void keep_freed_blobs(std::uint64_t machine_memory_bytes);
+
 }  // namespace bw

@@ -10,6 +10,7 @@
 #include "protocol/node.hpp"
 #include "runtime/machine/blob_checker.hpp"
 #include "runtime/machine/event_log.hpp"
+#include "runtime/machine/heap.hpp"
 #include "runtime/machine/workers.hpp"
 #include "transport/tcp/tcp_transport.hpp"
 
@@ -216,6 +217,7 @@ void prepare_process() {
 
 void run_node(const JobSetup& job, const MachineSetup& machine, int event_socket) {
   prepare_process();
+  keep_freed_blobs(job.memory_bytes);
   machine.pids[0] = getpid();
   try {
     NodeProcess(job, machine, event_socket, listen_as_node(machine.network)).run();
