@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "layout/interleave.hpp"
 #include "random_grids.hpp"
 
 namespace bw::test {
@@ -101,6 +102,48 @@ TEST(Place, GivesAsManyRunsAsTheLinksAllow) {
   EXPECT_EQ(runs_per_worker({1, 1, 4096}), 8);   // a chain is cheap to cut anywhere
   EXPECT_EQ(runs_per_worker({16, 16, 16}), 64);  // a quarter of each row cuts fewer than 8 runs
   EXPECT_EQ(runs_per_worker({64, 32, 32}), 1);   // each further run would cut two more planes
+}
+
+std::size_t links_between_machines(const Placement& placement, const Links& links) {
+  std::size_t count = 0;
+  for (BlockId block; block.value < placement.block_count(); ++block.value) {
+    count += std::ranges::count_if(links.partners(block), [&](BlockId partner) {
+      return placement.find(partner).worker.machine != placement.find(block).worker.machine;
+    });
+  }
+  return count;
+}
+
+TEST(Interleave, GivesShortRangesOnAnyShapeWithNoMoreLinksBetweenMachines) {
+  for (const Coords& shape :
+       {Coords{13, 17, 19}, {23, 20, 9}, {41, 20, 5}, {6, 26, 26}, {7, 83, 7}, {4, 8, 128}}) {
+    const Decomposition grid(Grid{.cells = shape, .blocks = shape});
+    const std::array exchanges{Links::adjacent(grid, Neighbors::faces)};
+    const auto machines = cluster(4, 4);
+    const Placement plain = place(grid.block_count(), {}, machines, Epoch(1), exchanges);
+    const Placement placement = interleave(plain, machines, exchanges);
+    for (const Placement::Range& range : placement.ranges) {
+      ASSERT_LE(range.blocks.size(), 17U) << "with rows of " << shape[2];
+    }
+    EXPECT_LE(links_between_machines(placement, exchanges[0]),
+              links_between_machines(plain, exchanges[0]));
+  }
+}
+
+TEST(Interleave, GivesEveryWorkerAboutAsManyBlocks) {
+  std::mt19937 random(9);
+  for (int trial = 0; trial < 100; ++trial) {
+    const Coords shape{pick(random, 1, 30), pick(random, 1, 30), pick(random, 1, 30)};
+    std::vector<Capacity> machines = cluster(pick(random, 1, 5), 1);
+    for (Capacity& machine : machines) machine.workers = pick(random, 1, 5);
+    const Decomposition grid(Grid{.cells = shape, .blocks = shape});
+    const std::array exchanges{Links::adjacent(grid, Neighbors::faces)};
+    const Placement placement = interleave(
+        place(grid.block_count(), {}, machines, Epoch(3), exchanges), machines, exchanges);
+    ASSERT_EQ(placement.block_count(), grid.block_count());
+    const std::vector<double> given = loads(placement, machines, Epoch(3));
+    ASSERT_LE(given.back() - given.front(), 1 + given.back() / 30) << "trial " << trial;
+  }
 }
 
 TEST(Place, FollowsWeights) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "layout/interleave.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/plan_state.hpp"
 
@@ -19,6 +20,27 @@ std::vector<Links> exchanges_of(const detail::Plan& plan) {
     if (exchange != nullptr && links.size() < max_exchanges) links.push_back(exchange->links);
   }
   return links;
+}
+
+// Blocks that read input share its chunks with the blocks next to them, and large values are
+// cheapest to merge among consecutive blocks. Such jobs, and those with hints, keep long ranges.
+bool may_interleave(const detail::Plan& plan) {
+  constexpr std::uint64_t max_merged_bytes = 16 << 10;
+  const bool reads =
+      plan.reads_after_loading() ||
+      (plan.rereadable && !(plan.rereadable->files.empty() && plan.rereadable->inspected.empty()));
+  const bool merges_much = std::ranges::any_of(plan.steps, [](const detail::Step& step) {
+    const auto* merge = std::get_if<detail::Merge>(&step);
+    return merge != nullptr && merge->array &&
+           merge->array->count * merge->array->element_bytes > max_merged_bytes;
+  });
+  return !reads && !merges_much && plan.hints.weights.empty() && plan.hints.stripe == 0;
+}
+
+Placement place_all(const detail::Plan& plan, std::span<const Capacity> machines, Epoch epoch) {
+  const std::vector<Links> exchanges = exchanges_of(plan);
+  Placement plain = place(plan.decomposition.block_count(), plan.hints, machines, epoch, exchanges);
+  return may_interleave(plan) ? interleave(std::move(plain), machines, exchanges) : plain;
 }
 
 BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& change) {
@@ -140,7 +162,7 @@ Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const Ep
   const detail::Plan& plan = cluster.plan;
   const Epoch epoch = change.view.epoch;
   return count_blocks(lost) == cluster.block_count()
-             ? place(cluster.block_count(), plan.hints, machines, epoch, exchanges_of(plan))
+             ? place_all(plan, machines, epoch)
              : reassign(cluster.view.placement, lost, plan.hints, machines, epoch);
 }
 
