@@ -25,14 +25,20 @@ def answer(drill):
 def mpi_program():
     program = SCRATCH / "drill_mpi"
     flags = ["-O3", "-falign-loops=32", "-std=c++20"]  # as in CMakeLists.txt
-    subprocess.run(["mpicxx", *flags, ROOT / "reference/drill_mpi.cpp", "-o", program], check=True)
+    source = ROOT / "reference/drill_mpi.cpp"
+    if not program.exists() or program.stat().st_mtime < source.stat().st_mtime:
+        subprocess.run(["mpicxx", *flags, source, "-o", program], check=True)
     return program
 
 
-def on_mpi(drill):
-    launcher = "mpirun -n 16 --oversubscribe --mca btl tcp,self --mca btl_tcp_if_include lo".split()
+def mpi_command(drill, over_tcp=True):
+    tcp = "--mca btl tcp,self --mca btl_tcp_if_include lo".split() if over_tcp else []
     as_root = ["--allow-run-as-root"] if os.geteuid() == 0 else []
-    seconds, out = timed([*launcher, *as_root, mpi_program(), *drill.split()])
+    return ["mpirun", "-n", "16", "--oversubscribe", *tcp, *as_root, mpi_program(), *drill.split()]
+
+
+def on_mpi(drill):
+    seconds, out = timed(mpi_command(drill))
     expect(json.loads(out)["answer"] == answer(drill), f"MPI on {drill}")
     return seconds
 
