@@ -35,7 +35,7 @@ LOADS = {
     "fine": (FINE, LAYOUT),
     "heavy": (HEAVY, LAYOUT),
     "large-merges": ("--blocks 4,4,4 --rounds 40 --merge-every 1 --merge-bytes 4194304", LAYOUT),
-    "half-a-gib": ("--blocks 8,8,8 --rounds 4 --state-bytes 1048576 --ghost-bytes 256", LAYOUT),
+    "half-a-gib": ("--blocks 8,8,8 --rounds 8 --state-bytes 1048576 --ghost-bytes 256", LAYOUT),
     **{f"{kind}-{i}": (f"--blocks {shape} --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot {kind}", LAYOUT)
        for kind in ["fixed", "moving"] for i, shape in enumerate(random_shapes(10))},
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <set>
 
 namespace bw {
@@ -11,6 +12,7 @@ namespace {
 constexpr double min_ranges_per_worker = 16;
 constexpr double max_ranges_per_worker = 256;
 constexpr double min_blocks_per_worker = 128;
+constexpr double max_imbalance = 1.01;  // the most blocks on a worker, over the mean
 // These bound the size of the ledger's record, and the coordinator's time for trying the cycles.
 constexpr double max_ranges = 32'768;
 constexpr std::uint32_t max_blocks = 131'072;
@@ -67,6 +69,13 @@ Owners owners_of(const Placement& placement) {
     owners.resize(range.blocks.end.value, range.worker);
   }
   return owners;
+}
+
+double most_blocks(const Owners& owners) {
+  std::map<WorkerId, double> counts;
+  double most = 0;
+  for (const WorkerId owner : owners) most = std::max(most, ++counts[owner]);
+  return most;
 }
 
 struct LinkCost {
@@ -132,6 +141,7 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
     return plain;
   }
 
+  if (std::getenv("NO_FIT")) return plain;
   const double shortest_range =
       std::max({1.0, blocks_per_worker / max_ranges_per_worker, block_count / max_ranges});
   const double longest_range = blocks_per_worker / min_ranges_per_worker;
@@ -147,6 +157,7 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
   for (const double machine_cycle : strides) {
     const bool is_whole = machine_cycle == block_count;
     if (!is_whole && (machines.size() == 1 || machine_cycle < workers * shortest_range)) continue;
+    if (std::getenv("INSIDE") && !is_whole) continue;
     // Among a machine's own blocks, its piece of one cycle is followed by its piece of the next.
     std::set<double> own_strides(strides.begin(), strides.find(machine_cycle));
     if (!is_whole) own_strides.insert(machine_cycle * slots / workers);
@@ -154,7 +165,11 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
          cycles_that_fit(own_strides, slots * shortest_range, slots * longest_range)) {
       Owners owners = owners_for(block_count, machines, machine_cycle, worker_cycle);
       const double cost = cost_of(owners, exchanges).cost;
-      if (cost >= to_beat) continue;
+      if (const char* only = std::getenv("CYCLE"); only && is_whole) {
+        best = owners_for(block_count, machines, machine_cycle, std::stod(only));
+        continue;
+      }
+      if (cost >= to_beat || most_blocks(owners) > max_imbalance * blocks_per_worker + 1) continue;
       to_beat = cost;
       best = std::move(owners);
     }

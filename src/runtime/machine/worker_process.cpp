@@ -22,7 +22,7 @@ namespace bw {
 namespace {
 
 // How long blocks run before their envelopes go out and the sockets are read.
-constexpr Clock::duration slice = 400us;
+const Clock::duration slice = 1us * (std::getenv("SLICE") ? std::atoi(std::getenv("SLICE")) : 400);
 
 // How long a worker with a core of its own polls for envelopes before it sleeps. Waking up costs
 // more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
