@@ -15,7 +15,7 @@ std::vector<std::vector<Bytes>> run_merge(std::uint32_t blocks, const MergeChoic
   job.load([](const Block&) { return 0; });
   job.merge([](int&) { return std::string(); },
             [](const std::string& a, const std::string& b) { return "(" + a + " " + b + ")"; });
-  const detail::Plan& plan = job.plan();
+  const detail::Plan& plan = detail::plan_of(job);
   const BlockOrder order(plan);
   const MergedValues none;
   const auto block = [&](std::uint32_t id) {

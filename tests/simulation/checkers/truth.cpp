@@ -27,7 +27,10 @@ void Truth::on_record(const Record* before, const Record& after) {
   if (after.commit) log_heads_.insert(after.commit->output.manifest);
   if (after.outcome) log_heads_.insert(after.outcome->output);
   if (!before || before->schedules != after.schedules) rounds_ = rounds_of(history);
-  if (before && before->view->epoch != after.view->epoch) world.event("record:epoch", nullptr);
+  if (!before || before->view->epoch == after.view->epoch) return;
+  world.event("record:epoch", nullptr);
+  const auto swaps = [](const auto& entry) { return entry.second.swap_levels > 0; };
+  if (std::ranges::any_of(before->schedules, swaps)) world.event("check:epoch-after-swap", nullptr);
 }
 
 std::vector<const Phase*> Truth::phases_of(const Call& call) const {
