@@ -52,8 +52,10 @@ constexpr double max_workers_in_group = 64;
 // A swap round multiplies the messages and the folding by the size of its groups, so it is only for
 // small values and groups, and must promise a clear gain.
 constexpr double max_swapped_bytes = 4 << 10;
-constexpr std::uint32_t max_swap_group = 16;
+constexpr std::uint32_t max_swap_group = 32;
 constexpr double swap_handicap = 1.05;
+// Every member of a group waits for the latest of the others, by about this share of the latency.
+constexpr double swap_straggling = 0.5;
 
 // One round as its busiest worker, or machine, sees it.
 struct Traffic {
@@ -306,7 +308,8 @@ double CostModel::swap_seconds(std::uint64_t stride, std::uint64_t from_span,
         is_scattered && spread < 2 ? round.runs : std::min(spread, round.runs);
     const double peers = (shape(stride).*homes).max_runs * round.runs * (1 - 1 / homes_in_group);
     return seconds_for({0, peers, peers * round.bytes}, network) +
-           peers * (1 - sending_excess) * network.message_seconds;
+           peers * (1 - sending_excess) * network.message_seconds +
+           std::min(peers, 1.0) * swap_straggling * network.latency_seconds;
   };
   return std::max(moving(&Shape::machines, network_), moving(&Shape::workers, inside_machine)) +
          shape(stride).workers.max_runs * receiving_seconds(round) +
