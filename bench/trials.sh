@@ -42,4 +42,9 @@ case $1 in
   7) load=$states; profile "" "--commit every" ;;
   8) load="--blocks 22,15,13 --rounds 50 --ghost-bytes 16384 --merge-every 50 --hot fixed"; profile ;;
   9) load=$merge; profile ;;
+  11|12|13) load=$merge; run; mpi; run NO_SPIN=1; run TREE=1; run PLAIN=1; run KEEP=1; run "" "--recovery rollback"; run SWAP=2 "--schedule 4,4,4"
+     layout="--machines 1 --processes 16"; mpi ""; run; run TREE=1; run "TREE=1 NO_SPIN=1"; run NO_SPIN=1
+     layout="--machines 4 --processes 4"; load=$fine; run; run NO_FIT=1 ;;
+  14) load="--blocks 31,20,7 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot fixed"; run; run HUGE=1; run; run HUGE=1; run PLAIN=1 ;;
+  15) load=$merge; profile ;;
 esac

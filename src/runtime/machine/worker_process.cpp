@@ -14,6 +14,7 @@
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/log_pool.hpp"
 #include "runtime/machine/spill_to_disk.hpp"
+#include "runtime/machine/spin_policy.hpp"
 #include "runtime/memory.hpp"
 #include "transport/shm/shm_transport.hpp"
 #include "transport/tcp/tcp_transport.hpp"
@@ -23,13 +24,6 @@ namespace {
 
 // How long blocks run before their envelopes go out and the sockets are read.
 const Clock::duration slice = 1us * (std::getenv("SLICE") ? std::atoi(std::getenv("SLICE")) : 400);
-
-// How long a worker with a core of its own polls for envelopes before it sleeps. Waking up costs
-// more than a whole round of small blocks. Each slice of work adds half a slice to the next spin,
-// so that a busy worker spins longer and an idle one wastes little. A callback that takes longer
-// than a slice adds nothing, since waking up costs little in comparison.
-constexpr Clock::duration min_spin = 100us;
-constexpr Clock::duration max_spin = 3ms;
 
 using WorkerMessage = std::variant<PeerMessage, InputMessage>;
 
@@ -76,7 +70,7 @@ class WorkerProcess final : public WorkerHost {
       profiler_.count_blocks(worker_);
       const bool more = input_.run_blocks([this] { return worker_.step(slice); });
       const bool had_long_callback = Clock::now() - start > 2 * slice;
-      if (had_long_callback) earned_spin_ = {};
+      if (had_long_callback || is_saving_) spin_.on_slow_work();
       profiler_.read(worker_);
       heap_.on_turn(start);
       heap_.on_round(worker_.slowest().value_or(Round()));
@@ -85,7 +79,7 @@ class WorkerProcess final : public WorkerHost {
         wake = std::min(wake.value_or(Time::max()), now() + *delay);
       }
       if (finish_saving() || more) {
-        if (!had_long_callback) earned_spin_ = std::min(earned_spin_ + slice / 2, max_spin);
+        if (!had_long_callback) spin_.on_full_slice(slice);
       } else {
         await_event(std::min(wake.value_or(Time::max()), now() + spill_.max_sleep()));
       }
@@ -148,6 +142,7 @@ class WorkerProcess final : public WorkerHost {
   }
 
   bool has_room_for_log(std::uint64_t bytes) override {
+    heap_.on_log(bytes);
     return log_pool_.claim(bytes) && spill_.has_room_for_log(bytes);
   }
 
@@ -184,14 +179,13 @@ class WorkerProcess final : public WorkerHost {
   void await_event(Time wake) {
     if (wake <= now()) return;
     const detail::ActivityScope activity(detail::Activity::waiting);
-    const Clock::time_point end = Clock::now() + min_spin + earned_spin_;
+    const Clock::time_point start = Clock::now();
+    const Clock::time_point end = start + spin_.next_spin();
     while (job_.workers_per_core <= 1 && Clock::now() < end) {
-      if (!local_.poll() && io_.poll_one() == 0) continue;
-      earned_spin_ = std::clamp(end - Clock::now(), Clock::duration(), earned_spin_);
-      return;
+      if (local_.poll() || io_.poll_one() > 0) return spin_.on_spin(Clock::now() - start);
     }
-    earned_spin_ = {};
     local_.wait_until(Clock::time_point(wake));
+    spin_.on_sleep(Clock::now() - start);
   }
 
   // Handles all that has arrived, after waiting up to `timeout` for the first of it.
@@ -253,7 +247,7 @@ class WorkerProcess final : public WorkerHost {
   WorkerStatus& status_;
   WorkerProfiler profiler_;
   std::uint32_t callbacks_entered_ = 0;
-  Clock::duration earned_spin_{};
+  SpinPolicy spin_;
   StagingArea staging_;
   asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE};
   std::shared_ptr<Channel> node_;
