@@ -33,6 +33,7 @@ def ways(blocks):
 
 def show(line):
     split = f", {line['split_levels']} split" if line["split_levels"] else ""
+    split += f", {line['swap_levels']} swapped" if line.get("swap_levels") else ""
     return f"{line['median_ms']:.2f} ms ({','.join(map(str, line['schedule']))}{split})"
 
 

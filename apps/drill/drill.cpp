@@ -101,7 +101,8 @@ bw::Merged<Word> declare(bw::Job<State>& job, const Options& options) {
                         &receive);
     job.each([passes = options.passes](State& state) { sweep(state, passes); });
     job.every(options.merge_every, [&] {
-      merged = job.merge_arrays<Pair>(pairs, &fill, then, &digest, {.fill_sets_all = true});
+      merged = job.merge_arrays<Pair>(pairs, &fill, then, &digest,
+                                      {.fill_sets_all = true, .pure = true});
       job.each([merged](State& state, const bw::Block& block) {
         state.h = mix(state.h ^ block.get(merged));
       });

@@ -2,10 +2,11 @@
 //
 //   merge_bench --blocks 16 --bytes 65536 auto 4,4/whole 16/split 16/split/spread --machines 16
 //
-// A way is a schedule, then any of: /whole or /split; /spread (not gathered) or /plain (an ordinary
-// merge of a vector, handed back whole). It takes the run options, and runs under `blockwork node`.
-// It prints a line of JSON for each way. A time runs from one result to the next, so it includes
-// making the values and handing back a digest. The job reads the clock, so it does not replay.
+// A way is a schedule, then any of: /whole (a tree, with no swap rounds) or /split; /spread (not
+// gathered) or /plain (an ordinary merge of a vector, handed back whole). It takes the run options,
+// and runs under `blockwork node`. It prints a line of JSON for each way. A time runs from one
+// result to the next, so it includes making the values and handing back a digest. The job reads the
+// clock, so it does not replay.
 
 #include <fmt/format.h>
 
@@ -80,7 +81,7 @@ void expect(bool right) {
 bool has(const std::string& way, const char* word) { return way.find(word) != std::string::npos; }
 
 bw::MergeHints hints_of(const std::string& way) {
-  bw::MergeHints hints{.fill_sets_all = true};
+  bw::MergeHints hints{.fill_sets_all = true, .pure = !has(way, "/whole")};
   if (has(way, "/whole")) hints.split = bw::Split::never;
   if (has(way, "/split")) hints.split = bw::Split::always;
   std::istringstream sizes(way);
@@ -152,13 +153,14 @@ void print(const Options& options, const bw::Result& result, Times times) {
     };
     const bw::MergeStats& merge = result.merges[way];
     fmt::print(
-        R"({{"way": "{}", "bytes": {}, "schedule": [{}], "split_levels": {}, "fan_out": {}, )"
+        R"({{"way": "{}", "bytes": {}, "schedule": [{}], "split_levels": {}, "swap_levels": {}, )"
+        R"("fan_out": {}, )"
         R"("predicted_ms": {:.3f}, "median_ms": {:.3f}, "quartiles_ms": [{:.3f}, {:.3f}], )"
         R"("times_ms": [{:.3f}]}})"
         "\n",
         options.ways[way], options.bytes, fmt::join(merge.schedule, ", "), merge.split_levels,
-        merge.fan_out, merge.predicted_seconds * 1e3, quantile(2), quantile(1), quantile(3),
-        fmt::join(in_turn, ", "));
+        merge.swap_levels, merge.fan_out, merge.predicted_seconds * 1e3, quantile(2), quantile(1),
+        quantile(3), fmt::join(in_turn, ", "));
   }
 }
 

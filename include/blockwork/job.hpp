@@ -125,6 +125,7 @@ class Job {
   template <class ValueOf>
   auto merge(ValueOf value_of, auto combine, MergeHints hints = {}) {
     using T = detail::ValueOf<ValueOf, State>;
+    hints.pure |= detail::is_standard_operator<T, decltype(combine)>;
     return add_merge<T>(plain_merge<T>(value_of, combine), std::move(hints));
   }
 
@@ -170,6 +171,8 @@ class Job {
       return to_bytes(finish(detail::elements_in<const Element>(whole)));
     };
     if (std::is_trivially_copyable_v<T>) step.array->result_bytes = sizeof(T);
+    hints.pure |= detail::is_standard_operator<Element, decltype(combine)> &&
+                  std::is_same_v<Finish, detail::ToVector>;
     return add_merge<T>(std::move(step), std::move(hints));
   }
 
@@ -307,7 +310,7 @@ class Job {
     const std::uint32_t loop = plan_.open_loop();
     plan_.add(step);
     Merged<bool> counted;
-    every(rounds_between_counts, [&] { counted = add_merge<bool>(any_awake, {}); });
+    every(rounds_between_counts, [&] { counted = add_merge<bool>(any_awake, {.pure = true}); });
     const auto again = [counted](const PlanContext& now) {
       const bool has_just_counted =
           now.iteration() > 0 && now.iteration() % rounds_between_counts == 0;

@@ -16,6 +16,10 @@ struct MergeHints {
   Split split = Split::when_it_pays;
   // A promise that `fill` sets every element of its array, which then need not be zeroed first.
   bool fill_sets_all = false;
+  // A promise that `combine` and `finish` give the same bits on every machine. Several blocks may
+  // then each compute the result of a small merge, which saves broadcasting it. It goes without
+  // saying for numbers that are combined by an operator such as std::plus.
+  bool pure = false;
 };
 
 // Which blocks of a group are given the result of Job::merge_along.

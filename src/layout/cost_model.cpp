@@ -339,14 +339,15 @@ MergeChoice CostModel::price_swapped(Schedule schedule, std::uint32_t swap_level
 // For each level at which swapping might begin, the ways of going on in groups of one size.
 std::vector<MergeChoice> CostModel::swapped_choices(const MergeHints& hints) {
   std::vector<MergeChoice> choices;
-  const bool may_swap = can_swap(facts_.kind) && facts_.hands_back && facts_.repeats &&
-                        facts_.sample.bytes_of(block_count_) <= max_swapped_bytes;
+  const bool may_swap = hints.pure && can_swap(facts_.kind) && facts_.hands_back &&
+                        facts_.repeats && facts_.sample.bytes_of(block_count_) <= max_swapped_bytes;
   if (!may_swap || std::getenv("TREE")) return choices;
   if (const Schedule& given = hints.schedule; !given.empty()) {
     for (std::uint32_t levels = 1;
          levels <= given.size() && given[given.size() - levels] <= max_swap_group; ++levels) {
       choices.push_back(price_swapped(given, levels));
-      if (const char* only = std::getenv("SWAP"); only && std::stoul(only) == levels) choices.back().predicted_seconds = 0;
+      if (const char* only = std::getenv("SWAP"); only && std::stoul(only) == levels)
+        choices.back().predicted_seconds = 0;
     }
     return choices;
   }

@@ -50,7 +50,8 @@ struct MergeFacts {
   // The size of what is handed back, where that is not the merged value.
   std::optional<std::uint64_t> result_bytes;
   bool hands_back = true;
-  bool repeats = false;  // it is in a loop, so the cost of opening connections is soon paid off
+  // It is in a loop of short iterations, so the cost of opening connections is soon paid off.
+  bool repeats = false;
 };
 
 // A large result is handed back in chunks of this size, each passed on as soon as it has arrived.

@@ -80,6 +80,21 @@ TEST(Callbacks, ACombineMayUseUpALaterValueThatAddsNothing) {
   EXPECT_EQ(detail::fold_by<Text>([](Text&, Text&) {})(texts), texts[0]);
 }
 
+// Blocks could otherwise see different results of one merge.
+TEST(Callbacks, OnlyStandardOperatorsOnNumbersAreTakenToBePure) {
+  Job<int> job(RunOptions{}, Grid{.blocks = {2}});
+  const auto number = [](int&) { return 1.0; };
+  const auto was_pure = [&] {
+    return std::get<detail::Merge>(detail::plan_of(job).steps.back()).hints.pure;
+  };
+  job.merge(number, std::plus());
+  EXPECT_TRUE(was_pure());
+  job.merge(number, [](double a, double b) { return std::rand() % 2 == 0 ? a : b; });
+  EXPECT_FALSE(was_pure());
+  job.merge([](int&) { return Text(); }, std::plus());
+  EXPECT_FALSE(was_pure());
+}
+
 TEST(Callbacks, AJobLoadsOnceAndNotInALoop) {
   Job<int> job(RunOptions(), {.blocks = 2});
   const auto load = [&] { job.load([] { return 0; }); };

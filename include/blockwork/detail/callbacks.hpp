@@ -153,6 +153,19 @@ auto fold_by(auto combine) {
   };
 }
 
+template <class T, class Combine, template <class> class... Operators>
+inline constexpr bool is_one_of =
+    ((std::is_same_v<Combine, Operators<void>> || std::is_same_v<Combine, Operators<T>>) || ...);
+
+// Whether `Combine` is one of the standard operators on numbers, which round alike everywhere.
+template <class T, class Combine>
+inline constexpr bool is_standard_operator =
+    std::is_arithmetic_v<T> &&
+    (is_one_of<T, Combine, std::plus, std::multiplies, std::logical_or, std::logical_and,
+               std::bit_or, std::bit_and, std::bit_xor> ||
+     std::is_same_v<Combine, std::decay_t<decltype(std::ranges::min)>> ||
+     std::is_same_v<Combine, std::decay_t<decltype(std::ranges::max)>>);
+
 struct ToVector {
   auto operator()(auto elements) const { return std::vector(elements.begin(), elements.end()); }
 };

@@ -21,7 +21,7 @@ MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
           .sample = sample,
           .result_bytes = merge.array ? merge.array->result_bytes : std::nullopt,
           .hands_back = is_broadcast(plan, merge),
-          .repeats = is_in_a_loop(plan, merge)};
+          .repeats = is_in_a_loop(plan, merge) && !plan.has_windows()};
 }
 
 }  // namespace

@@ -184,14 +184,16 @@ class Author {
       if (counts) ++tile.silent;
       return Affine{mix(tile.loud, tile.silent) | 1, mix(tile.silent, tile.loud)};
     };
-    remember(job_.merge(value_of, compose));
+    remember(job_.merge(value_of, compose, {.pure = true}));
   }
 
   void list_merge() {
     const auto value_of = [](Tile& tile) { return Words(tile.loud % 3, tile.loud + tile.silent); };
-    remember(job_.merge(value_of, [](Words& earlier, const Words& later) {
-      earlier.insert(earlier.end(), later.begin(), later.end());
-    }));
+    remember(job_.merge(value_of,
+                        [](Words& earlier, const Words& later) {
+                          earlier.insert(earlier.end(), later.begin(), later.end());
+                        },
+                        {.pure = true}));
   }
 
   void merge_along() {
@@ -217,7 +219,8 @@ class Author {
   // Here the machines' speeds alone would nearly always choose a single level.
   MergeHints hints(Split split = Split::never) {
     const std::uint32_t count = job_.decomposition().block_count();
-    return {random_.one_in(2) ? draw_schedule(random_, count) : Schedule(), split};
+    return {random_.one_in(2) ? draw_schedule(random_, count) : Schedule(), split,
+            /*fill_sets_all=*/false, /*pure=*/true};
   }
 
   void array_merge() {
