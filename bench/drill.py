@@ -1,19 +1,37 @@
-"""The engine against plain MPI over TCP, and what commits and recoveries cost."""
+"""The engine against plain MPI, and what commits and recoveries cost."""
 import functools
 import json
 import os
+import random
 import subprocess
 import sys
 
 from harness import ROOT, SCRATCH, alternate, expect, row, run_job, stop_machine, timed
 
 LAYOUT = "--machines 4 --processes 4"
+ONE_MACHINE = "--machines 1 --processes 16"
 # README.md says what each of these loads is like.
 HEAVY = "--blocks 16,16,16 --rounds 200 --state-bytes 262144 --passes 4 --merge-every 20"
 FINE = "--blocks 64,32,32 --rounds 600 --ghost-bytes 256 --state-bytes 1024"
-HOT = "--blocks 16,16,16 --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot"
+MERGE = "--blocks 4,4,4 --rounds 10000 --ghost-bytes 256 --state-bytes 1024 --merge-every 1"
+LARGE_MERGES = "--blocks 4,4,4 --rounds 40 --merge-every 1 --merge-bytes 4194304"
 TRIVIAL = "--blocks 1,4,4 --rounds 1"
 PLAIN = "--blocks 8,16,16 --rounds 100 --state-bytes 32768 --passes 128 --merge-every 20"
+
+
+def hot_drill(shape, kind):
+    return f"--blocks {shape} --rounds 100 --ghost-bytes 16384 --merge-every 50 --hot {kind}"
+
+
+def random_shapes(count):
+    """Grids of about 4,096 blocks. They are the same ones each time."""
+    draw = random.Random(18)
+    shapes = []
+    while len(shapes) < count:
+        shape = [round(2 ** draw.uniform(2, 6)) for _ in range(3)]
+        if 3800 <= shape[0] * shape[1] * shape[2] <= 4400:
+            shapes.append("{},{},{}".format(*shape))
+    return shapes
 
 
 @functools.cache
@@ -37,8 +55,8 @@ def mpi_command(drill, over_tcp=True):
     return ["mpirun", "-n", "16", "--oversubscribe", *tcp, *as_root, mpi_program(), *drill.split()]
 
 
-def on_mpi(drill):
-    seconds, out = timed(mpi_command(drill))
+def on_mpi(drill, over_tcp):
+    seconds, out = timed(mpi_command(drill, over_tcp))
     expect(json.loads(out)["answer"] == answer(drill), f"MPI on {drill}")
     return seconds
 
@@ -50,10 +68,10 @@ def on_blockwork(drill, options=LAYOUT, meanwhile=None):
     return seconds
 
 
-def against_mpi(drill, target):
-    ours, theirs = alternate(lambda: on_blockwork(drill), lambda: on_mpi(drill))
+def against_mpi(drill, target, layout=LAYOUT):
+    ours, theirs = alternate(lambda: on_blockwork(drill, layout), lambda: on_mpi(drill, layout != ONE_MACHINE))
     ratio = ours.median / theirs.median
-    row(f"drill `{drill}`", f"{ours}; MPI {theirs}; ratio {ratio:.2f}", f"at most {target}", ratio <= target)
+    row(f"drill `{drill} {layout}`", f"{ours}; MPI {theirs}; ratio {ratio:.2f}", f"at most {target}", ratio <= target)
 
 
 def launch():
@@ -62,13 +80,20 @@ def launch():
 
 
 def even():
-    against_mpi(HEAVY, 1.05)
-    against_mpi(FINE, 1.5)
+    against_mpi(HEAVY, 1.0)
+    against_mpi(FINE, 1.2)
+
+
+def all_reduce():
+    against_mpi(MERGE, 1.2)
+    against_mpi(MERGE, 1.5, ONE_MACHINE)
+    against_mpi(LARGE_MERGES, 0.8)
 
 
 def hot():
-    against_mpi(f"{HOT} fixed", 0.6)
-    against_mpi(f"{HOT} moving", 0.6)
+    for shape in ["16,16,16", *random_shapes(10)]:
+        for kind in ["fixed", "moving"]:
+            against_mpi(hot_drill(shape, kind), 0.45)
 
 
 def commits():

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import resource
 import shutil
 import signal
 import statistics
@@ -58,6 +59,12 @@ def timed(command, meanwhile=None):
         if process.returncode != 0:
             sys.exit(f"{' '.join(map(str, command))} failed:\n{errors.read()[-2000:]}")
         return seconds, out.read()
+
+
+def processor_seconds():
+    """Of all the child processes that have ended."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
 
 
 def run_job(words, meanwhile=None, program=BLOCKWORK):

@@ -11,6 +11,7 @@ import sys
 import analyses
 import baseline
 import census_speed
+import commit_cost
 import datasets
 import drill
 import eddies
@@ -34,6 +35,7 @@ BENCHMARKS = {
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
+    "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
