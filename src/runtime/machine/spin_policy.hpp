@@ -17,8 +17,14 @@ class SpinPolicy {
   // A worker that has more work than fits one slice earns half of that time for later spins.
   void on_full_slice(Clock::duration slice) { earned_ = std::min(earned_ + slice / 2, max_earned); }
 
-  // A message has arrived while the worker polled.
+  // From this point of a spin on, the worker offers its core to others. On a busy host, the worker
+  // that it waits for may be among them.
+  static bool should_yield(Clock::duration waited) { return waited > min_base; }
+
+  // A message has arrived while the worker polled. If that took longer than the whole spin, another
+  // process has had the core, and the worker would have done better to sleep.
   void on_spin(Clock::duration waited) {
+    if (waited > next_spin()) base_ = min_base;
     earned_ = std::clamp(next_spin() - waited, Clock::duration(), earned_);
   }
 

@@ -180,8 +180,9 @@ class WorkerProcess final : public WorkerHost {
     if (wake <= now()) return;
     const detail::ActivityScope activity(detail::Activity::waiting);
     const Clock::time_point start = Clock::now();
-    const Clock::time_point end = start + spin_.next_spin();
-    while (job_.workers_per_core <= 1 && Clock::now() < end) {
+    const Clock::duration spin = job_.workers_per_core <= 1 ? spin_.next_spin() : 0s;
+    for (Clock::duration waited{}; waited < spin; waited = Clock::now() - start) {
+      if (SpinPolicy::should_yield(waited)) std::this_thread::yield();
       if (local_.poll() || io_.poll_one() > 0) return spin_.on_spin(Clock::now() - start);
     }
     local_.wait_until(Clock::time_point(wake));
