@@ -341,13 +341,11 @@ std::vector<MergeChoice> CostModel::swapped_choices(const MergeHints& hints) {
   std::vector<MergeChoice> choices;
   const bool may_swap = hints.pure && can_swap(facts_.kind) && facts_.hands_back &&
                         facts_.repeats && facts_.sample.bytes_of(block_count_) <= max_swapped_bytes;
-  if (!may_swap || std::getenv("TREE")) return choices;
+  if (!may_swap) return choices;
   if (const Schedule& given = hints.schedule; !given.empty()) {
     for (std::uint32_t levels = 1;
          levels <= given.size() && given[given.size() - levels] <= max_swap_group; ++levels) {
       choices.push_back(price_swapped(given, levels));
-      if (const char* only = std::getenv("SWAP"); only && std::stoul(only) == levels)
-        choices.back().predicted_seconds = 0;
     }
     return choices;
   }
@@ -391,7 +389,6 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
 }
 
 MergeChoice CostModel::choose(const MergeHints& hints) {
-  if (const char* levels = std::getenv("SPLIT")) return price(hints.schedule, std::stoul(levels));
   const Split split = can_split(facts_.kind) ? hints.split : Split::never;
   const bool must_split = split == Split::always;
   const bool may_split =

@@ -141,7 +141,6 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
     return plain;
   }
 
-  if (std::getenv("NO_FIT")) return plain;
   const double shortest_range =
       std::max({1.0, blocks_per_worker / max_ranges_per_worker, block_count / max_ranges});
   const double longest_range = blocks_per_worker / min_ranges_per_worker;
@@ -157,7 +156,6 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
   for (const double machine_cycle : strides) {
     const bool is_whole = machine_cycle == block_count;
     if (!is_whole && (machines.size() == 1 || machine_cycle < workers * shortest_range)) continue;
-    if (std::getenv("INSIDE") && !is_whole) continue;
     // Among a machine's own blocks, its piece of one cycle is followed by its piece of the next.
     std::set<double> own_strides(strides.begin(), strides.find(machine_cycle));
     if (!is_whole) own_strides.insert(machine_cycle * slots / workers);
@@ -165,10 +163,6 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
          cycles_that_fit(own_strides, slots * shortest_range, slots * longest_range)) {
       Owners owners = owners_for(block_count, machines, machine_cycle, worker_cycle);
       const double cost = cost_of(owners, exchanges).cost;
-      if (const char* only = std::getenv("CYCLE"); only && is_whole) {
-        best = owners_for(block_count, machines, machine_cycle, std::stod(only));
-        continue;
-      }
       if (cost >= to_beat || most_blocks(owners) > max_imbalance * blocks_per_worker + 1) continue;
       to_beat = cost;
       best = std::move(owners);

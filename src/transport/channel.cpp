@@ -28,32 +28,12 @@ ssize_t send_buffers(Socket& socket, std::span<iovec> buffers) {
   return sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-// TRIAL: with TIME_TLS=FILE, each process appends the mean time of its first 20,000 calls.
-struct Stopwatch {
-  const char* name;
-  std::chrono::steady_clock::time_point began{};
-  std::chrono::nanoseconds total{};
-  int count = 0;
-
-  void start() { began = std::chrono::steady_clock::now(); }
-  void pause() { total += std::chrono::steady_clock::now() - began; }
-  void stop() {
-    pause();
-    static const char* const file = std::getenv("TIME_TLS");
-    if (file == nullptr || ++count != 20'000) return;
-    std::FILE* out = std::fopen(file, "a");
-    std::fprintf(out, "%s %.2f\n", name, 1e-3 * static_cast<double>(total.count()) / count);
-    std::fclose(out);
-  }
-};
-Stopwatch encrypting{"encrypt"}, decrypting{"decrypt"}, sending{"sendmsg"}, receiving{"recvmsg"};
-
 }  // namespace
 
 void Channel::open(Socket socket, Handlers handlers, std::optional<TlsSession> tls) {
   socket_ = std::move(socket);
   handlers_ = std::move(handlers);
-  if (std::getenv("PLAIN") == nullptr) tls_ = std::move(tls);  // TRIAL
+  tls_ = std::move(tls);
   // A channel that only sends reads too, since that is how it learns at once of a reset.
   read_when_ready();
   write();
@@ -104,21 +84,15 @@ ssize_t Channel::read_once() {
   const std::span<std::byte> buffer = read_buffer();
   std::array<iovec, 2> places = {{{body.data(), body.size()}, {buffer.data(), buffer.size()}}};
   msghdr message{.msg_iov = places.data(), .msg_iovlen = places.size()};
-  receiving.start();
   const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
-  receiving.stop();
   if (count <= 0) return count;
   if (!handlers_.on_body) throw Malformed("the receiving end of a one-way connection sent data");
 
   const FrameParser::OnBody deliver = [this](const Bytes& whole) {
-    if (tls_) decrypting.pause();
     if (socket_.is_open()) handlers_.on_body(whole);
-    decrypting.start();
   };
   if (tls_) {
-    decrypting.start();
     tls_->decrypt(buffer.first(count), parser_, deliver);
-    decrypting.stop();
   } else {
     const std::size_t in_place = std::min<std::size_t>(count, body.size());
     parser_.filled(in_place, deliver);
@@ -177,13 +151,9 @@ ssize_t Channel::write_buffers() {
 }
 
 ssize_t Channel::write_records() {
-  encrypting.start();
   if (records_.empty()) records_ = tls_->encrypt(queue_, chunk_bytes);
-  encrypting.stop();
-  sending.start();
   iovec whole{records_.data(), records_.size()};
   const ssize_t written = send_buffers(socket_, {&whole, 1});
-  sending.stop();
   if (written <= 0) return written;
   const std::size_t left = records_.size() - written;
   records_ = left == 0 ? Bytes() : records_.slice(written, left);

@@ -101,7 +101,7 @@ SSL_CTX* context() {
     SSL_CTX_clear_options(made, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
     SSL_CTX_set_block_padding(made, 0);
     // A worker may have hundreds of idle connections, which should hold no buffers.
-    if (std::getenv("KEEP") == nullptr) SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);
     return made;
   }();
   return shared;

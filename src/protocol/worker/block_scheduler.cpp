@@ -8,7 +8,6 @@ namespace {
 // A worker takes some blocks up to this many rounds ahead while others could run. Going further
 // gains little, and delays a checkpoint, which is taken at the furthest round of any block.
 constexpr std::uint64_t rounds_in_band = 16;
-const std::uint64_t band_mask = (std::getenv("BAND") ? std::atoi(std::getenv("BAND")) : 16) - 1;
 
 }  // namespace
 
@@ -46,7 +45,7 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
     urgent_.push_back(&block);
   } else {
     const std::uint64_t depth =
-        block.round < in_step_until_ ? 0 : block.round.value & band_mask;
+        block.round < in_step_until_ ? 0 : block.round.value % rounds_in_band;
     loaded_.push(block.round.value - depth, block.rank);
     prefetch(block.data.state.if_in_memory());
     prefetch(&block.load);

@@ -56,13 +56,6 @@ void Heap::on_round(Round finished) {
   }
 }
 
-void Heap::on_log(std::uint64_t bytes) {
-  static const bool on = std::getenv("HUGE");
-  if (!on || bytes < 32 << 20 || pages_ == Pages::huge) return;
-  pages_ = Pages::huge;
-  begin_ = advised_ = next_huge_page(end_of_use());
-}
-
 void Heap::on_turn(Clock::time_point now) {
   if (now - spares_freed_at_ < max_spare_age) return;
   spares_freed_at_ = now;

@@ -16,7 +16,6 @@ class Heap {
   // Moves a small heap to huge pages once the job has run for many rounds, and lets it grow in
   // them. For a short job or a large heap, getting huge pages takes longer than they save.
   void on_round(Round finished);
-  void on_log(std::uint64_t bytes);  // TRIAL
 
   // Now and then, gives the large spare buffers back to malloc. Their sizes vary, so over a long
   // job ever more of them would lie unused, and keep the free memory around them from being joined.

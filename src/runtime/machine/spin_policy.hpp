@@ -33,7 +33,6 @@ class SpinPolicy {
   // little work to earn anything.
   void on_sleep(Clock::duration waited) {
     earned_ = {};
-    if (static const bool off = std::getenv("NO_SPIN"); off) return;
     base_ = waited < max_base ? std::min(2 * base_, max_base) : std::max(base_ / 2, min_base);
   }
 

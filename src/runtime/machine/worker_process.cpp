@@ -23,7 +23,7 @@ namespace bw {
 namespace {
 
 // How long blocks run before their envelopes go out and the sockets are read.
-const Clock::duration slice = 1us * (std::getenv("SLICE") ? std::atoi(std::getenv("SLICE")) : 400);
+constexpr Clock::duration slice = 400us;
 
 using WorkerMessage = std::variant<PeerMessage, InputMessage>;
 
@@ -142,7 +142,6 @@ class WorkerProcess final : public WorkerHost {
   }
 
   bool has_room_for_log(std::uint64_t bytes) override {
-    heap_.on_log(bytes);
     return log_pool_.claim(bytes) && spill_.has_room_for_log(bytes);
   }
 

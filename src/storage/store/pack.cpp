@@ -1,7 +1,6 @@
 #include "storage/store/pack.hpp"
 
 #include <fcntl.h>
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -72,39 +71,6 @@ bool write_through(const File& pack, std::uint64_t& offset, std::string_view dat
   return true;
 }
 
-// TRIAL: DIRECT=all writes and reads the whole pages of large blobs past the page cache, without a
-// copy. DIRECT=second does so only for blobs that have come from another machine.
-const std::string direct_mode = std::getenv("DIRECT") ? std::getenv("DIRECT") : "";
-std::size_t in_page(const void* address) { return reinterpret_cast<std::uintptr_t>(address) % 4096; }
-bool goes_directly(std::string_view data) {
-  const bool is_staged = in_page(data.data()) == 64;
-  return data.size() >= 256 << 10 && (direct_mode == "all" || (direct_mode == "second" && !is_staged));
-}
-
-bool write_directly(const File& pack, std::uint64_t& offset, std::string_view data) {
-  if (!goes_directly(data)) return write_through(pack, offset, data);
-  const std::size_t head = (4096 - offset % 4096) % 4096;
-  const std::size_t size = (data.size() - head) / 4096 * 4096;
-  fcntl(pack.fd(), F_SETFL, O_DIRECT);
-  const bool ok = pack.write(offset + head, data.substr(head, size));
-  fcntl(pack.fd(), F_SETFL, 0);
-  if (!ok || !pack.write(offset, data.substr(0, head))) return false;
-  offset += data.size();
-  return pack.write(offset - (data.size() - head - size), data.substr(head + size));
-}
-
-std::optional<Bytes> read_directly(const File& pack, const Extent& extent) {
-  if (direct_mode != "all" || extent.bytes < 256 << 10) return pack.read(extent.offset, extent.bytes);
-  const Bytes room(extent.bytes + 3 * 4096);
-  const std::size_t skip = 4096 - in_page(room.data());
-  const std::size_t head = extent.offset % 4096;
-  fcntl(pack.fd(), F_SETFL, O_DIRECT);
-  const ssize_t count = pread(pack.fd(), room.data() + skip, (head + extent.bytes + 4095) / 4096 * 4096, static_cast<off_t>(extent.offset - head));
-  fcntl(pack.fd(), F_SETFL, 0);
-  if (std::cmp_less(count, head + extent.bytes)) return std::nullopt;
-  return room.slice(skip + head, extent.bytes);
-}
-
 }  // namespace
 
 std::vector<std::uint64_t> packs_in(const Path& dir) {
@@ -129,7 +95,7 @@ std::vector<Extent> scan_pack(const File& pack, std::uint64_t start) {
 }
 
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent) {
-  auto bytes = read_directly(pack, extent);
+  auto bytes = pack.read(extent.offset, extent.bytes);
   if (bytes && hash_of(*bytes) != extent.hash) bytes.reset();
   return bytes;
 }
@@ -139,9 +105,6 @@ std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_
   std::vector<Extent> extents;
   std::string gathered;
   for (const Blob& blob : blobs) {
-    if (goes_directly(blob.bytes.text())) {
-      gathered.append((in_page(blob.bytes.data()) - offset - gathered.size() - sizeof(Header)) % 4096, 0);
-    }
     const Header header = header_for(blob, offset + gathered.size());
     gathered.append(reinterpret_cast<const char*>(&header), sizeof header);
     extents.push_back({blob.hash, offset + gathered.size(), blob.bytes.size()});
@@ -151,7 +114,7 @@ std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_
       if (!write_through(pack, offset, gathered)) return std::nullopt;
       gathered.clear();
     }
-    if (direct && !write_directly(pack, offset, blob.bytes.text())) return std::nullopt;
+    if (direct && !write_through(pack, offset, blob.bytes.text())) return std::nullopt;
   }
   return extents;
 }
