@@ -341,7 +341,8 @@ std::vector<MergeChoice> CostModel::swapped_choices(const MergeHints& hints) {
   std::vector<MergeChoice> choices;
   const bool may_swap = hints.pure && can_swap(facts_.kind) && facts_.hands_back &&
                         facts_.repeats && facts_.sample.bytes_of(block_count_) <= max_swapped_bytes;
-  if (!may_swap) return choices;
+  // Through shared memory a trip down the tree costs less than the further messages.
+  if (!may_swap || shape(block_count_).machines.per_run < 2) return choices;
   if (const Schedule& given = hints.schedule; !given.empty()) {
     for (std::uint32_t levels = 1;
          levels <= given.size() && given[given.size() - levels] <= max_swap_group; ++levels) {

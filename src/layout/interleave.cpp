@@ -11,7 +11,10 @@ namespace {
 // Each worker gets between these many ranges.
 constexpr double min_ranges_per_worker = 16;
 constexpr double max_ranges_per_worker = 256;
+// With fewer blocks there is too little to spread. With more they are small, and then run faster in
+// long ranges.
 constexpr double min_blocks_per_worker = 128;
+constexpr double max_blocks_per_worker = 2048;
 constexpr double max_imbalance = 1.01;  // the most blocks on a worker, over the mean
 // These bound the size of the ledger's record, and the coordinator's time for trying the cycles.
 constexpr double max_ranges = 32'768;
@@ -137,7 +140,8 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
   double workers = 0;
   for (const Capacity& machine : machines) workers += machine.workers;
   const double blocks_per_worker = block_count / workers;
-  if (workers == 1 || blocks_per_worker < min_blocks_per_worker || block_count > max_blocks) {
+  if (workers == 1 || block_count > max_blocks) return plain;
+  if (blocks_per_worker < min_blocks_per_worker || blocks_per_worker > max_blocks_per_worker) {
     return plain;
   }
 

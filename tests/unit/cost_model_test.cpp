@@ -80,6 +80,9 @@ TEST(CostModel, SwapsOnlySmallValuesThatEveryBlockNeedsAgainAndAgain) {
   };
   EXPECT_EQ(swap_levels({.sample = {64}, .repeats = true}), 1U);
   EXPECT_EQ(choice({.sample = {64}, .repeats = true}, far, placed(64, 8, 4)).swap_levels, 0U);
+  EXPECT_EQ(
+      choice({.sample = {64}, .repeats = true}, far, placed(64, 1, 16), {.pure = true}).swap_levels,
+      0U);
   EXPECT_EQ(swap_levels({.sample = {64}, .repeats = false}), 0U);
   EXPECT_EQ(swap_levels({.sample = {64}, .hands_back = false, .repeats = true}), 0U);
   EXPECT_EQ(swap_levels({.sample = {64 << 10}, .repeats = true}), 0U);
