@@ -23,6 +23,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | page | what it has |
 | --- | --- |
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
+| [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and an estimate for the full run. |
 
 ## Surviving failures
@@ -41,6 +42,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if that costs at most a tenth of the run, and at Young's interval once machines keep failing. |
 | [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Also, why a huge block got machines evicted. |
+| [commit-cost](commit-cost.md) | Packs stay in the page cache. `O_DIRECT` saves little processor time, and makes commits slower. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
 | [ledger](ledger.md) | The compare-and-swap takes no lock. It is a `link` in a directory, or a transaction in etcd. |
@@ -55,6 +57,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [windows](windows.md) | A long axis is taken in windows, so that memory does not grow with the input and checkpoints are cheap. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
+| [all-reduce](all-reduce.md) | A small merge in a loop ends in swap rounds, and a worker stays awake through short rounds. |
 | [worker-speed](worker-speed.md) | A worker runs its blocks in Morton order, several rounds deep. Envelopes are packed once and never sorted. |
 | [worker-parts](worker-parts.md) | The worker is a set of concrete parts, grouped by how long they live, over one record for each block. |
 
@@ -62,6 +65,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | page | decision |
 | --- | --- |
 | [placement](placement.md) | Each machine gets one stretch of blocks, which goes to its workers round-robin, in as many short ranges as the links allow. |
+| [placement-any-shape](placement-any-shape.md) | Blocks are interleaved in cycles that fit the rows and planes of their grid. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the imbalance lasts, and as part of a commit. |
 | [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
 
