@@ -68,6 +68,16 @@ with 12 jobs, and 25 minutes of processor time. All 859 tests of `tests/python` 
 tests in roots with only Python, and is too slow for `make test`. So that a new call does not go unnoticed until then,
 [`check_portability.py`](../tools/check_portability.py) looks through the ordinary build's objects in under a second.
 
+## What was tested
+
+| | |
+| --- | --- |
+| the wheel, as an ordinary user, on Debian 11 and 13 | The census of NetCDF 4, Zarr 2 and Zarr 3 through a killed machine; three orders of import beside netCDF4 and h5py; Slurm 20.11 on Debian 11. |
+| an old kernel | We had no Linux 4.18, so [a seccomp filter](../tests/installing/old_kernel.py) refuses the calls, advice and socket options that came later. |
+| the wheel's command in place of the ordinary one, at 2b2ecf3 | 236 of the 237 tests of the census, its input and security passed, etcd under TLS among them. The other injects its fault by preloading a function of OpenSSL, which static linking prevents. |
+| `make demo` and `make check` on a Debian 12 with only make and sudo | Both passed, and the packages of `make test` installed. We did not run the whole of `make test` there. |
+| the guide to building without root | It passed with GCC 12 and CMake from PyPI. The lines for conda are untried. |
+
 ## Wrong guesses
 
 - We meant to promise GCC 11, which RHEL 9 has. It cannot dispatch on `arch=x86-64-v3`, so the guide says 12, and CMake refuses an older one by name.

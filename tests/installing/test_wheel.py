@@ -69,6 +69,18 @@ def test_the_census_survives_a_killed_machine(machine, ocean, name):
     assert (machine.home / f"{name}.png").read_bytes().startswith(b"\x89PNG")
 
 
+@in_each_root
+def test_it_does_without_what_came_after_linux_4_18(machine, ocean):
+    old_kernel = ["python", Path(shutil.copy(ROOT / "tests/installing/old_kernel.py", machine.home))]
+    with pytest.raises(AssertionError, match="Function not implemented"):
+        machine.run(*old_kernel, "python -c __import__('os').pidfd_open(1)")
+    mapped = swirls((4, 2, 600, 900)).write(machine.home / "uncompressed.nc")
+    for file in ocean, mapped:
+        outcome = machine.run(*old_kernel, "blockwork census", file, LAYOUT, "--kill m1@2 --json -o old.csv")
+        assert json.loads(outcome)["recoveries"] >= 1
+        assert check(machine.home / "old.csv", file)
+
+
 SIDE_BY_SIDE = """
 import importlib, sys
 for name in sys.argv[1:]:
