@@ -86,6 +86,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [datasets](datasets.md) | Every variable is a grid of chunks that any thread can find and decode. We walk HDF5's B-tree ourselves, and libdeflate beat ISA-L. |
 | [chunk-cache](chunk-cache.md) | Each chunk is inflated once. A machine's workers share it in memory, and other machines fetch its cells as long as that pays. |
+| [reading-speed](reading-speed.md) | Threads inflate on spare cores, and chunks wait on the disk if memory is short. Counting busy cores found three stalls that profiles missed. |
 | [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |

@@ -117,7 +117,9 @@ file's stamp with the usual message. So a file is mapped only in a job that chec
 [not if it may be one machine's own copy](changed-input.md). If the storage fails under a page that was in memory a moment before,
 the worker does die of the signal, and that is handled like any crash.
 
-## Where it stands
+## Where it stood
+These figures led to the work in [the next page](reading-speed.md), which has the present ones.
+
 From [`reading.py`](../bench/reading.py), at c50c22e, on a busy shared host at a load of 15 to 30. Every compressed input is read
 and inflated 1.00 times, and opened once by each worker. **The targets for time are all missed.** They are 1.5 times the floor
 with the default decomposition, and 2 times with one that splits the chunks. Each cell has the worst run divided by the floor,
