@@ -6,6 +6,9 @@
 
 namespace bw {
 
+// In a job of this many machines, connections are opened before they are needed.
+inline constexpr std::size_t min_machines_to_preconnect = 16;
+
 // These are assumed to be the same on every machine of a job, though only the fingerprint is
 // compared. A machine with another `commit_every` can hold the job up until the coordinator's next
 // checkpoint.

@@ -84,6 +84,8 @@ struct Timeouts {
   // That delay is the same whatever the failure timeout.
   constexpr Duration first_contact() const { return worker_connect() + 5500ms; }
   static constexpr Duration path_goes_cold = 20s;
+  // A worker opens a connection this often before it is needed. Many at once would each be slower.
+  static constexpr Duration preconnect_interval = 50ms;
   // When a partition heals, all of its machines reach the coordinator within this time of the
   // first.
   constexpr Duration healing() const { return scaled(2s); }

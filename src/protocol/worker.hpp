@@ -2,6 +2,7 @@
 
 #include "protocol/worker/block_runner.hpp"
 #include "protocol/worker/completion.hpp"
+#include "protocol/worker/preconnector.hpp"
 #include "protocol/worker/state_receiver.hpp"
 
 namespace bw {
@@ -60,6 +61,7 @@ class Worker {
   MergeSampler merge_sampler_{env_, blocks_};
   std::optional<Execution> execution_;  // empty while the worker has no blocks
   Router router_{env_, blocks_, scheduler_, execution_};
+  Preconnector preconnector_{env_, blocks_};
   StateReceiver receiver_{env_, blocks_, scheduler_, execution_};
   CheckpointWriter checkpoints_{env_, blocks_, execution_};
   ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,    spiller_,

@@ -59,8 +59,7 @@ void OutputReplica::on_assignment(const std::optional<OutputAssignment>& assignm
 // Any member may make pieces, perhaps only at the very end, and in a large job the first
 // connections take seconds. So they are opened now, both ways, while the analysis goes on.
 void OutputReplica::connect_to_members() {
-  constexpr std::size_t min_machines = 16;
-  if (record_.view->members.size() < min_machines) return;
+  if (record_.view->members.size() < min_machines_to_preconnect) return;
   for (const Member& member : record_.view->members) {
     if (!member.alive || member.node.instance == context_.self.instance) continue;
     context_.host.send(member.node.address, Lane::bulk,

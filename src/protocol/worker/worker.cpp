@@ -5,6 +5,14 @@
 #include "core/require.hpp"
 
 namespace bw {
+namespace {
+
+std::optional<Time> earlier(std::optional<Time> one, std::optional<Time> other) {
+  if (!one || !other) return one ? one : other;
+  return std::min(*one, *other);
+}
+
+}  // namespace
 
 Worker::Worker(const detail::Plan& plan, const Settings& settings, IncarnationId incarnation,
                std::uint16_t slot, WorkerHost& host)
@@ -62,6 +70,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   scheduler_.on_epoch(env_.plan.decomposition);
   load_meter_.on_epoch();
   merge_sampler_.on_epoch();
+  preconnector_.on_epoch();
 
   if (!keeps_a_block) execution_.reset();
   if (blocks_.size() == 0) return;
@@ -82,9 +91,8 @@ std::optional<Time> Worker::flush() {
   router_.send_batches();
   if (!is_halted(execution_)) execution_->trim_history(blocks_.slowest());
   const std::optional<Time> next_report = reporter_.report();
-  const std::optional<Time> next_spill = spiller_.blocked_until();
-  if (!next_spill || is_halted(execution_)) return next_report;
-  return std::min(*next_spill, next_report.value_or(Time::max()));
+  if (is_halted(execution_)) return next_report;
+  return earlier(next_report, earlier(spiller_.blocked_until(), preconnector_.connect()));
 }
 
 }  // namespace bw
