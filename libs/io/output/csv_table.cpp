@@ -1,5 +1,5 @@
-// The workers print the lines, and compress them for the way. The writer's threads put each piece
-// at its offset in the temporary file.
+// The workers print the lines, and compress them for the way. The writer's threads put each run of
+// pieces at its offset in the temporary file.
 
 #include <fcntl.h>
 
@@ -12,6 +12,8 @@ namespace bw::io {
 namespace {
 
 constexpr std::size_t max_text_bytes = 8 << 20;  // that a piece could come to
+// A block's rows are often only a few pages, and the kernel handles large writes far more cheaply.
+constexpr std::size_t min_write_bytes = 2 << 20;
 
 struct TextPiece {
   std::int64_t rows = 0;
@@ -36,18 +38,14 @@ class CsvWriter final : public OutputWriter {
   }
 
   void write(const Bytes& bytes) override {
-    const auto piece = from_bytes<TextPiece>(bytes);
-    pool_.add([this, piece, offset = size_] {
-      const std::span<char> text = text_buffer(piece.text_bytes);
-      decompress_text(piece.compressed, text);
-      file_.write(offset, {text.data(), text.size()});
-      file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
-    });
-    size_ += piece.text_bytes;
+    const TextPiece& piece = batch_.emplace_back(from_bytes<TextPiece>(bytes));
+    batch_bytes_ += piece.text_bytes;
     rows_ += piece.rows;
+    if (batch_bytes_ >= min_write_bytes) write_batch();
   }
 
   void publish() override {
+    write_batch();
     pool_.wait_for_all();
     file_.sync();
     temporary_.publish();
@@ -55,10 +53,25 @@ class CsvWriter final : public OutputWriter {
   }
 
  private:
+  void write_batch() {
+    pool_.add([this, pieces = std::exchange(batch_, {}), offset = size_, bytes = batch_bytes_] {
+      const std::span<char> text = text_buffer(bytes);
+      for (std::size_t at = 0; const TextPiece& piece : pieces) {
+        decompress_text(piece.compressed, text.subspan(at, piece.text_bytes));
+        at += piece.text_bytes;
+      }
+      file_.write(offset, {text.data(), text.size()});
+      file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
+    });
+    size_ += std::exchange(batch_bytes_, 0);
+  }
+
   TableBase& table_;
   const TemporaryFile temporary_;
   const OpenFile file_;
-  std::uint64_t size_;
+  std::uint64_t size_;  // without the batch
+  std::vector<TextPiece> batch_;
+  std::size_t batch_bytes_ = 0;
   std::int64_t rows_ = 0;
   TaskPool pool_;
 };

@@ -19,20 +19,24 @@ class StoreReader {
   void forget();
 
  private:
-  struct Place {
-    const storage::Path* pack;  // a key of `scanned_`
-    storage::Extent extent;
-  };
   struct Scanned {
     std::uint64_t file_bytes = 0;
     std::uint64_t sound_bytes = 0;  // up to the end of the last whole blob
+    std::uint64_t read_bytes = 0;
+    std::uint64_t dropped_bytes = 0;  // from the page cache
+  };
+  using Packs = std::map<storage::Path, Scanned>;
+  struct Place {
+    Packs::iterator pack;
+    storage::Extent extent;
   };
 
+  static void drop_from_cache(const storage::File& pack, Scanned& scanned);
   std::optional<Bytes> read_known(Hash hash);
   bool scan();  // true if it found more blobs
 
   std::vector<storage::Path> stores_;
-  std::map<storage::Path, Scanned> scanned_;
+  Packs scanned_;
   std::multimap<Hash, Place> places_;
 };
 
