@@ -5,6 +5,7 @@
 
 #include "io/output/compression.hpp"
 #include "io/output/csv_printer.hpp"
+#include "io/output/direct_file.hpp"
 #include "io/output/table_base.hpp"
 #include "io/output/task_pool.hpp"
 
@@ -14,6 +15,9 @@ namespace {
 constexpr std::size_t max_text_bytes = 8 << 20;  // that a piece could come to
 // A block's rows are often only a few pages, and the kernel handles large writes far more cheaply.
 constexpr std::size_t min_write_bytes = 2 << 20;
+// A writer with so few cores is limited by them, and the page cache would take a third of its time.
+// With more, the cache lets the threads write side by side.
+constexpr std::size_t max_threads_for_direct = 2;
 
 struct TextPiece {
   std::int64_t rows = 0;
@@ -35,6 +39,7 @@ class CsvWriter final : public OutputWriter {
         file_(table.destination(), temporary_.name(), O_WRONLY),
         size_(header.size()) {
     file_.write(0, header);
+    if (pool_.threads() <= max_threads_for_direct) direct_.emplace(file_, temporary_.name());
   }
 
   void write(const Bytes& bytes) override {
@@ -55,20 +60,26 @@ class CsvWriter final : public OutputWriter {
  private:
   void write_batch() {
     pool_.add([this, pieces = std::exchange(batch_, {}), offset = size_, bytes = batch_bytes_] {
-      const std::span<char> text = text_buffer(bytes);
+      const std::span<char> text = align_for_direct(text_buffer(bytes + page_bytes), offset, bytes);
       for (std::size_t at = 0; const TextPiece& piece : pieces) {
         decompress_text(piece.compressed, text.subspan(at, piece.text_bytes));
         at += piece.text_bytes;
       }
-      file_.write(offset, {text.data(), text.size()});
-      file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
+      write_text(offset, {text.data(), text.size()});
     });
     size_ += std::exchange(batch_bytes_, 0);
+  }
+
+  void write_text(std::uint64_t offset, std::string_view text) const {
+    if (direct_) return direct_->write(offset, text);
+    file_.write(offset, text);
+    file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
   }
 
   TableBase& table_;
   const TemporaryFile temporary_;
   const OpenFile file_;
+  std::optional<DirectFile> direct_;
   std::uint64_t size_;  // without the batch
   std::vector<TextPiece> batch_;
   std::size_t batch_bytes_ = 0;
