@@ -6,6 +6,7 @@ set -euo pipefail
 bundle=$1 keys=$2 data=$3 host=$4
 shift 4
 
+ulimit -n "$(ulimit -Hn)" # every machine keeps connections open
 /usr/bin/python3 "$(dirname "$0")/barrier.py" &
 trap "kill $!" EXIT
 members=$(for one in "$@"; do echo "$one=https://$one:2380"; done | paste -sd ,)

@@ -32,6 +32,7 @@ def command(load, machines):
     return {
         "full": ocean(1024),
         "share": ocean(round(machines * 1024 / 997)),  # what each of 997 machines has of the full size
+        "full-surface": f"{rows(1024)} --smooth 8 --blocks 1024,1,8,8",  # its blocks and rounds, with little to compute
         "drill-full": "drill --blocks 64,32,32 --rounds 40 --hot moving --commit 10",
         "merge-full": "drill --blocks 64,32,32 --rounds 40 --merge-every 1 --ghost-bytes 0 --state-bytes 8",
         "default": f"census --synthetic {snapshots},16,4096,8192 -o catalog.csv",

@@ -39,6 +39,7 @@ def parse_options():
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
     parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
     parser.add_argument("--ports", help="FROM:TO")
+    parser.add_argument("--job-options", type=str.split, default=[], help="for every job, such as a --failure-timeout")
     parser.add_argument("--founder", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
     parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
@@ -58,7 +59,7 @@ def node_command(options, job, load, store):
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
         "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
         *(f"{name}={value}" for name, value in optional.items() if value),
-        "--", blockwork, *loads.command(load, options.machines), "--json"]]
+        "--", blockwork, *loads.command(load, options.machines), *options.job_options, "--json"]]
 
 
 def processor_seconds():
