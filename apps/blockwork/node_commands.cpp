@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "commands.hpp"
 #include "launcher/job_dir.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 #include "transport/sockets.hpp"
@@ -105,6 +108,16 @@ void link_logs(const bw::NodeOptions& node, const std::string& logs) {
   bw::fs::create_directory_symlink(whole_path(logs), bw::fs::path(node.dir) / "logs", ignored);
 }
 
+// Hundreds of machines must not all turn to the same member of etcd, nor at the same moment.
+void take_turn_at_etcd(bw::NodeOptions& node) {
+  constexpr int turns = 1024;
+  const std::size_t draw = std::hash<std::string>()(node.name);
+  Words& members = node.ledger.endpoints;
+  std::ranges::rotate(members, members.begin() + static_cast<int>(draw % members.size()));
+  std::this_thread::sleep_for(bw::Timeouts::join_spread(node.machines) *
+                              static_cast<int>(draw / members.size() % turns) / turns);
+}
+
 }  // namespace
 
 int node(const Words& words) {
@@ -119,11 +132,7 @@ int node(const Words& words) {
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
-  // Each machine turns to one member first, and hundreds must not all choose the same.
-  if (Words& members = node.ledger.endpoints; !members.empty()) {
-    const std::size_t first = std::hash<std::string>()(node.name) % members.size();
-    std::ranges::rotate(members, members.begin() + first);
-  }
+  if (!node.ledger.endpoints.empty()) take_turn_at_etcd(node);
   if (texts.claims_parent) {
     bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
   }

@@ -21,7 +21,6 @@ import loads
 from disk_floor import disk_floor
 from link_floor import link_floor
 
-FOUNDERS_HEAD_START_SECONDS = 1
 MAX_DISK_SAMPLE_BYTES = 2 << 30
 MAX_NOTES_OF_A_KIND = 200  # from one machine in one run
 
@@ -130,8 +129,9 @@ def take_part(options, job, run, folder):
                *faults.freeze_options(fault_names)]
     begins_at = barrier.wait(options.ledger[0], job, options.machines)
     with faults.network_for(fault_names, options):
-        head_start = FOUNDERS_HEAD_START_SECONDS if options.index == options.founder else 0
-        time.sleep(max(begins_at + FOUNDERS_HEAD_START_SECONDS - head_start - time.time(), 0))
+        founders_head_start = 1 + options.machines / 150  # a large job's machines wait for their turns at etcd
+        head_start = founders_head_start if options.index == options.founder else 0
+        time.sleep(max(begins_at + founders_head_start - head_start - time.time(), 0))
         before = processor_seconds()
         note("command-started", machines=options.machines)
         process = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,

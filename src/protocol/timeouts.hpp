@@ -65,6 +65,9 @@ struct Timeouts {
   // The first candidate may take over at once, the second after one turn, the next two after two
   // turns, the next four after three, and so on.
   static constexpr Duration election_turn = 200ms;
+  // In a large job, a candidate that misses the coordinator reads the ledger only after this long
+  // for each candidate before it, and no more often. Otherwise their reads would overwhelm etcd.
+  static constexpr Duration election_read_per_rank = 10ms;
   // The other nodes leave the writing of the first record to the bootstrap node for this long.
   static constexpr Duration bootstrap_head_start = 2s;
   // A node that the relay tree has not given a new record in this time gets it directly.
@@ -239,6 +242,13 @@ struct Timeouts {
   static constexpr Duration first_etcd_read = 1s;
   // How long to wait once every member of etcd has been tried in vain.
   static constexpr Duration etcd_retry = 25ms;
+  // Joining costs each member of etcd about 6 ms of a processor, mostly for TLS. If all machines of
+  // a large job came at once, all would time out and begin again, for ever. So their first requests
+  // are spread over this time, and so are those that follow a failure.
+  static constexpr Duration join_spread(std::uint32_t machines) {
+    constexpr std::uint32_t machines_at_once = 128;
+    return 6ms * (std::max(machines, machines_at_once) - machines_at_once);
+  }
 
   // ---- The launcher
 

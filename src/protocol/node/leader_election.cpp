@@ -11,6 +11,8 @@ constexpr std::uint32_t max_machines_to_bootstrap_unread = 16;
 constexpr int uneasy_after_heartbeats = 3;
 constexpr int vote_lasts_heartbeats = 4;
 constexpr std::size_t challengers = 5;
+// So many candidates can all read the ledger as often as they like.
+constexpr std::size_t eager_candidates = 32;
 
 }  // namespace
 
@@ -79,9 +81,14 @@ void LeaderElection::tick() {
   const Duration absence = context_.now - effective_at_;
   if (!broken_ && absence < uneasy_after_heartbeats * context_.timeouts().heartbeat()) return;
 
-  // Thousands of nodes may be watching, so those with a high rank read the ledger less often.
-  const Duration wait = Timeouts::election_turn * std::bit_width(rank());
-  ledger_.refresh(Timeouts::status_interval / 2 + wait / 4);
+  // Thousands of nodes may be watching, so those with a high rank read the ledger less often. Most
+  // have heard from a new coordinator before they read it at all.
+  const std::size_t place = rank();
+  const Duration wait = Timeouts::election_turn * std::bit_width(place);
+  const bool is_eager = place < eager_candidates || !voters_.empty();
+  const Duration patience = Timeouts::election_read_per_rank * (is_eager ? 0 : place);
+  if (absence >= patience)
+    ledger_.refresh(std::max(Timeouts::status_interval / 2 + wait / 4, patience));
   if (time_since_heard() >
       context_.scaled_failure_timeout() - uneasy_after_heartbeats * context_.timeouts().heartbeat())
     send_vote();
@@ -102,7 +109,8 @@ void LeaderElection::tick() {
 }
 
 // This node's place among the candidates. Live members that do not flap come first, in the order of
-// their ids, and then all other nodes.
+// their ids, and then all other nodes. Before a large job begins, that is all of them, so they draw
+// their places at random.
 std::size_t LeaderElection::rank() const {
   const View& view = *ledger_.record().view;
   // Even before there are members, a node that flaps lets the others go first.
@@ -110,15 +118,19 @@ std::size_t LeaderElection::rank() const {
   for (const Member& member : view.members) {
     if (!member.alive || member.node.instance == view.coordinator.instance) continue;
     if (ledger_.record().health.of(member.node.name).is_flapping()) continue;
-    if (member.node.name == context_.self.name) break;
+    if (member.node.name == context_.self.name) return ahead;
     ++ahead;
   }
-  return ahead;
+  const std::size_t machines = context_.settings.machines;
+  if (machines <= ahead + eager_candidates) return ahead;
+  return ahead + context_.self.instance.value % (machines - ahead);
 }
 
 // Writes the job's first record, if there is none.
 void LeaderElection::bootstrap() {
-  ledger_.refresh(std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
+  const Duration backoff =
+      ledger_.unreachable() ? Timeouts::join_spread(context_.settings.machines) : Duration();
+  ledger_.refresh(backoff + std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;
   // Even a compare-and-swap that loses is a write to etcd, and hundreds at once stall it for
