@@ -37,9 +37,11 @@ struct Timeouts {
   static constexpr Duration tick = 25ms;
   // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
   constexpr Duration heartbeat() const { return std::min(failure, default_failure) * 2 / 15; }
-  // While its blocks advance, a node sends heartbeats this often instead, and a worker reports to
-  // its node this often.
-  static constexpr Duration node_progress_interval = 50ms;
+  // While its blocks advance, a node sends heartbeats this often instead, as far as the coordinator
+  // can take them. A worker reports to its node more often still.
+  constexpr Duration node_progress_interval(std::uint32_t machines) const {
+    return std::max<Duration>(50ms, std::min<Duration>(200us * machines, heartbeat()));
+  }
   static constexpr Duration worker_progress_interval = 40ms;
   // Once the connection to a machine has broken, this takes the place of the failure timeout.
   constexpr Duration after_break() const { return failure / 5; }
@@ -72,6 +74,9 @@ struct Timeouts {
   static constexpr Duration bootstrap_head_start = 2s;
   // A node that the relay tree has not given a new record in this time gets it directly.
   static constexpr Duration resend_record = 500ms;
+  // The view of a large job is large, so the coordinator waits this long for each of its members
+  // before it sends the next. Otherwise the views would hold up its replies to heartbeats.
+  static constexpr Duration view_time_per_member = 10us;
   // A round of pings that has not been answered in this time is given up.
   static constexpr Duration ping_timeout = 400ms;
 

@@ -3,6 +3,16 @@
 #include "protocol/relay.hpp"
 
 namespace bw {
+namespace {
+
+// With no more members than this, the view can go to all of them at once.
+constexpr std::size_t max_members_of_small_view = 128;
+
+std::uint64_t version_known_to(const PeerState& peer) {
+  return peer.heartbeat ? peer.heartbeat->version : 0;
+}
+
+}  // namespace
 
 void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents) {
   for (const auto& [name, peer] : cluster.detector.peers()) {
@@ -15,6 +25,7 @@ void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents)
     if (std::exchange(sent.processes, peer.processes) != peer.processes) sent.reply = {};
     send_to(cluster, contents, peer, is_member, sent);
   }
+  send_views(cluster);
 }
 
 void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& contents,
@@ -48,7 +59,7 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
 void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
                               Sent& sent) {
   const Record& record = cluster.record;
-  const std::uint64_t known = peer.heartbeat ? peer.heartbeat->version : 0;
+  const std::uint64_t known = version_known_to(peer);
   if (known >= record.version) return;
   const bool is_new_version = sent.reply.version != record.version;
   const bool is_relayed = is_member && !record.outcome;
@@ -58,10 +69,32 @@ void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& p
                          context_.congestion().scaled_for_congestion(Timeouts::resend_record);
   if (!is_overdue && (is_relayed || !is_new_version)) return;
 
+  if (known >= cluster.versions.view || cluster.view.members.size() <= max_members_of_small_view)
+    return send_update(cluster, peer, sent);
+  if (!std::exchange(sent.awaits_view, true)) awaiting_view_.push_back(peer.node.name);
+}
+
+// Those that come first are mostly near the root of the relay tree, and pass the view on. So most
+// of the others have it before their turn comes.
+void ReplySender::send_views(const ClusterSnapshot& cluster) {
+  views_sent_until_ = std::max(views_sent_until_, cluster.now);
+  while (!awaiting_view_.empty() && views_sent_until_ < cluster.now + Timeouts::status_interval) {
+    const PeerState& peer = cluster.detector.peers().at(awaiting_view_.front());
+    Sent& sent = sent_.at(awaiting_view_.front());
+    awaiting_view_.pop_front();
+    sent.awaits_view = false;
+    if (version_known_to(peer) >= cluster.record.version) continue;
+    send_update(cluster, peer, sent);
+    views_sent_until_ += Timeouts::view_time_per_member * cluster.view.members.size();
+  }
+}
+
+void ReplySender::send_update(const ClusterSnapshot& cluster, const PeerState& peer, Sent& sent) {
+  const std::uint64_t known = version_known_to(peer);
   sent.record_at = cluster.now;
-  context_.host.send(
-      peer.node.address, Lane::control,
-      make_update(record, known, known >= cluster.versions.view, known >= cluster.versions.commit));
+  context_.host.send(peer.node.address, Lane::control,
+                     make_update(cluster.record, known, known >= cluster.versions.view,
+                                 known >= cluster.versions.commit));
 }
 
 }  // namespace bw

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
 
@@ -28,16 +30,21 @@ class ReplySender {
     Time reply_at{};
     Time record_at{};             // directly, or down the tree
     std::uint32_t processes = 0;  // see PeerState::processes
+    bool awaits_view = false;
   };
 
   void send_to(const ClusterSnapshot& cluster, const Contents& contents, const PeerState& peer,
                bool is_member, Sent& sent);
   void send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
                    Sent& sent);
+  void send_views(const ClusterSnapshot& cluster);
+  void send_update(const ClusterSnapshot& cluster, const PeerState& peer, Sent& sent);
 
   NodeContext& context_;
   std::map<std::string, Sent> sent_;  // by the node's name
   std::uint64_t serial_ = 0;          // of the last reply
+  std::deque<std::string> awaiting_view_;
+  Time views_sent_until_{};  // see Timeouts::view_time_per_member
 };
 
 }  // namespace bw

@@ -174,6 +174,8 @@ void Node::on_record(const Record& before) {
 void Node::on_reply(HeartbeatReply reply) {
   if (reply.to != context_.self.instance) return;
   if (reply.version > record().version) {
+    // The record is on its way, which in a large job can take longer than the failure timeout.
+    election_.on_coordinator_heard(reply.ledger_unreachable);
     early_reply_ = std::move(reply);
     return;
   }
@@ -312,10 +314,10 @@ void Node::send_heartbeat() {
   const bool has_moved = heartbeat.progress.slowest != sent_.progress.slowest ||
                          heartbeat.progress.load.has_value() != sent_.progress.load.has_value() ||
                          heartbeat.output.pieces_made != sent_.output.pieces_made;
-  if (!is_news(heartbeat, sent_) &&
-      age < (has_moved ? Timeouts::node_progress_interval : context_.timeouts().heartbeat())) {
-    return;
-  }
+  const Timeouts timeouts = context_.timeouts();
+  const Duration interval = has_moved ? timeouts.node_progress_interval(context_.settings.machines)
+                                      : timeouts.heartbeat();
+  if (!is_news(heartbeat, sent_) && age < interval) return;
   sent_ = heartbeat;
   sent_at_ = context_.now;
   context_.host.send(record().view->coordinator.address, Lane::control, std::move(heartbeat));
