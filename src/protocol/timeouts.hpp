@@ -127,6 +127,8 @@ struct Timeouts {
   static constexpr Duration checkpoint_lead = 5s;
   // A checkpoint is taken inside a window once this long has passed without one between windows.
   static constexpr Duration max_wait_for_window = 45s;
+  // A replay that further losses keep prolonging gives way to a rollback, but not before this.
+  static constexpr Duration min_hopeless_replay = 10s;
   // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
   // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
   static constexpr Duration slow_callback = 250ms;

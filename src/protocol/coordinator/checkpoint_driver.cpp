@@ -40,7 +40,10 @@ bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& tot
                                  bool between_windows) const {
   if (total.finished) return false;
   if (situation.required || situation.urgent) return true;
-  if (total.recovering || total.slowest <= situation.committed) return false;
+  // The survivors wait for a replay at the end of their window, and pass it as soon as the replay
+  // is over. A checkpoint that was asked for only then would come a whole window later.
+  const bool awaits_replay = total.recovering && !(between_windows && situation.has_replayed);
+  if (awaits_replay || total.slowest <= situation.committed) return false;
   if (situation.at_risk) return true;
   const CheckpointPolicy::Size size = expected_size(situation.size, between_windows);
   return between_windows ? policy_.is_due_between_windows(size)

@@ -108,6 +108,7 @@ std::optional<Record> Coordinator::change_epoch(const ClusterSnapshot& cluster) 
   std::optional<EpochChange> change =
       membership_.assess(cluster, {.is_checkpoint_open = checkpoints_.is_open(),
                                    .slowest = status_.latest().round,
+                                   .unsaved = checkpoints_.policy().history().unsaved,
                                    .wanted_for_result = result_.wanted_machines()});
   if (!change) return std::nullopt;
   return recovery_.plan(cluster, std::move(*change), moves_.slowness());

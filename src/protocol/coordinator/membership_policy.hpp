@@ -14,6 +14,7 @@ class MembershipPolicy {
   struct Situation {
     bool is_checkpoint_open = false;
     Round slowest{};  // the round that the status shows
+    Seconds unsaved{};  // the time that the job has run since its last commit
     // Whether a machine is wanted as the second holder of the result, in spite of its probation.
     std::function<bool(const std::string& machine, const Health&)> wanted_for_result{};
   };
@@ -33,11 +34,15 @@ class MembershipPolicy {
   void evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change);
   void evict_full_stores(const ClusterSnapshot& cluster, Round slowest, EpochChange& change);
   bool is_checkpoint_stuck(const ClusterSnapshot& cluster, bool is_open) const;
+  bool is_replay_hopeless(Seconds unsaved, Time now) const;
 
   LinkMonitor& links_;
   const HealthMonitor& health_;
   FullStores full_stores_;
   Time generation_began_at_;
+  // The losses since the job last ran with no replay under way, and the time of the first.
+  int losses_in_replay_ = 0;
+  Time replay_began_at_{};
 };
 
 }  // namespace bw
