@@ -77,7 +77,7 @@ void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
   warn(!options.share_with.empty() && options.share_with != file.node->share_with, "--share-with");
 }
 
-Timeouts timeouts_for(const RunOptions& options) {
+Timeouts timeouts_for(const RunOptions& options, std::uint32_t machines) {
   const double seconds = options.failure_timeout_seconds;
   const double min = Seconds(Timeouts::min_failure).count();
   const double max = Seconds(Timeouts::max_failure).count();
@@ -85,7 +85,7 @@ Timeouts timeouts_for(const RunOptions& options) {
     throw BadInput(
         fmt::format("--failure-timeout must be from {} to {} seconds, not {}", min, max, seconds));
   }
-  return {std::chrono::round<Duration>(Seconds(seconds))};
+  return Timeouts::for_job(machines, std::chrono::round<Duration>(Seconds(seconds)));
 }
 
 Settings settings_for(const RunOptions& options, const JobFile& file) {
@@ -93,7 +93,7 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
                     .schedule = options.schedule,
                     .commit_every = options.commit_every,
                     .recovery = options.recovery};
-  settings.timeouts = timeouts_for(options);
+  settings.timeouts = timeouts_for(options, settings.machines);
   if (options.replay_log_mb)
     settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
   // States on their way to and from the node count against the machine's memory.

@@ -38,8 +38,8 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
     const std::optional<Ledger::Entry> entry = ledger->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
-  for (bool has_said = false;; std::this_thread::sleep_for(Timeouts::shared_work_max_poll +
-                                                           Timeouts::join_spread(node.machines))) {
+  const Duration retry = Timeouts::shared_work_max_poll + Timeouts::join_backoff(node.machines);
+  for (bool has_said = false;; std::this_thread::sleep_for(retry)) {
     if (const auto agreed = agree_on_resources(*registers, node.name, own, has_begun))
       return *agreed;
     if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");

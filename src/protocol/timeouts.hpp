@@ -30,17 +30,28 @@ struct Timeouts {
   Duration failure = default_failure;
   // A disk that has answered no request for this long has failed.
   Duration disk = 30s;
+  // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
+  Duration max_heartbeat = default_failure * 2 / 15;
+
+  // One core can answer only a few thousand heartbeats a second. So in a job of more than 300
+  // machines they become rarer, and the failure timeout grows with them.
+  static constexpr Timeouts for_job(std::uint32_t machines, Duration failure = default_failure) {
+    const Duration needed = heartbeat_per_machine * machines * 15 / 2;
+    if (needed <= default_failure) return {.failure = failure};
+    return {.failure = std::max(failure, needed), .max_heartbeat = needed * 2 / 15};
+  }
 
   // ---- Heartbeats and failure detection
 
   // The host calls Node::tick this often.
   static constexpr Duration tick = 25ms;
-  // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
-  constexpr Duration heartbeat() const { return std::min(failure, default_failure) * 2 / 15; }
-  // While its blocks advance, a node sends heartbeats this often instead, as far as the coordinator
-  // can take them. A worker reports to its node more often still.
+  constexpr Duration heartbeat() const { return std::min(failure * 2 / 15, max_heartbeat); }
+  // The coordinator gets a heartbeat no more often than this on average, unless there is news.
+  static constexpr Duration heartbeat_per_machine = Duration(2ms) / 3;
+  // While its blocks advance, a node sends heartbeats this often, and a worker reports to its node
+  // more often still.
   constexpr Duration node_progress_interval(std::uint32_t machines) const {
-    return std::max<Duration>(50ms, std::min<Duration>(200us * machines, heartbeat()));
+    return std::max<Duration>(50ms, std::min(heartbeat_per_machine * machines, heartbeat()));
   }
   static constexpr Duration worker_progress_interval = 40ms;
   // Once the connection to a machine has broken, this takes the place of the failure timeout.
@@ -52,7 +63,7 @@ struct Timeouts {
   constexpr Duration wait_for_members() const { return std::max<Duration>(10s, failure); }
   // A report of a broken link counts once both ends have been heard this long after it. An earlier
   // heartbeat may have been on its way since before its sender's workers died.
-  static constexpr Duration link_report_confirm_delay = 400ms;
+  constexpr Duration link_report_confirm_delay() const { return 2 * max_heartbeat; }
   // When most machines go unheard at once, the fault is probably the coordinator's. It gives them
   // this much longer, so that they can replace it before it evicts them.
   constexpr Duration grace_for_majority() const { return scaled(2s); }
@@ -249,12 +260,15 @@ struct Timeouts {
   static constexpr Duration first_etcd_read = 1s;
   // How long to wait once every member of etcd has been tried in vain.
   static constexpr Duration etcd_retry = 25ms;
-  // Joining costs each member of etcd about 6 ms of a processor, mostly for TLS. If all machines of
+  // Joining costs each member of etcd about 7 ms of a processor, mostly for TLS. If all machines of
   // a large job came at once, all would time out and begin again, for ever. So their first requests
-  // are spread over this time, and so are those that follow a failure.
+  // are spread over this time, and one that has failed waits for a while longer.
   static constexpr Duration join_spread(std::uint32_t machines) {
     constexpr std::uint32_t machines_at_once = 128;
-    return 6ms * (std::max(machines, machines_at_once) - machines_at_once);
+    return 8ms * (std::max(machines, machines_at_once) - machines_at_once);
+  }
+  static constexpr Duration join_backoff(std::uint32_t machines) {
+    return join_spread(machines) / 3;
   }
 
   // ---- The launcher
@@ -295,7 +309,7 @@ struct Timeouts {
            // A machine that is alive is heard again before a broken connection evicts it, and
            // losing two heartbeats does not evict it either.
            tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
-           2 * heartbeat() <= link_report_confirm_delay &&
+           2 * heartbeat() <= link_report_confirm_delay() &&
            // A connection outlasts any pause that the failure detector tolerates.
            failure <= control_unacknowledged() && failure < grace_for_majority() &&
            // Successive breaks of a bulk connection belong to one outage.
@@ -325,6 +339,7 @@ struct Timeouts {
   }
 };
 static_assert(Timeouts{Timeouts::min_failure}.are_ordered() && Timeouts().are_ordered() &&
-              Timeouts{Timeouts::max_failure}.are_ordered());
+              Timeouts{Timeouts::max_failure}.are_ordered() &&
+              Timeouts::for_job(UINT16_MAX).are_ordered());
 
 }  // namespace bw

@@ -20,7 +20,7 @@ class CheckpointDriver {
     bool at_risk = false;   // some committed blocks have no live replica
     bool has_windows = false;
     bool has_replayed = false;  // some blocks, since the last commit
-    Round committed{};  // the last commit's round
+    Round committed{};          // the last commit's round
     CheckpointPolicy::Size size{};
   };
 

@@ -126,9 +126,9 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
   return change;
 }
 
-// No checkpoint is committed until a replay has caught up, and each loss starts more blocks from the
-// last commit. If losses come sooner than that, only a rollback lets the job save anything. It is
-// chosen once the replay has taken as long as the work that a rollback throws away.
+// No checkpoint is committed until a replay has caught up, and each loss starts more blocks from
+// the last commit. If losses come sooner than that, only a rollback lets the job save anything. It
+// is chosen once the replay has taken as long as the work that a rollback throws away.
 bool MembershipPolicy::is_replay_hopeless(Seconds unsaved, Time now) const {
   constexpr int min_losses = 3;
   const Seconds replaying = now - replay_began_at_;

@@ -13,7 +13,7 @@ class MembershipPolicy {
   // What the other policies know that bears on this one.
   struct Situation {
     bool is_checkpoint_open = false;
-    Round slowest{};  // the round that the status shows
+    Round slowest{};    // the round that the status shows
     Seconds unsaved{};  // the time that the job has run since its last commit
     // Whether a machine is wanted as the second holder of the result, in spite of its probation.
     std::function<bool(const std::string& machine, const Health&)> wanted_for_result{};

@@ -43,6 +43,7 @@ Scenario death_in_a_merge(std::uint32_t machines, const Coords& blocks, const Sc
   scenario.hardware.latency = 2ms;
   scenario.hardware.weigh = true;
   scenario.settings = {.machines = machines, .schedule = schedule, .commit_every = 2};
+  scenario.settings.timeouts = Timeouts::for_job(machines);
   scenario.job_time = 200ms;
   scenario.faults = {{.kind = "fail-silent", .wait = 1h, .round = Round(5), .aim = Aim::actor}};
   return scenario;
@@ -107,6 +108,20 @@ void expect_to_scale(std::uint32_t machines) {
 
 TEST(Scale, On256Machines) { expect_to_scale(256); }
 TEST(Scale, On1000Machines) { expect_to_scale(1000); }
+
+// One core of etcd answers about a thousand reads a second, and then collapses.
+TEST(Scale, FewOf1000MachinesReadTheLedgerWhenTheCoordinatorDies) {
+  Scenario scenario = death_in_a_merge(1000, {16, 32, 32}, {16, 16, 16, 4});
+  scenario.faults.front().aim = Aim::coordinator;
+  sim::Run run(scenario, false);
+  const RunResult outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_EQ(run.world().ledger.record()->counters.recoveries, 1);
+
+  std::uint64_t calls = 0;
+  for (Machine& machine : run.world().machines) calls += machine.node()->traffic.ledger_calls;
+  EXPECT_LE(calls, 6 * 1000) << "that includes the reads with which they joined";
+}
 
 // 1,024 blocks emit, each on another machine or nearly so. Only the replicas hear from them all.
 TEST(Scale, OutputOn1000Machines) {
