@@ -7,7 +7,7 @@ import socket
 import time
 
 PORT = 2381
-TIMEOUT_SECONDS = 120  # then the run goes ahead without those that are missing
+TIMEOUT_SECONDS = 60  # from when nine in ten have come; then the run goes ahead without the rest
 
 
 def wait(host, run, count):
@@ -34,7 +34,9 @@ async def serve():
 
     async def hold(writer, run, count):
         arrived[run] += 1
-        if arrived[run] < count:
+        if arrived[run] < 0.9 * count:  # such as a machine that died early in the run before
+            await complete[run].wait()
+        elif arrived[run] < count:
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(complete[run].wait(), TIMEOUT_SECONDS)
         complete[run].set()

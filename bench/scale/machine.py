@@ -129,7 +129,7 @@ def take_part(options, job, run, folder):
                *faults.freeze_options(fault_names)]
     begins_at = barrier.wait(options.ledger[0], job, options.machines)
     with faults.network_for(fault_names, options):
-        founders_head_start = 1 + options.machines / 150  # a large job's machines wait for their turns at etcd
+        founders_head_start = 1 + options.machines / 125  # a large job's machines wait for their turns at etcd
         head_start = founders_head_start if options.index == options.founder else 0
         time.sleep(max(begins_at + founders_head_start - head_start - time.time(), 0))
         before = processor_seconds()
