@@ -40,9 +40,9 @@ bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& tot
                                  bool between_windows) const {
   if (total.finished) return false;
   if (situation.required || situation.urgent) return true;
-  // The survivors wait for a replay at the end of their window, and pass it as soon as the replay
-  // is over. A checkpoint that was asked for only then would come a whole window later.
-  const bool awaits_replay = total.recovering && !(between_windows && situation.has_replayed);
+  // During a replay the survivors may pass the end of their window. A checkpoint that was asked for
+  // only afterwards would come a whole window later.
+  const bool awaits_replay = total.recovering && !(situation.has_windows && situation.has_replayed);
   if (awaits_replay || total.slowest <= situation.committed) return false;
   if (situation.at_risk) return true;
   const CheckpointPolicy::Size size = expected_size(situation.size, between_windows);
@@ -52,7 +52,8 @@ bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& tot
 
 bool CheckpointDriver::is_wanted_inside_window(const Situation& situation,
                                                const Progress& total) const {
-  const bool cannot_wait = situation.required || situation.urgent || !policy_.may_await_window();
+  const bool cannot_wait =
+      situation.required || situation.urgent || !policy_.may_await_window(situation.size);
   return cannot_wait && is_wanted(situation, total, false);
 }
 

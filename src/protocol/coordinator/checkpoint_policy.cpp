@@ -76,7 +76,12 @@ bool CheckpointPolicy::is_due_between_windows(Size size) const {
          is_due(size, UINT64_MAX);
 }
 
-bool CheckpointPolicy::may_await_window() const {
+// A failure drops the checkpoint at the end of its window. If failures keep coming and windows are
+// long, the next one may drop the next, so the job cannot afford to wait for it.
+bool CheckpointPolicy::may_await_window(Size size) const {
+  const std::optional<Seconds> interval = interval_under_failures(size);
+  if (interval && history_.failures_since_commit > 0 && history_.unsaved >= 2 * *interval)
+    return false;
   return history_.since_commit < Timeouts::max_wait_for_window &&
          history_.failures_since_commit < 3;
 }

@@ -38,7 +38,7 @@ class CheckpointPolicy {
   // often.
   bool is_due_between_windows(Size size) const;
   // Returns false if windows are too long to wait for, or failures too frequent for one to finish.
-  bool may_await_window() const;
+  bool may_await_window(Size size) const;
   Seconds cost(Size size) const;
   const CheckpointHistory& history() const { return history_; }
 

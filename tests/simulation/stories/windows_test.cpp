@@ -38,16 +38,22 @@ struct Commits : Observer {
   std::vector<std::uint64_t> rounds;
 };
 
-std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration window_time,
-                                            double seconds_to_save_window) {
+// Each machine has one block.
+Scenario scenario_of(std::int64_t windows, Duration window_time, double seconds_to_save_window,
+                     std::uint32_t machines = 3) {
   Scenario scenario{.seed = 1,
-                    .job = {.grid = {.blocks = {windows, 3}, .windows = Windows()}},
+                    .job = {.grid = {.blocks = {windows, machines}, .windows = Windows()}},
                     .declare = windowed_job,
                     .job_time = windows * window_time};
-  scenario.hardware.workers_by_machine.assign(3, 1);
-  scenario.settings.machines = 3;
+  scenario.hardware.workers_by_machine.assign(machines, 1);
+  scenario.settings.machines = machines;
   scenario.settings.save_bytes_per_second = window_bytes / seconds_to_save_window;
-  sim::Run run(scenario, false);
+  return scenario;
+}
+
+std::vector<std::uint64_t> committed_rounds(std::int64_t windows, Duration window_time,
+                                            double seconds_to_save_window) {
+  sim::Run run(scenario_of(windows, window_time, seconds_to_save_window), false);
   Commits commits;
   run.world().add_observer(commits);
   const RunResult outcome = run.finish();
@@ -64,6 +70,19 @@ TEST(Story, AutoCommitsAfterEveryWindowThoughTheInsideOfOneIsCostly) {
 TEST(Story, AutoDoesNotWaitForTheEndOfAWindowThatTakesManyMinutes) {
   const std::vector<std::uint64_t> rounds = committed_rounds(2, 10min, 0.1);
   EXPECT_GE(std::ranges::count_if(rounds, [](auto round) { return round < rounds_in_window; }), 4);
+}
+
+// Each replay would take 20 s, and the next machine dies after 5 s.
+TEST(Story, AReplayThatDeathsKeepProlongingGivesWayToARollback) {
+  Scenario scenario = scenario_of(2, 40s, 10, 12);
+  for (std::size_t machine = 2; machine < 10; ++machine) {
+    scenario.faults.push_back(
+        {.kind = "fail-silent", .wait = machine == 2 ? 20s : 5s, .machine = machine, .lasts = 1h});
+  }
+  sim::Run run(scenario, false);
+  const RunResult outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_TRUE(outcome.events.contains("replay") && outcome.events.contains("rollback"));
 }
 
 }  // namespace

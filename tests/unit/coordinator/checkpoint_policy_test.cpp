@@ -147,6 +147,27 @@ TEST(CheckpointDriver, TimesACheckpointFromAskingToItsCommit) {
   EXPECT_NEAR(driver.policy().cost(megabytes(100)).count(), 4, 0.1);
 }
 
+TEST(CheckpointDriver, AsksDuringAReplayAndStopsAwaitingWindowsIfFailuresRecur) {
+  const auto checkpoint_after = [](int failures, Duration since_commit) {
+    CheckpointPolicy policy({}, guess);
+    for (int i = 1; i < failures; ++i) {
+      policy.on_running(10s);
+      policy.on_failure();
+      policy.on_commit({});
+    }
+    policy.on_running(since_commit);
+    policy.on_failure();
+    CheckpointDriver driver(0s, policy);
+    driver.consider({.has_windows = true, .has_replayed = true, .size = megabytes(3)},
+                    {.slowest = Round(4), .recovering = true});
+    EXPECT_TRUE(driver.is_open());
+    return driver.checkpoint();
+  };
+  EXPECT_TRUE(checkpoint_after(1, 10s).between_windows);
+  EXPECT_TRUE(checkpoint_after(3, 1s).between_windows);
+  EXPECT_FALSE(checkpoint_after(3, 10s).between_windows);
+}
+
 TEST(CheckpointDriver, OpensACheckpointOnlyWhenOneIsWantedAndPossible) {
   using Stage = Checkpoint::Stage;
   struct Row {
