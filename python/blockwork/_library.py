@@ -1,7 +1,7 @@
 """What the calls of the analysis library share: checking their fields, and making a job for them."""
 
 import os
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -181,10 +181,10 @@ class LibraryCall:
         return _outputs.new_field(self.job.grid, path, self.dims, self.fields.coords, name,
                                   self.fields.attrs if attrs is None else attrs)
 
-    def run(self, *arguments: Any) -> Result:
+    def run(self, *arguments: Any, finish: Callable[[Result], None] | None = None) -> Result:
         """Runs the job. `arguments` are those of the call that decide its answer, for the fingerprint."""
         self.job._identity.append(repr(arguments))
-        return self.job.run()
+        return self.job.run(finish)
 
 
 def load_xarray() -> None:

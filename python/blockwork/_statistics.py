@@ -60,10 +60,11 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
     if output is None or reduction.names_in_file is None or lacks_integers:
         answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, fields.attrs)
-        result = call.run(*arguments).get(answer)
-        if output is not None:
-            _outputs.write_from_memory(result.rename(name), output)
-        return result
+
+        def write(result: Any) -> None:  # on only one of the machines that run the script
+            _outputs.write_from_memory(result.get(answer).rename(name), output)
+
+        return call.run(*arguments, finish=None if output is None else write).get(answer)
     file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
                                  reduction.names_in_file)
     _outputs.declare_variable(file.file(), name, fields.attrs, reduction.coords)
