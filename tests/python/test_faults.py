@@ -192,8 +192,16 @@ def test_a_resume_gives_no_job_the_result_of_another(jobs, script, tmp_path):
     path = script(TWO_JOBS)
     assert printed_by(jobs, tmp_path, "a", sys.executable, path) == (0, ["2", "4"])
     assert printed_by(jobs, tmp_path, "b", BLOCKWORK, "resume", tmp_path / "own2") == (0, ["2", "4"])
-    assert printed_by(jobs, tmp_path, "c", sys.executable, path, "--dir", "shared") == (2, ["2"])
-    assert printed_by(jobs, tmp_path, "d", BLOCKWORK, "resume", tmp_path / "shared") == (2, ["2"])
+
+    # With --dir, the second job gets a directory inside the first one's.
+    assert printed_by(jobs, tmp_path, "c", sys.executable, path, "--dir", "both") == (0, ["2", "4"])
+    assert printed_by(jobs, tmp_path, "d", BLOCKWORK, "resume", tmp_path / "both") == (0, ["2", "4"])
+    assert printed_by(jobs, tmp_path, "e", BLOCKWORK, "resume", tmp_path / "both/job-2") == (0, ["2", "4"])
+
+    # A script that names one directory for both has the second refused, in a resume too.
+    path = script(TWO_JOBS.replace('f"own{factor}"', '"shared"'), "shares.py")
+    assert printed_by(jobs, tmp_path, "f", sys.executable, path) == (2, ["2"])
+    assert printed_by(jobs, tmp_path, "g", BLOCKWORK, "resume", tmp_path / "shared") == (2, ["2"])
 
 
 def test_a_node_refuses_a_second_job(jobs, script, tmp_path):
