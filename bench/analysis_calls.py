@@ -99,7 +99,7 @@ class Dask:
         cells = sst.data.map_overlap(fronts, depth=(0, 1, 1), boundary=(np.nan, np.nan, "periodic"), dtype="f4")
         result = sst.copy(data=cells)
         result.drop_encoding().rename("result").to_zarr(output, mode="w", encoding={"result": dict(
-            compressors=BloscCodec(cname="zstd", clevel=1, shuffle="shuffle"))})  # as the library compresses
+            compressors=BloscCodec(cname="zstd", clevel=1, shuffle="shuffle", blocksize=1 << 19))})  # as the library
         return xr.open_dataarray(output)
 
 

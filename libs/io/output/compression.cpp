@@ -47,7 +47,6 @@ BW_IO_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_
   }
 }
 
-// Blosc chooses the size of its blocks if `block_bytes` is 0.
 Bytes blosc(std::span<const std::byte> values, std::size_t value_bytes, int shuffling,
             std::size_t block_bytes) {
   const std::size_t room = values.size() + BLOSC_MAX_OVERHEAD;
@@ -77,8 +76,10 @@ void decompress_text(const Bytes& compressed, std::span<char> out) {
   if (size != out.size()) throw Malformed("a piece of the output cannot be decompressed");
 }
 
+// Shuffling leaves one plane for each byte of a value. If each plane is one of zstd's own blocks,
+// those that are noise are passed over quickly, and the others get a code of their own.
 Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes) {
-  return blosc(values, value_bytes, BLOSC_SHUFFLE, 0);
+  return blosc(values, value_bytes, BLOSC_SHUFFLE, value_bytes * ZSTD_BLOCKSIZE_MAX);
 }
 
 // Blosc's own blocks are too short to hold a row and the one before it, which it mostly repeats.
