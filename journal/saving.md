@@ -81,3 +81,7 @@ A machine whose store refuses a write is evicted, and its blocks go to others. I
 result was computed again for ever. Now `FullStores` counts the machines that refused the result and have since passed the probe. After two of those,
 or when every store is failing, the blocks stay where they are and the job pauses with the reason. Disks that fail the probe too do not count, so any number
 of them can still be evicted. We did not try every machine in turn, because the blocks would pile up on the last few.
+
+That inference can be wrong. In the simulator's seed 5125017950 three disks were full one after another, with no commit between, and the job
+stayed paused beside a machine that had room. The coordinator cannot tell this from a result that is too large, so it now tests its guess: after a pause of
+10 s it evicts the refusing machine once more, and it doubles that wait each time that the guess is confirmed.

@@ -177,6 +177,8 @@ struct Timeouts {
   static constexpr Duration min_store_retry = 2s;
   static constexpr Duration max_store_retry = 30s;
   static constexpr Duration store_pause_ends_after = 10s;
+  // After such a pause of this length, the result is computed again on machines that may have room.
+  static constexpr Duration first_try_of_other_stores = 10s;
   // How long a lock is waited for, in case its holder has just been killed.
   static constexpr Duration killed_process_exits = 1s;
   // Where a file system has no locks, a holder on another machine loses its directory once it has

@@ -28,8 +28,9 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
   }
   if (failing.empty()) return {};
   const bool is_result_waiting = job.is_finished || job.has_outputs;
-  const bool is_size_to_blame =
-      is_result_waiting && working_stores_evicted_ >= max_evictions_of_working_stores;
+  const bool is_size_to_blame = is_result_waiting &&
+                                working_stores_evicted_ >= max_evictions_of_working_stores &&
+                                !is_time_to_try_elsewhere(machines, now);
   if (!is_size_to_blame && !std::ranges::all_of(machines, &Machine::is_failing)) {
     if (is_result_waiting) evicted_.merge(refusing);
     pause_.reset();
@@ -45,6 +46,17 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
     std::ranges::sort(pause_->machines);
   }
   return {};
+}
+
+// The refusals may have come from disks that were full one after another. So the result is tried on
+// other machines after all, at intervals that double.
+bool FullStores::is_time_to_try_elsewhere(std::span<const Machine> machines, Time now) const {
+  constexpr std::size_t max_doublings = 12;
+  const std::size_t doublings =
+      std::min(working_stores_evicted_ - max_evictions_of_working_stores, max_doublings);
+  const auto may_have_room = [](const Machine& one) { return one.is_writable && !one.is_failing; };
+  return pause_ && now - pause_->since >= Timeouts::first_try_of_other_stores * (1 << doublings) &&
+         std::ranges::any_of(machines, may_have_room);
 }
 
 // Counts the evicted machines whose disks have passed a probe since, which suggests that the result

@@ -3,7 +3,7 @@
 // Decides what to do about machines whose stores refuse writes. As a rule their blocks go to other
 // machines. But if the result or the output fits in no store, that would compute it again and
 // again. So once the evidence points to its size, the blocks stay where they are, and the job
-// pauses until there is room.
+// pauses until there is room. It tries other machines only now and then.
 
 #include "protocol/messages/node.hpp"
 
@@ -44,6 +44,7 @@ class FullStores {
     std::vector<MachineId> machines;
   };
 
+  bool is_time_to_try_elsewhere(std::span<const Machine> machines, Time now) const;
   void count_working_stores(std::span<const Machine> machines);
 
   // Those that were evicted for refusing the result, and have not passed a probe yet.

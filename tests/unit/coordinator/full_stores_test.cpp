@@ -48,6 +48,17 @@ TEST_F(FullStoresTest, AResultThatThreeWorkingStoresRefusePausesTheJob) {
   EXPECT_EQ(stores.paused_for(), Ids());
 }
 
+TEST_F(FullStoresTest, APausedJobTriesOtherMachinesAtIntervalsThatDouble) {
+  EXPECT_TRUE(refuse(0, true) && refuse(1, true));
+  for (const auto& [index, seconds] : {std::pair(2, 10), {3, 20}, {4, 40}}) {
+    for (int i = 0; i < seconds; ++i) ASSERT_FALSE(refuse(index, true)) << index << " " << i;
+    EXPECT_TRUE(refuse(index, true)) << index;
+    EXPECT_EQ(stores.paused_for(), Ids());
+  }
+  for (FullStores::Machine& machine : machines) machine.is_writable = false;
+  for (int i = 0; i < 200; ++i) ASSERT_FALSE(refuse(5, true)) << i;
+}
+
 TEST_F(FullStoresTest, DisksThatAreSimplyFullAreEvictedUntilNoneIsLeft) {
   for (std::size_t i = 0; i < 7; ++i) EXPECT_TRUE(refuse(i, false)) << i;
   EXPECT_FALSE(refuse(7, false));
