@@ -42,6 +42,11 @@ TEST(SparseChunk, PaintsWhatCopyingTheWholeArrayWould) {
       copy_cells(bounds.intersect(copied.box()), dense.box(), dense.cells().data, copied.box(),
                  copied.cells().data, 2);
       EXPECT_TRUE(std::ranges::equal(painted.values(), copied.values())) << "trial " << trial;
+      std::vector<std::int16_t> covered;
+      for (const auto [end, value] : parts[chunk].cover(copied.box().cells(), "\xff\xff")) {
+        covered.resize(end, static_cast<std::int16_t>(value));
+      }
+      EXPECT_TRUE(std::ranges::equal(covered, copied.values())) << "trial " << trial;
       parts.erase(chunk);
     });
     EXPECT_TRUE(parts.empty());

@@ -54,21 +54,25 @@ class ChunkEmitter {
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            std::span<const std::byte> values) {
     const Format format = file_.destination().format();
-    Bytes encoded = format == Format::zarr && !layout.background.empty()
-                        ? blosc_encode_runs(values, layout.type.bytes)
-                        : encode_chunk(format, false, values, layout.type);
-    bytes_ += encoded.size();
-    piece_.push_back({variable, layout, record_, chunk, std::move(encoded), ""});
-    if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
+    add_encoded(variable, layout, chunk,
+                format == Format::zarr && !layout.background.empty()
+                    ? blosc_encode_runs(values, layout.type.bytes)
+                    : encode_chunk(format, false, values, layout.type));
   }
 
-  // The buffer is left with only the background in it, which spares the next chunk filling it.
   void add_sparse(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
-                  const SparseChunk& runs) {
+                  SparseChunk& runs) {
+    const Coords& shape = file_.chunks().chunk_shape();
+    const std::int64_t cells = shape.product();
+    const std::size_t value_bytes = layout.type.bytes;
+    if (file_.destination().format() == Format::zarr) {
+      std::optional<Bytes> encoded =
+          compress_runs(runs.cover(cells, layout.background), shape[shape.size() - 1], value_bytes);
+      if (encoded) return add_encoded(variable, layout, chunk, std::move(*encoded));
+    }
+    // The buffer is left with only the background in it, which spares the next chunk filling it.
     thread_local std::vector<std::byte> values;
     thread_local std::string filled_with;
-    const std::int64_t cells = file_.chunks().chunk_shape().product();
-    const std::size_t value_bytes = layout.type.bytes;
     if (std::exchange(filled_with, {}) != layout.background ||
         values.size() != cells * value_bytes) {
       values.resize(cells * value_bytes);
@@ -97,6 +101,13 @@ class ChunkEmitter {
  private:
   static constexpr std::size_t piece_bytes = 4 << 20;
   static constexpr std::size_t max_piece_chunks = 64;  // staging holds a file open for each
+
+  void add_encoded(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
+                   Bytes encoded) {
+    bytes_ += encoded.size();
+    piece_.push_back({variable, layout, record_, chunk, std::move(encoded), ""});
+    if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
+  }
 
   FieldFile& file_;
   std::int64_t record_;

@@ -82,6 +82,27 @@ std::map<std::int64_t, SparseChunk> SparseChunk::split(const FieldCells& array, 
   return parts;
 }
 
+std::vector<ValueRun> SparseChunk::cover(std::int64_t cells, std::string_view background) {
+  std::uint64_t between = 0;
+  std::memcpy(&between, background.data(), background.size());
+  if (!std::ranges::is_sorted(runs_, {}, &Run::first)) {
+    std::ranges::stable_sort(runs_, {}, &Run::first);  // quick where long stretches are in order
+  }
+  std::vector<ValueRun> all;
+  all.reserve(2 * runs_.size() + 1);
+  const auto extend_to = [&](std::int64_t end, std::uint64_t value) {
+    if (end <= (all.empty() ? 0 : all.back().end)) return;
+    if (!all.empty() && all.back().value == value) all.pop_back();
+    all.push_back({end, value});
+  };
+  for (const Run& run : runs_) {
+    extend_to(run.first, between);
+    extend_to(run.first + run.count, run.value);
+  }
+  extend_to(cells, between);
+  return all;
+}
+
 void SparseChunk::paint(std::byte* cells, std::size_t value_bytes) const {
   for (const Run& run : runs_) {
     fill_cells(cells + run.first * value_bytes, run.count, &run.value, value_bytes);

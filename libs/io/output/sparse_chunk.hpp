@@ -4,6 +4,7 @@
 #include <map>
 
 #include "io/output/chunk_grid.hpp"
+#include "io/output/run_compression.hpp"
 
 namespace bw::io {
 
@@ -20,6 +21,9 @@ class SparseChunk {
 
   // Undoes that, given the value that the cells had.
   void erase(std::byte* cells, const void* background, std::size_t value_bytes) const;
+
+  // All the chunk's `cells` in order, with the background between the runs.
+  std::vector<ValueRun> cover(std::int64_t cells, std::string_view background);
 
   // Adds the runs of another block in the same chunk.
   void add(const SparseChunk& other) {
