@@ -139,7 +139,7 @@ void ChunkReader::release(const VariableLayout& variable, const Box& box) {
 void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   cache_.release(part.chunk, part.box.cells(), planner.demand(part));
   if (!planner.block()) return;
-  mapped_.release(part.chunk);
+  mapped_.release(part.chunk, *planner.block());
   const bool was_fetched = network_->fetcher.release(*planner.block(), part.in_whole_chunk());
   if (!was_fetched && may_use_network() && cache_.state(part.chunk) != State::absent) {
     if (const auto reader = planner.reader_elsewhere(part)) {
@@ -161,7 +161,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   std::vector<Chunk> coming;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
-    if (may_map) pending.at_hand = mapped_.find(part);
+    if (may_map) pending.at_hand = mapped_.find(part, *planner.block());
     if (need == Need::now && !pending.at_hand && parts.size() <= min_lookahead_chunks) {
       pending.at_hand = cache_.want_if_ready(part.chunk, {part.offset, part.span_bytes()},
                                              planner.lifetime(part));
@@ -171,7 +171,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
                            (MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
                            read_ahead_.is_at_hand(part.chunk);
     if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
-      pending.at_hand = mapped_.add(part);
+      pending.at_hand = mapped_.add(part, *planner.block());
     }
     if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
 

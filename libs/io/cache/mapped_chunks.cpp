@@ -23,16 +23,17 @@ bool MappedChunks::is_wide_enough(const ChunkPart& part) {
   return part.span_bytes() <= max_mapped_per_used_byte * used_bytes;
 }
 
-Cells MappedChunks::find(const ChunkPart& part) {
+Cells MappedChunks::find(const ChunkPart& part, BlockId reader) {
   const auto found = by_key_.find(key_of(part.chunk));
   if (found == by_key_.end()) return nullptr;
   const std::shared_ptr<FileMapping> mapping = found->second->mapping;
   if (!mapping->prepare(part.offset, part.span_bytes())) return nullptr;
+  found->second->readers.insert(reader);
   move_to_back(found->second, /*is_released=*/false);
   return {mapping, mapping->data() + part.offset};
 }
 
-Cells MappedChunks::add(const ChunkPart& part) {
+Cells MappedChunks::add(const ChunkPart& part, BlockId reader) {
   const Chunk& chunk = part.chunk;
   if (chunk.array->decoded_bytes() < min_mapped_bytes || by_key_.contains(key_of(chunk)))
     return nullptr;
@@ -45,12 +46,14 @@ Cells MappedChunks::add(const ChunkPart& part) {
   in_use_.oldest_first.push_back({key_of(chunk), std::move(mapping), bytes});
   in_use_.bytes += bytes;
   by_key_[key_of(chunk)] = std::prev(in_use_.oldest_first.end());
-  return find(part);
+  return find(part, reader);
 }
 
-void MappedChunks::release(const Chunk& chunk) {
+void MappedChunks::release(const Chunk& chunk, BlockId reader) {
   const auto found = by_key_.find(key_of(chunk));
   if (found == by_key_.end()) return;
+  found->second->readers.erase(reader);
+  if (!found->second->readers.empty()) return;
   move_to_back(found->second, /*is_released=*/true);
   shorten(released_, std::min(max_released_bytes, share_bytes_ / 4), max_released_count);
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "io/cache/chunk_cache.hpp"
 #include "io/file_mapping.hpp"
@@ -20,17 +21,19 @@ class MappedChunks {
   static bool is_wide_enough(const ChunkPart& part);
 
   // Both return null if the chunk has to be read instead.
-  Cells find(const ChunkPart& part);
-  Cells add(const ChunkPart& part);
+  Cells find(const ChunkPart& part, BlockId reader);
+  Cells add(const ChunkPart& part, BlockId reader);
 
-  // It stays mapped a little longer, since the next block of the row will want it too.
-  void release(const Chunk& chunk);
+  // A chunk is in use until all the blocks that have read it have released it. Then it stays mapped
+  // a little longer, since the next block of the row may not have asked for it yet.
+  void release(const Chunk& chunk, BlockId reader);
 
  private:
   struct Mapped {
     ChunkKey key;
     std::shared_ptr<FileMapping> mapping;
     std::int64_t bytes = 0;
+    std::set<BlockId> readers{};
     bool is_released = false;
   };
   struct Queue {
