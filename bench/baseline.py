@@ -6,7 +6,8 @@ from drill import LAYOUT, TRIVIAL, answer
 from eddies import STANDARD, STANDARD_OPTIONS, SEED, SMALL, checker, ocean
 from harness import BLOCKWORK, alternate, expect, row, run_job, stop_machine
 
-BASELINE = os.environ.get("BENCH_BASELINE")
+BASELINES = os.environ.get("BENCH_BASELINE", "").split()
+BASELINE = BASELINES[0] if BASELINES else None
 
 
 def trivial(program):

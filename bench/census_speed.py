@@ -1,6 +1,6 @@
-"""The main job on several shapes and cuts, with and without deaths, beside the command that BENCH_BASELINE names.
+"""The main job on several shapes and cuts, with and without deaths, beside the commands that BENCH_BASELINE names.
 
-The reference would take hours at these sizes, so every run of a case must give the same bytes, with either command.
+The reference would take hours at these sizes, so every run of a case must give the same bytes, with any command.
 """
 import functools
 import hashlib
@@ -10,58 +10,78 @@ import os
 import resource
 import time
 
-from baseline import BASELINE
-from eddies import SEED, ocean
-from harness import BLOCKWORK, SCRATCH, alternate, expect, row, run_job, stop_machine
+from baseline import BASELINES
+from eddies import SEED, STANDARD, ocean
+from harness import BLOCKWORK, SCRATCH, Figures, alternate, expect, row, run_job, stop_machine
+from reading import stored_as
 
 CATALOG = SCRATCH / "speed.csv"
-PROGRAMS = [BLOCKWORK, *([BASELINE] if BASELINE else [])]
+PROGRAMS = [BLOCKWORK, *BASELINES]
+FEW_SNAPSHOTS = "4,21,2400,3600"
+FOUR_MACHINES = "--machines 4 --processes 4"
+DEATHS_AT = (0.25, 0.5, 0.75)  # of each command's own undisturbed time, in turn
+
+
+def side_by_side(texts):
+    return "; ".join([texts[0], *(f"{program}: {text}" for program, text in zip(BASELINES, texts[1:]))])
 
 
 class Case:
-    def __init__(self, shape, options, from_file=False):
-        self.name = f"{'file' if from_file else 'synthetic'} {shape}, `{options}`"
+    def __init__(self, shape, options, file=None, stored="contiguous"):
+        self.name = f"{stored if file else 'synthetic'} {shape}, `{options}`"
         self.cells = math.prod(map(int, shape.split(",")))
-        source = [ocean(shape)] if from_file else ["--synthetic", shape, "--seed", SEED]
+        source = [file] if file else ["--synthetic", shape, "--seed", SEED]
         self.words = ["census", *source, "--smooth", 8, "-o", CATALOG, *options.split()]
         self.digests = set()
-        self.processor_seconds = {}
+        self.ns_per_cell = {program: Figures([]) for program in PROGRAMS}
+        os.sync()  # or the first runs would share the host with the writing of their input
 
     def run(self, program, meanwhile=None):
         before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
         seconds, outcome = run_job(self.words, meanwhile, program)
-        self.processor_seconds[program] = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
+        used = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
+        self.ns_per_cell[program].values.append(1e9 * used / self.cells)
         with CATALOG.open("rb") as file:
             self.digests.add((outcome["blocks"], hashlib.file_digest(file, "sha256").digest()))
         expect(len(self.digests) == len(dict(self.digests)), f"two catalogs of {self.name} differ")
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         return seconds
 
-    def compare(self, what, meanwhile_for=lambda program: None):
-        """Returns the median of each command."""
-        figures = alternate(*(functools.partial(self.run, one, meanwhile_for(one)) for one in PROGRAMS))
-        texts = [f"{times}, {1e9 * self.processor_seconds[one] / self.cells:.1f} ns a cell"
-                 for one, times in zip(PROGRAMS, figures)]
-        row(what, "; baseline ".join(texts))
-        return {one: times.median for one, times in zip(PROGRAMS, figures)}
+    def undisturbed(self):
+        return alternate(*(functools.partial(self.run, program) for program in PROGRAMS))
+
+    def report_cost(self):
+        texts = [f"{times}, {cost.median:.1f} ns a cell (worst {cost.worst:.1f})"
+                 for times, cost in zip(self.undisturbed(), self.ns_per_cell.values())]
+        row(self.name, side_by_side(texts), "7 ns", self.ns_per_cell[BLOCKWORK].worst <= 7)
+
+    def report_death(self):
+        def striker(program, seconds):
+            shares = itertools.cycle(DEATHS_AT)
+            return lambda: self.run(program, stop_machine(2, next(shares) * seconds))
+
+        calm = self.undisturbed()
+        row(self.name, side_by_side([str(times) for times in calm]))
+        ours, *theirs = alternate(*(striker(program, times.median) for program, times in zip(PROGRAMS, calm)))
+        verdict = ("sooner than each baseline", all(ours.median < other.median for other in theirs)) if theirs else ()
+        row("the same, m2 stopped early, halfway or late", side_by_side([str(ours), *map(str, theirs)]), *verdict)
 
 
 def files():
-    for shape in ("16,16,1024,2048", "16,10,2400,3600"):
-        ocean(shape)
-        os.sync()  # or the first runs would share the host with the writing of their input
-        for options in ("--processes 16", "--processes 16 --blocks 16,1,8,8", "--processes 16 --blocks 1,1,8,8",
-                        "--machines 4 --processes 4 --blocks 16,1,8,8"):
-            case = Case(shape, options, from_file=True)
-            case.compare(case.name)
+    for shape in (STANDARD, FEW_SNAPSHOTS):
+        cut = f"--blocks {shape.split(',')[0]},1,8,8"
+        for options in ("--processes 16", f"--processes 16 {cut}", "--processes 16 --blocks 1,1,8,8",
+                        f"{FOUR_MACHINES} {cut}"):
+            Case(shape, options, ocean(shape)).report_cost()
 
 
 def one_death():
-    for shape, options in [("64,21,2400,3600", "--machines 8 --processes 3 --blocks 64,1,8,8"),
-                           ("6,42,4000,5000", "--machines 4 --processes 4 --blocks 6,1,16,16")]:
-        case = Case(shape, options)
-        calm = case.compare(case.name)
-        case.compare("the same, m2 stopped at 60%", lambda program, calm=calm: stop_machine(2, 0.6 * calm[program]))
+    for shape, cut in [(STANDARD, " --blocks 16,1,8,8"), (FEW_SNAPSHOTS, ""), (FEW_SNAPSHOTS, " --blocks 1,1,8,8")]:
+        Case(shape, FOUR_MACHINES + cut, ocean(shape)).report_death()
+    with stored_as(STANDARD, "slice", "zlib") as file:
+        Case(STANDARD, f"{FOUR_MACHINES} --blocks 16,1,8,8", file, "deflated").report_death()
+    Case("48,21,2400,3600", "--machines 8 --processes 3 --blocks 48,1,8,8").report_death()
+    Case("6,21,4000,5000", f"{FOUR_MACHINES} --blocks 6,1,16,16").report_death()
 
 
 def stop_a_machine_every(seconds):

@@ -11,6 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from baseline import BASELINE
 from harness import BLOCKWORK, ROOT, SCRATCH, alternate, expect, row, timed
 
 FILES, NODES, PROCESSES = 1024, 4, 4
@@ -79,7 +80,7 @@ def with_processor_time(measure, seconds):
 
 
 def many_files():
-    programs = {"this build": BLOCKWORK} | ({"baseline": old} if (old := os.environ.get("BENCH_BASELINE")) else {})
+    programs = {"this build": BLOCKWORK} | ({"baseline": BASELINE} if BASELINE else {})
     with written(FILES, "1,128,256") as data:
         answers, processor = set(), collections.defaultdict(list)
 

@@ -2,7 +2,7 @@
 """Runs the benchmarks that are named, or all, and prints a table. Meant for 32 idle cores.
 
 BENCH_REPEATS (3), BENCH_SCRATCH (build/bench, 20 GB) and BLOCKWORK (the command) may be set.
-BENCH_BASELINE names the command of an earlier commit, for `baseline` to compare with.
+BENCH_BASELINE names the commands of earlier commits. Most comparisons take only the first.
 """
 import os
 import subprocess
