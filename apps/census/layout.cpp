@@ -16,13 +16,12 @@ namespace {
 // window with few snapshots would end with most workers waiting.
 constexpr std::int64_t stripes_per_worker = 8;
 constexpr std::int64_t max_workers_per_snapshot = 4;
-// Workers that share a slice wait for each other in every batch. So they share less if that keeps a
-// window within this size, which takes two or three seconds. See journal/window-length.md.
+// This takes a worker two or three seconds, which is longer than a silent death goes unnoticed.
 constexpr std::int64_t max_window_cells_per_worker = 1 << 28;
 constexpr std::int64_t window_cells_per_worker = 1 << 22;
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
 constexpr std::int64_t computed_batch_cells_per_worker = 1 << 23;  // which are never all in memory
-constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 24;
+constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 23;
 
 // Over a network, every round that crosses machines takes milliseconds. So a window takes a second
 // or two, and holds whole snapshots on each machine, whose batches then stay inside it. If there
@@ -95,20 +94,18 @@ class Chooser {
                  chunk_[time_axis]);
     const std::int64_t rows =
         std::min(all_rows,
-                 std::max({divide_up(snapshots, longest), rows_to_share_less(),
+                 std::max({divide_up(snapshots, longest), rows_to_outlast_a_timeout(),
                            divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
                            wants_whole_rows() ? resources_.machines * rows_in_chunk(longest) : 1}));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
   }
 
-  // Compressed input would need too large a cache for this, and a network has a rule of its own.
-  // When a machine falls silent, the others work on only until the end of the window. So where
-  // there are several, it is twice as long, and each worker has slices of its own.
-  std::int64_t rows_to_share_less() const {
-    if (is_compressed() || resources_.over_network) return 1;
-    const std::int64_t sharers =
-        std::max<std::int64_t>(resources_.machines > 1 ? 1 : 2,
-                               divide_up(per_snapshot(cells_), max_window_cells_per_worker));
+  // When a machine falls silent, the others can work on only until the end of the window. So each
+  // worker gets slices of its own, unless compressed input would need too large a cache for that.
+  // A network has a rule of its own. See journal/window-length.md.
+  std::int64_t rows_to_outlast_a_timeout() const {
+    if (resources_.machines == 1 || is_compressed() || resources_.over_network) return 1;
+    const std::int64_t sharers = divide_up(per_snapshot(cells_), max_window_cells_per_worker);
     return divide_up(workers_, sharers * grid_.blocks[depth_axis]);
   }
 
@@ -208,25 +205,25 @@ class Chooser {
     return round_up(divide_up(block_levels, divide_up(block_levels, portion.levels)), unit);
   }
 
-  // The geometry of a large block comes from main memory once in each batch, so more levels pay.
-  // Small blocks gained nothing from them, and compressed input would need a larger cache.
+  // A block's geometry comes from main memory once in each batch, so more levels pay. Compressed
+  // input would need a larger cache for them.
   std::int64_t cells_to_reuse_geometry() const {
-    const std::int64_t block_cells =
-        cells_[y_axis] / grid_.blocks[y_axis] * (cells_[x_axis] / grid_.blocks[x_axis]);
-    const bool pays =
-        source_.axes().curvilinear && !is_compressed() && block_cells >= min_block_cells;
-    return pays ? batch_cells_per_curvilinear_worker : 0;
+    return source_.axes().curvilinear && !is_compressed() ? batch_cells_per_curvilinear_worker : 0;
   }
 
   // Blocks wait for their neighbors in every batch, so the busiest worker sets the pace. A worker
-  // with few blocks gets them one or two at a time, which lets their weights be evened out. But
-  // one range is better if it is a whole slice, or whole rows of a file that can then be mapped.
+  // with few blocks gets them one or two at a time, which lets their weights be evened out. That
+  // matters less than having whole slices, or enough of a file's rows to map them and not copy.
   std::uint32_t stripe_for(const Portion& portion) const {
-    const std::int64_t blocks_each = portion.rows * per_snapshot(grid_.blocks) / workers_;
     constexpr std::uint32_t one_range = UINT32_MAX;
-    const bool maps_rows = !source_.computes_cells() && !is_compressed() &&
-                           grid_.blocks[x_axis] > 2 && blocks_each >= 2 * grid_.blocks[x_axis];
-    if (maps_rows || portion.rows * grid_.blocks[depth_axis] % workers_ == 0) return one_range;
+    if (portion.rows * grid_.blocks[depth_axis] % workers_ == 0) return one_range;
+    const std::int64_t blocks = portion.rows * per_snapshot(grid_.blocks);
+    const std::int64_t blocks_each = blocks / workers_;
+    const std::int64_t half_a_row = divide_up(grid_.blocks[x_axis], 2);
+    if (!source_.computes_cells() && !is_compressed() && half_a_row > 1) {
+      if (blocks_each >= grid_.blocks[x_axis]) return one_range;
+      if (blocks == half_a_row * workers_) return half_a_row;
+    }
     return blocks_each > 4 * stripes_per_worker ? 0 : divide_up(blocks_each, stripes_per_worker);
   }
 

@@ -108,7 +108,7 @@ TEST(CensusLayout, OverANetworkEachMachineHasWholeSnapshots) {
   }
 }
 
-TEST(CensusLayout, WorkersShareFewerSlicesOfUncompressedInput) {
+TEST(CensusLayout, OnSeveralMachinesEachWorkerHasSlicesOfItsOwn) {
   const auto snapshots_in_window = [](const bw::Coords& chunk, const bw::Resources& resources,
                                       std::int64_t rows = 64) {
     const Chunked source({64, 16, 1024, 2048}, chunk);
@@ -118,7 +118,7 @@ TEST(CensusLayout, WorkersShareFewerSlicesOfUncompressedInput) {
   };
   const bw::Coords plain{1, 1, 1, 1};
   EXPECT_EQ(snapshots_in_window(plain, ample), 16);
-  EXPECT_EQ(snapshots_in_window(plain, {.workers = 16, .memory_bytes = 1ULL << 40}), 8);
+  EXPECT_EQ(snapshots_in_window(plain, {.workers = 16, .memory_bytes = 1ULL << 40}), 4);
   EXPECT_EQ(snapshots_in_window({1, 1, 1024, 2048}, ample), 4);
   EXPECT_EQ(snapshots_in_window(plain, ample, 1), 4);
   EXPECT_LT(snapshots_in_window(plain, {.machines = 4, .workers = 4, .memory_bytes = 150 << 20}),
