@@ -76,6 +76,7 @@ class Plan {
       job_.placement_hints({.weights = std::move(weights), .stripe = layout_.stripe});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
+      if (const auto& grid = geometry_.axes.curvilinear) grid->prefetch_metrics(block.bounds());
       return Tile();
     };
     job_.load(make, source_.rereadable());

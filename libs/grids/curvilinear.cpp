@@ -74,8 +74,23 @@ class TiledRows {
 
   // The start of the box's first row, once all of its cells are there.
   const std::byte* rows_of(const grids::Planes& box) const {
-    std::byte* first = memory_.as<std::byte>() + box.first_row * row_bytes_;
     use_huge_pages(box.first_row * row_bytes_, box.end_row() * row_bytes_);
+    tiles_.ensure(missing_tiles(box), [this](std::int64_t tile) { compute(tile); });
+    return memory_.as<std::byte>() + box.first_row * row_bytes_;
+  }
+
+  void prefetch(const grids::Planes& box) const {
+    tiles_.compute_unclaimed(missing_tiles(box), [this](std::int64_t tile) {
+      const std::int64_t south = tile / tiles_across_ * tile_rows;
+      use_huge_pages(south * row_bytes_, std::min(south + tile_rows, rows_) * row_bytes_);
+      compute(tile);
+    });
+  }
+
+  std::int64_t row_bytes() const { return row_bytes_; }
+
+ private:
+  std::vector<std::int64_t> missing_tiles(const grids::Planes& box) const {
     std::vector<std::int64_t> wanted;
     for (std::int64_t j = box.first_row / tile_rows; j * tile_rows < box.end_row(); ++j) {
       for (std::int64_t i = box.first_column / tile_columns; i * tile_columns < box.end_column();
@@ -83,13 +98,9 @@ class TiledRows {
         if (!tiles_.is_ready(j * tiles_across_ + i)) wanted.push_back(j * tiles_across_ + i);
       }
     }
-    tiles_.ensure(wanted, [this](std::int64_t tile) { compute(tile); });
-    return first;
+    return wanted;
   }
 
-  std::int64_t row_bytes() const { return row_bytes_; }
-
- private:
   // One process allocates each huge page, and the others only map it. If they raced, each would
   // spend the time to clear one.
   void use_huge_pages(std::int64_t begin, std::int64_t end) const {
@@ -133,6 +144,15 @@ class TiledRows {
   mutable io::HugePageMapper huge_pages_{{memory_.as<std::byte>(), bytes_}, 0};
 };
 
+grids::Planes own_cells(const CurvilinearGrid& grid, const Box& box) {
+  const grids::Planes planes(box);
+  if (planes.first_row < 0 || planes.first_column < 0 || planes.end_row() > grid.rows() ||
+      planes.end_column() > grid.columns()) {
+    throw std::out_of_range("a curvilinear grid has metrics only for its own cells");
+  }
+  return planes;
+}
+
 }  // namespace
 
 // In the metrics, each row has its four planes of `turn`, its four of `gradient`, its moments and
@@ -152,6 +172,8 @@ class CurvilinearGrid::Impl {
     }
     return first.at(0, box.first_column);
   }
+
+  void prefetch_metrics(const grids::Planes& box) const { metrics_.prefetch(box); }
 
   // Calls `visit(offset, areas, positions, count)` for each stretch of a row of the box.
   void for_each_place(const Box& box, const auto& visit) const {
@@ -226,12 +248,11 @@ bool CurvilinearGrid::periodic() const { return impl_->cells.periodic(); }
 bool CurvilinearGrid::spherical() const { return !impl_->cells.points().metres; }
 
 CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {
-  const grids::Planes planes(box);
-  if (planes.first_row < 0 || planes.first_column < 0 || planes.end_row() > rows() ||
-      planes.end_column() > columns()) {
-    throw std::out_of_range("a curvilinear grid has metrics only for its own cells");
-  }
-  return impl_->metrics(planes);
+  return impl_->metrics(own_cells(*this, box));
+}
+
+void CurvilinearGrid::prefetch_metrics(const Box& box) const {
+  impl_->prefetch_metrics(own_cells(*this, box));
 }
 
 Array<double> CurvilinearGrid::areas(const Box& box) const {

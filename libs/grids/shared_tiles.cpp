@@ -34,24 +34,29 @@ SharedMapping::SharedMapping(std::size_t bytes) : bytes_(bytes + huge_page_bytes
 
 SharedMapping::~SharedMapping() { munmap(mapped_, bytes_); }
 
+// Workers that need the same tiles at once share them out by claiming one at a time.
+void SharedTiles::compute_unclaimed(std::span<const std::int64_t> tiles,
+                                    const std::function<void(std::int64_t)>& compute) const {
+  for (const std::int64_t tile : tiles) {
+    State expected = State::untouched;
+    if (!state(tile).compare_exchange_strong(expected, State::claimed)) continue;
+    compute(tile);
+    state(tile) = State::ready;
+  }
+}
+
 void SharedTiles::ensure(std::span<const std::int64_t> tiles,
                          const std::function<void(std::int64_t)>& compute) const {
   if (tiles.empty()) return;
-  const auto finish = [&](std::int64_t tile) {
-    compute(tile);
-    state(tile) = State::ready;
-  };
-  // Workers that need the same tiles at once share them out by claiming one at a time.
-  for (const std::int64_t tile : tiles) {
-    State expected = State::untouched;
-    if (state(tile).compare_exchange_strong(expected, State::claimed)) finish(tile);
-  }
+  compute_unclaimed(tiles, compute);
   const auto deadline = std::chrono::steady_clock::now() + max_wait;
   for (const std::int64_t tile : tiles) {
     while (!is_ready(tile) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(poll_interval);
     }
-    if (!is_ready(tile)) finish(tile);
+    if (is_ready(tile)) continue;
+    compute(tile);
+    state(tile) = State::ready;
   }
 }
 

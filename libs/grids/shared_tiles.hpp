@@ -39,7 +39,11 @@ class SharedTiles {
 
   bool is_ready(std::int64_t tile) const { return state(tile) == State::ready; }
 
-  // Returns once all of `tiles` are ready. `compute` writes only a tile's final bytes.
+  // Computes those of `tiles` that no other process has claimed. `compute` writes only a tile's
+  // final bytes.
+  void compute_unclaimed(std::span<const std::int64_t> tiles,
+                         const std::function<void(std::int64_t)>& compute) const;
+  // The same, but it returns only once all of them are ready.
   void ensure(std::span<const std::int64_t> tiles,
               const std::function<void(std::int64_t)>& compute) const;
 

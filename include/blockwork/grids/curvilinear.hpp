@@ -122,6 +122,9 @@ class CurvilinearGrid {
   // end of a row may be read, and hold anything. Throws std::out_of_range if the box reaches
   // outside the grid.
   Metrics metrics(const Box& box) const;
+  // Computes as much of them as no other worker of this machine has begun. Call it while blocks are
+  // loaded, so that workers which need the same cells divide the work and do not wait in turn.
+  void prefetch_metrics(const Box& box) const;
   static constexpr std::int64_t padding = 16;
   static constexpr std::int64_t metrics_bytes_per_cell = 49;
 
