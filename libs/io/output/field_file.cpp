@@ -15,7 +15,7 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
                      std::vector<std::string> dimensions, Attributes attributes)
     : destination_(path),
       cells_(decomposition.grid().cells),
-      chunks_(decomposition.in_window(0), max_chunk_cells),
+      chunks_(decomposition.in_window(0), std::getenv("BLOCKWORK_TRIAL_LARGE") ? 1 << 22 : max_chunk_cells),
       dimensions_(std::move(dimensions)),
       attributes_(std::move(attributes)) {
   const auto refuse = [&](std::string_view why) {
