@@ -49,10 +49,11 @@ Grid random_grid(std::mt19937& random) {
 // Every cell must reach the one block that finishes its chunk, in that cell's own window.
 TEST(ChunkGrid, EachPartOfAChunkIsLinkedToItsOwner) {
   std::mt19937 random(1);
-  for (int trial = 0; trial < 500; ++trial) {
+  for (int trial = 0; trial < 1000; ++trial) {
     const Decomposition first(random_grid(random));
     const std::int64_t max_cells = 1 + random() % 3000;
-    const ChunkGrid chunks(first, max_cells);
+    ChunkGrid chunks(first, max_cells);
+    if (trial >= 500) chunks.join_chunks(max_cells);
     ASSERT_LE(chunks.chunk_shape().product(), max_cells);
     const std::optional<Links> links = chunks.links();
     std::int64_t cells = 0;

@@ -63,6 +63,9 @@ bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition&
                                const Axes& axes) {
   bw::FieldOutput field(path, decomposition, {"time", "depth", "j", "i"},
                         as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}}));
+  // Making and syncing a file costs more than compressing half a million labels.
+  constexpr std::int64_t zarr_chunk_cells = 1 << 22;
+  if (!path.ends_with(".nc")) field.chunk_cells(zarr_chunk_cells);
   field.variable<std::int64_t>(
       "eddy", {{"long_name", bw::text_attribute("id of the cell's eddy in the catalog")},
                {"_FillValue", bw::number_attribute<std::int64_t>({bw::no_label})}});

@@ -48,6 +48,10 @@ class FieldOutput {
   // every variable one more dimension, the first, with a position for each time that the step runs.
   void along_loop(const std::string& dimension, std::int64_t iterations, std::int64_t period = 1);
 
+  // Asks for chunks of up to this many cells, which may span several blocks. Each is a file of a
+  // Zarr store, so large ones suit a field that compresses well. Call it before Job::write_field.
+  void chunk_cells(std::int64_t max_cells);
+
   // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
   template <class T>
   void variable(const std::string& name, Attributes attributes = {}) {

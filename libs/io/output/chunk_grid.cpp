@@ -73,6 +73,18 @@ ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells)
   }
 }
 
+void ChunkGrid::join_chunks(std::int64_t max_chunk_cells) {
+  const Grid& grid = decomposition_.grid();
+  for (int axis = chunk_.size() - 1; axis >= 0; --axis) {
+    const std::int64_t most = std::min(max_chunk_cells / chunk_.product(), counts_[axis]);
+    if (most < 2 || (grid.windows && grid.windows->axis == axis)) continue;
+    const std::int64_t joined = divide_up(counts_[axis], divide_up(counts_[axis], most));
+    chunk_[axis] = std::min(chunk_[axis] * joined, grid.cells[axis]);
+    counts_[axis] = divide_up(grid.cells[axis], chunk_[axis]);
+    has_shared_chunks_ = has_shared_chunks_ || grid.blocks[axis] > 1;
+  }
+}
+
 Coords ChunkGrid::position(std::int64_t chunk) const {
   Coords position = counts_;
   for (int axis = counts_.size() - 1; axis >= 0; chunk /= counts_[axis--]) {

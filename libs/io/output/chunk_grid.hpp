@@ -14,6 +14,10 @@ class ChunkGrid {
  public:
   ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells);
 
+  // Makes each chunk span as many whole chunks of the present shape as that limit allows.
+  void join_chunks(std::int64_t max_chunk_cells);
+
+  const Decomposition& decomposition() const { return decomposition_; }
   const Coords& chunk_shape() const { return chunk_; }
   const Coords& counts() const { return counts_; }  // along each axis
   std::int64_t chunk_count() const { return counts_.product(); }

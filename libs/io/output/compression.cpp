@@ -48,11 +48,11 @@ BW_IO_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_
 }
 
 Bytes blosc(std::span<const std::byte> values, std::size_t value_bytes, int shuffling,
-            std::size_t block_bytes) {
+            const char* codec, std::size_t block_bytes) {
   const std::size_t room = values.size() + BLOSC_MAX_OVERHEAD;
   char* const out = scratch(room);
   const int size = blosc_compress_ctx(blosc_level, shuffling, value_bytes, values.size(),
-                                      values.data(), out, room, "zstd", block_bytes, 1);
+                                      values.data(), out, room, codec, block_bytes, 1);
   if (size <= 0) throw JobFailed("Blosc cannot compress a chunk of the output");
   return Bytes::copy_of({out, static_cast<std::size_t>(size)});
 }
@@ -79,12 +79,12 @@ void decompress_text(const Bytes& compressed, std::span<char> out) {
 // Shuffling leaves one plane for each byte of a value. If each plane is one of zstd's own blocks,
 // those that are noise are passed over quickly, and the others get a code of their own.
 Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes) {
-  return blosc(values, value_bytes, BLOSC_SHUFFLE, value_bytes * ZSTD_BLOCKSIZE_MAX);
+  return blosc(values, value_bytes, BLOSC_SHUFFLE, "zstd", value_bytes * ZSTD_BLOCKSIZE_MAX);
 }
 
 // Blosc's own blocks are too short to hold a row and the one before it, which it mostly repeats.
 Bytes blosc_encode_runs(std::span<const std::byte> values, std::size_t value_bytes) {
-  return blosc(values, value_bytes, BLOSC_NOSHUFFLE, values.size());
+  return blosc(values, value_bytes, BLOSC_NOSHUFFLE, "lz4", values.size());
 }
 
 void blosc_decode(const Bytes& encoded, std::span<std::byte> out) {

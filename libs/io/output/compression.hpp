@@ -14,7 +14,7 @@ void decompress_text(const Bytes& compressed, std::span<char> out);
 // Blosc, with a byte shuffle and Zstandard: a chunk of a Zarr store.
 inline constexpr int blosc_level = 1;
 Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes);
-// The same for values that repeat in long runs, each of which a shuffle would cut into several.
+// With LZ4 and no shuffle, for a chunk of a sparse field that compress_runs() has declined.
 Bytes blosc_encode_runs(std::span<const std::byte> values, std::size_t value_bytes);
 void blosc_decode(const Bytes& encoded, std::span<std::byte> out);
 

@@ -88,7 +88,7 @@ class ChunkEmitter {
     if (piece_.empty()) return;
     std::vector<Bytes> encoded;
     for (const FieldChunk& chunk : piece_) encoded.push_back(chunk.encoded);
-    if (auto names = std::getenv("BLOCKWORK_TRIAL_TRAVEL") ? std::nullopt : file_.staging().stage(encoded)) {
+    if (auto names = file_.staging().stage(encoded)) {
       for (std::size_t i = 0; i < piece_.size(); ++i) {
         piece_[i].encoded = {};
         piece_[i].staged = std::move((*names)[i]);
@@ -173,6 +173,8 @@ FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposi
                          std::vector<std::string> dimensions, Attributes attributes)
     : file_(std::make_shared<io::FieldFile>(path, decomposition, std::move(dimensions),
                                             std::move(attributes))) {}
+
+void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(max_cells); }
 
 void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
                              std::int64_t period) {

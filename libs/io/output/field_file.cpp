@@ -7,7 +7,8 @@
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t max_chunk_cells = 1 << 19;
+constexpr std::int64_t usual_chunk_cells = 1 << 19;
+constexpr std::int64_t largest_chunk_cells = 1 << 26;  // Blosc counts bytes in 31 bits
 
 }  // namespace
 
@@ -15,7 +16,7 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
                      std::vector<std::string> dimensions, Attributes attributes)
     : destination_(path),
       cells_(decomposition.grid().cells),
-      chunks_(decomposition.in_window(0), std::getenv("BLOCKWORK_TRIAL_LARGE") ? 1 << 22 : max_chunk_cells),
+      chunks_(decomposition.in_window(0), usual_chunk_cells),
       dimensions_(std::move(dimensions)),
       attributes_(std::move(attributes)) {
   const auto refuse = [&](std::string_view why) {
@@ -48,6 +49,15 @@ void FieldFile::set_records(Records records) {
     throw BadInput(fmt::format("{} already has a dimension named {}", path(), records.dimension));
   }
   records_ = std::move(records);
+}
+
+void FieldFile::set_chunk_cells(std::int64_t max_cells) {
+  if (max_cells < 1 || max_cells > largest_chunk_cells) {
+    throw BadInput(
+        fmt::format("a chunk of {} may have from 1 to {} cells", path(), largest_chunk_cells));
+  }
+  chunks_ = ChunkGrid(chunks_.decomposition(), max_cells);
+  chunks_.join_chunks(max_cells);
 }
 
 std::int64_t FieldFile::record_of(const Block& block) const {

@@ -9,10 +9,6 @@
 #include <vector>
 
 #include "io/kernel.hpp"
-#define ZSTD_STATIC_LINKING_ONLY  // TRIAL
-#include <zstd.h>                 // TRIAL
-
-#include "io/output/sparse_chunk.hpp"  // TRIAL
 
 namespace bw::io {
 namespace {
@@ -67,41 +63,6 @@ class Lz4Writer {
   std::string block_;
   std::string literals_;
 };
-
-class ZstdWriter {  // TRIAL
- public:
-  explicit ZstdWriter(std::span<const ValueRun> runs, std::size_t width) : width_(width) {
-    cells_.resize(runs.back().end * width);
-    std::int64_t at = 0;
-    for (const ValueRun& run : runs) {
-      fill_cells(&cells_[at * width], run.end - at, &run.value, width);
-      at = run.end;
-    }
-  }
-  void add_literal(const std::uint64_t&, std::size_t bytes) { literals_ += bytes; }
-  void add_match(std::int64_t distance, std::int64_t bytes) {
-    sequences_.push_back({static_cast<unsigned>(distance), std::exchange(literals_, 0),
-                          static_cast<unsigned>(bytes), 0});
-  }
-  std::string finish() && {
-    static ZSTD_CCtx* const context = ZSTD_createCCtx();
-    static std::vector<char> room;
-    ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
-    ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
-    room.resize(ZSTD_compressBound(cells_.size()));
-    const std::size_t size =
-        ZSTD_compressSequences(context, room.data(), room.size(), sequences_.data(),
-                               sequences_.size(), cells_.data(), cells_.size());
-    if (ZSTD_isError(size)) std::abort();
-    return {room.data(), size};
-  }
-
- private:
-  std::size_t width_;
-  static inline std::vector<std::byte> cells_;
-  std::vector<ZSTD_Sequence> sequences_;
-  unsigned literals_ = 0;
-};  // END TRIAL
 
 // Cells that repeat those `distance` before them.
 struct Match {
@@ -161,9 +122,9 @@ class MatchFinder {
   std::size_t run_above_ = 0;
 };
 
-template <class Writer>  // TRIAL
-std::string lz4_block(Writer writer, std::span<const ValueRun> runs, std::int64_t row_cells,
+std::string lz4_block(std::span<const ValueRun> runs, std::int64_t row_cells,
                       std::int64_t value_bytes) {
+  Lz4Writer writer;
   MatchFinder finder(runs, row_cells, max_distance_bytes / value_bytes);
   const std::int64_t cells = runs.back().end;
   const std::int64_t end_of_matches = cells - divide_up(last_literal_bytes, value_bytes);
@@ -201,22 +162,14 @@ static_assert(sizeof(BloscHeader) == 24 && std::endian::native == std::endian::l
 
 std::optional<Bytes> compress_runs(std::span<const ValueRun> runs, std::int64_t row_cells,
                                    std::size_t value_bytes) {
-  static const char* const trial = std::getenv("BLOCKWORK_TRIAL_RUNS");  // TRIAL
-  if (trial && *trial == 'p') return std::nullopt;                       // TRIAL
-  const std::string block =
-      trial ? lz4_block(ZstdWriter(runs, value_bytes), runs, row_cells,
-                        static_cast<std::int64_t>(value_bytes))
-            : lz4_block(Lz4Writer(), runs, row_cells, static_cast<std::int64_t>(value_bytes));
+  const std::string block = lz4_block(runs, row_cells, static_cast<std::int64_t>(value_bytes));
   const std::size_t frame_bytes = sizeof(BloscHeader) + block.size();
   const std::size_t decoded_bytes = runs.back().end * value_bytes;
   if (frame_bytes >= decoded_bytes) return std::nullopt;
-  const BloscHeader header{
-      .flags = static_cast<std::uint8_t>((trial ? BLOSC_ZSTD_FORMAT : BLOSC_LZ4_FORMAT) << 5 |
-                                         0x10),  // TRIAL
-      .value_bytes = static_cast<std::uint8_t>(value_bytes),
-      .decoded_bytes = static_cast<std::uint32_t>(decoded_bytes),
-      .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
-      .block_bytes = static_cast<std::uint32_t>(block.size())};
+  const BloscHeader header{.value_bytes = static_cast<std::uint8_t>(value_bytes),
+                           .decoded_bytes = static_cast<std::uint32_t>(decoded_bytes),
+                           .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
+                           .block_bytes = static_cast<std::uint32_t>(block.size())};
   Bytes frame(frame_bytes);
   std::memcpy(frame.data(), &header, sizeof header);
   std::memcpy(frame.data() + sizeof header, block.data(), block.size());

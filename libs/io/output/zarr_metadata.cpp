@@ -67,7 +67,7 @@ json codecs_of(ElementType type, bool is_sparse) {
   const bool is_text = type.kind == Kind::text;
   const json layout = is_text ? json{{"name", "vlen-utf8"}, {"configuration", json::object()}}
                               : json{{"name", "bytes"}, {"configuration", {{"endian", "little"}}}};
-  const json blosc{{"cname", "zstd"},
+  const json blosc{{"cname", is_sparse ? "lz4" : "zstd"},
                    {"clevel", blosc_level},
                    {"shuffle", is_sparse ? "noshuffle" : "shuffle"},
                    {"typesize", is_text ? 1 : type.bytes},
