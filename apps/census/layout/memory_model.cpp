@@ -61,6 +61,10 @@ double MemoryModel::batch_cells(const Portion& portion) const {
          static_cast<double>(cells_[depth_axis]);
 }
 
+double MemoryModel::blocks(const Portion& portion) const {
+  return static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
+}
+
 double MemoryModel::window_cells(const Portion& portion) const {
   const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
   return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
@@ -164,15 +168,19 @@ double MemoryModel::cache_bytes(const Portion& portion) const {
   const MemoryNeeds needs = needs_of(portion);
   if (source_.computes_cells()) return usual_cache_bytes_;
   const double wanted = std::max(needs.wanted_cache(), usual_cache_bytes_);
-  return std::max(std::min(wanted, needs.largest_cache_within(usable_bytes_)), needs.min_cache);
+  // The engine keeps room for two copies of the state that each worker is running, and would spill
+  // states to make it.
+  const double copies = 2 * needs.states * std::min(resources_.workers / blocks(portion), 1.0);
+  const double room = needs.largest_cache_within(usable_bytes_);
+  const double modest = std::max(needs.largest_cache_within(usable_bytes_ - copies),
+                                 std::min(2 * needs.batch_input, room));
+  return std::max(std::min(wanted, modest), needs.min_cache);
 }
 
 // Of the states, only the one that each worker is running cannot be spilled, nor its two copies.
 void MemoryModel::check(const Portion& portion, std::string_view other_remedies) const {
   MemoryNeeds needs = needs_of(portion);
-  const double blocks =
-      static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
-  needs.states *= std::min(3 * resources_.workers / blocks, 1.0);
+  needs.states *= std::min(3 * resources_.workers / blocks(portion), 1.0);
   if (needs.within(needs.min_cache) <= static_cast<double>(resources_.memory_bytes)) return;
   throw bw::BadInput(fmt::format(
       "this census needs --memory {} or more on each machine, but has {:.0f}M; it needs less "

@@ -67,6 +67,7 @@ class MemoryModel {
   std::string describe_spilling(const Portion& portion, const Portion& unsplit) const;
 
  private:
+  double blocks(const Portion& portion) const;  // on one machine
   double window_cells(const Portion& portion) const;
   double cache_bytes(const Portion& portion) const;
   std::int64_t max_chunks_along_block(Axis axis) const;
