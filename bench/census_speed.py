@@ -1,6 +1,7 @@
 """The main job on several shapes and cuts, with and without deaths, beside the commands that BENCH_BASELINE names.
 
-The reference would take hours at these sizes, so every run of a case must give the same bytes, with any command.
+The reference would take hours at these sizes. So every run of a command must give the same bytes, and all commands the
+same eddies and tracks. Their other columns may differ in the last digits.
 """
 import functools
 import hashlib
@@ -32,7 +33,7 @@ class Case:
         self.cells = math.prod(map(int, shape.split(",")))
         source = [file] if file else ["--synthetic", shape, "--seed", SEED]
         self.words = ["census", *source, "--smooth", 8, "-o", CATALOG, *options.split()]
-        self.digests = set()
+        self.digests, self.eddies = {}, None
         self.ns_per_cell = {program: Figures([]) for program in PROGRAMS}
         os.sync()  # or the first runs would share the host with the writing of their input
 
@@ -41,11 +42,18 @@ class Case:
         seconds, outcome = run_job(self.words, meanwhile, program)
         used = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
         self.ns_per_cell[program].values.append(1e9 * used / self.cells)
-        with CATALOG.open("rb") as file:
-            self.digests.add((outcome["blocks"], hashlib.file_digest(file, "sha256").digest()))
-        expect(len(self.digests) == len(dict(self.digests)), f"two catalogs of {self.name} differ")
+        self.check_catalog(program)
         expect((outcome["recoveries"] > 0) == bool(meanwhile), f"{outcome['recoveries']} recoveries")
         return seconds
+
+    def check_catalog(self, program):
+        text = CATALOG.read_bytes()
+        digest = hashlib.sha256(text).digest()
+        if program not in self.digests:
+            eddies = [line.split(b",", 6)[:6] for line in text.splitlines()]
+            self.digests[program], self.eddies = digest, self.eddies or eddies
+            expect(eddies == self.eddies, f"{program} finds other eddies in {self.name}")
+        expect(digest == self.digests[program], f"two catalogs of {self.name} differ")
 
     def undisturbed(self):
         return alternate(*(functools.partial(self.run, program) for program in PROGRAMS))

@@ -2,7 +2,6 @@
 import collections
 import contextlib
 import json
-import os
 import re
 import resource
 import shutil
