@@ -118,9 +118,10 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [census-memory](census-memory.md) | Cells are used where they lie in the page cache, with no copy of the input. |
 | [census-speed](census-speed.md) | All passes of the smoothing advance together, and test for land only along the coasts. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
+| [window-length](window-length.md) | A worker's blocks are one range, so that it maps its rows once. On several machines a window is long enough to outlast a silent death. |
 | [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
-| [census-labels](census-labels.md) | Labels stay runs of cells until they are compressed, and matplotlib draws the map from the finished catalog. |
+| [census-labels](census-labels.md) | Labels are compressed straight from their runs of cells, and matplotlib draws the map from the finished catalog. |
 
 ## Testing
 | page | decision |

@@ -56,6 +56,26 @@ processor's cache nor its faster levels lowered by more than a tenth, and the sy
 The 2-D coordinates of a curvilinear grid need the geometry of every cell. Only the machine that writes the file computes them, on
 several threads, while the analysis goes on.
 
+## Compressing straight from the runs
+The census then became quicker, and the labels added 70%. A compressor spends its time looking for repeats, and the runs already say
+where those are: a cell repeats the one above it, or the one before it. So we find the matches from the runs, and never make the cells.
+These are the medians of three runs on the same input, on an idle host ([raw figures](../bench/model_grids/trials.csv)).
+
+| option | MB | blocks left to the census; 0.42 s without labels | 16,1,8,8; 0.59 s without |
+| --- | --- | --- | --- |
+| paint the cells, and let Zstandard search them | 34 | 0.73 | 1.00 |
+| give our matches to `ZSTD_compressSequences` (efff1f2) | 28 | 0.74 | 1.02 |
+| write our matches as an LZ4 block (efff1f2) | 73 | 0.66 | 0.95 |
+| the same, and the writer makes the files, not the workers (ee5d9f2) | 73 | 0.78 | 1.17 |
+| **LZ4, in chunks of 2^22 cells that may span blocks** (5f2da53) | 73 | **0.52** | **0.69** |
+
+The last two rows of the last column ran on four machines. **The target is now met**: the labels add 26% and 17%. The price is a store
+2.2 times as large, which is still under 2% of the input, and chunks of 32 MB for a reader to decode. NetCDF labels are unchanged.
+
+We had expected the codec to be the whole cost. It saved 1.5 s of the processor, but little time, because making and syncing each of
+1,024 files took 3 ms. Zstandard's call still needs the cells, and belongs to its unstable interface. LZ4's format is small enough to write
+by hand, and a test has Blosc decode thousands of random chunks. A chunk that would not shrink goes to Blosc as before.
+
 ## The map
 The old map was painted pixel by pixel on 1-D axes, with no axes or legend, from a catalog in memory. Now no machine holds the catalog,
 and the grid may be any shape. Debian has plotting libraries for C++ (MathGL, PLplot), but every worker would load them and their

@@ -87,3 +87,20 @@ A deflated file spent nearly two thirds of its time loading, which is mostly inf
 - **Our first prefetching did nothing.** GCC saw a function with no effect, and removed the calls. The profile showed unpacking
   stalled as before, and there was no prefetch in the disassembly.
 - **Prefetching the candidate cells for labelling** gained nothing that we could measure.
+
+## The kernels in Highway
+2027-01-05. The kernels were plain loops, compiled for each width of vector, and the compiler kept little in registers from one row to
+the next. They are now written with Highway, a library of portable vector instructions (b4909fe). Smoothing keeps the four rows of a
+step in registers, W and its candidates are found in one loop that skips land, and runs are picked without branches. A block's own
+columns are aligned (c784781), and the smoothing asks for the next step's input a few cache lines at a time, because asking for a whole
+row at once stalled the processor (7ac704e). No bit of a catalog changed, and a test compares all instruction sets.
+
+The figures of the single steps were not kept. From 239ffc1 to 7ac704e, which also spans other work, the standard input went from 0.48
+to 0.40 s and from 5.5 to 4.6 s of processor time, on an idle host with AVX2 ([raw figures](../bench/windows/reshaping.csv)).
+[The page on windows' length](window-length.md#processor-time-for-a-cell) says where the time goes now.
+
+We made two mistakes on the way:
+- **The first version was twice as slow without AVX-512**, which our own host has. Highway 1.0 declares the table of its `Compress`
+  inside the function, and GCC copied it to the stack in every call. We now keep that table ourselves (3ba79cc).
+- **Prefetching missed the last cache line of most rows**, since input is rarely aligned. In blocks 256 cells wide, mending that took
+  unpacking from 1,760 samples of `perf` to 1,214, in one run each on a busy shared host (9561186).

@@ -93,3 +93,27 @@ eddies than the estimate allows for, and for jobs that have no long axis.
   was admitted for ever to be the result's second holder (f036251).
 - Placement does not know how much each machine can hold. It finds out by trying, which can cost a recovery.
 - A kill for lack of memory is tested with a real SIGKILL and a made-up counter, and not with the kernel's own killer.
+
+## The targets, measured again (2b966d8)
+
+These runs were on an idle host, with 16 workers and `--blocks 40,1,8,8` ([raw figures](../bench/windows/targets.txt)).
+
+| a census of 20 times `--memory`: 10 GB in 512M | peak | seconds (worst) | with no limit | ratio; 1.25 is wanted |
+| --- | --- | --- | --- | --- |
+| synthetic | 364 MB | 1.29 (1.33) | 1.21 (1.26) | 1.06 |
+| contiguous | 288 MB | 1.37 (1.37) | 1.29 (1.31) | 1.06 |
+| deflated slices | 379 MB | 2.30 (2.39) | 1.73 (1.86) | **1.33, missed** |
+
+With no limit, threads inflate on the host's 16 spare cores too. Each needs room for a whole chunk, which the limit does not leave.
+The ratio therefore depends on the limit's size more than on the factor of 20. In single runs at b0ea0f5, 4.3 GB in 205M took 3.7 times as
+long if deflated, and 1.8 to 2.4 times if contiguous, since all 16 workers then share one slice at a time. At ee5d9f2, 12.9 GB of
+contiguous input in 614M took 1.7 times as long in the blocks that the census chose, of which each worker had only two.
+
+With such large blocks the engine also spilled 949 MB of states, although the peak was only 418 MB of 614. It keeps room for two copies of
+each state that is running, and the census had given that room to its cache. It no longer does (2b966d8), and the same run spills nothing.
+
+**Eight times the snapshots** took 547 MB against 512, which is 1.07 times and meets the target. Part of what grew was spare buffers in
+sizes that were no longer used, which now go back to `malloc` (0bd7f97). The rest is each worker's heap and the rings between
+workers, which reach their greatest size over the first few windows. So a series of only one window needs less than a long one. On a busy
+shared host, 1, 2, 4, 8 and 32 windows took 296, 407, 431, 457 and 477 MB. On four machines the standard input is a
+[single window](window-length.md), and eight times as much took 1.26 times the memory.

@@ -64,6 +64,25 @@ In the blocks that the census chose, a profile at 0a0df51 had about 3 s more of 
 clearing pages, far more than small pages had cost, perhaps because a virtual machine must first get huge ones from its host. About 0.6 s
 went to the moments of the eddy-core cells, and 0.8 s to rotating. Small pages for wide blocks are the next thing to try.
 
+### A second try
+The kernels were then [written with Highway](census-speed.md#the-kernels-in-highway), which helped the rectilinear grid more. We also tried another
+design: blocks so small that their geometry stays in the processor's cache, with all levels in one batch. These are two runs of each on one
+machine, at b0ea0f5 ([raw figures](../bench/model_grids/trials.csv)).
+
+| blocks | 1 level in a batch | 4 | 16 | rectilinear |
+| --- | --- | --- | --- | --- |
+| left to the census | 0.69, 0.68 | | | 0.42 |
+| 16,1,8,4 | | 0.80, 0.82 | 0.81, 0.79 | |
+| 16,1,8,8 | 0.93, 0.98 | 0.86, 0.88 | 0.90, 0.91 | 0.59 |
+
+Deeper batches gain a tenth in small blocks, so all blocks now get them (7049fec), but small blocks lose more than that to their ghosts.
+Workers that need the same geometry now divide it while their blocks are loaded, and do not wait for each tile in turn (b0ea0f5).
+
+**The target is still missed**, and by more. At 2b966d8 the C-grid took 0.66 s (worst 0.71) against 0.38 in the census's own blocks, and 0.99 (1.19)
+against 0.54 in 16,1,8,8 on four machines, each of which computes the geometry. That is 1.72 and 1.85 times. The target would allow 1.5 s more of the
+processor. Averaging faces and rotating take 0.65 s, and a second pass over the input 0.2. The derivatives add 0.3, the moments 0.3, and fetching 48
+bytes of geometry for each cell 0.5. Computing and mapping the geometry adds 0.05 s to the time of so short a run.
+
 ## Wrong guesses
 - We expected the geometry of a small block to stay in the processor's cache from one level to the next. Small blocks were the slower:
   each row of each plane lay on a page of its own, and the sides of a block cost a cache miss for every nine cells.

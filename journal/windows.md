@@ -100,6 +100,7 @@ So on input that fits in memory and needs no inflating, windows are no gain in t
 a quarter elsewhere. The processor's time is about the same or less, so the loss is time in which workers wait: for each other in every
 batch, and for the collectors at the end of every window. Overlapping the end of one window with the start of the next is the design to
 try next. What windows buy is memory that does not grow, and a commit to resume from.
+[A later page](window-length.md) found other causes of that loss, and removed them.
 
 ## A target that is missed: 7 ns for a cell
 The kernels alone, on cells that are already in the processor's cache, take 6.0 ns for a cell with AVX2 on a busy shared host: 4.9 for
