@@ -120,7 +120,7 @@ TEST(Scale, FewOf1000MachinesReadTheLedgerWhenTheCoordinatorDies) {
 
   std::uint64_t calls = 0;
   for (Machine& machine : run.world().machines) calls += machine.node()->traffic.ledger_calls;
-  EXPECT_LE(calls, 6 * 1000) << "that includes the reads with which they joined";
+  EXPECT_LE(calls, 2500) << "that includes the reads with which they joined";
 }
 
 // 1,024 blocks emit, each on another machine or nearly so. Only the replicas hear from them all.
