@@ -84,7 +84,10 @@ void LeaderElection::tick() {
   // Thousands of nodes may be watching, so those with a high rank read the ledger less often. Most
   // have heard from a new coordinator before they read it at all.
   const std::size_t place = rank();
-  const Duration wait = Timeouts::election_turn * std::bit_width(place);
+  // The turns are longer in a very large job, whose record takes longer to write. Otherwise
+  // hundreds would try before the first had succeeded, and none would.
+  const Duration turn = std::max(Timeouts::election_turn, context_.timeouts().max_heartbeat);
+  const Duration wait = turn * std::bit_width(place);
   const bool is_eager = place < eager_candidates || !voters_.empty();
   const Duration patience = Timeouts::election_read_per_rank * (is_eager ? 0 : place);
   if (absence >= patience)
