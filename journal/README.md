@@ -24,7 +24,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
-| [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and an estimate for the full run. |
+| [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
 
 ## Surviving failures
 | page | decision |
@@ -34,6 +34,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
+| [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 
@@ -41,6 +42,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | page | decision |
 | --- | --- |
 | [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if that costs at most a tenth of the run, and at Young's interval once machines keep failing. |
+| [repeated-deaths](repeated-deaths.md) | While machines keep dying, checkpoints are asked for during replays and inside windows. |
 | [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Also, why a huge block got machines evicted. |
 | [commit-cost](commit-cost.md) | Packs stay in the page cache. `O_DIRECT` saves little processor time, and makes commits slower. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
@@ -68,6 +70,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [placement-any-shape](placement-any-shape.md) | Blocks are interleaved in cycles that fit the rows and planes of their grid. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the imbalance lasts, and as part of a commit. |
 | [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
+| [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
 
 ## Processes, the network and security
 | page | decision |

@@ -66,6 +66,24 @@ launcher. One writer is a second quicker on one large machine, since no block wa
 times as long in all, and its work does not shrink as machines are added. We chose the second. NetCDF, which has one writer anyway
 and is not compressed, keeps the first, and so takes no round.
 
+## On separate machines
+These are virtual machines of one core, whose traffic goes through tunnels that use the same core. The census has one level and one window, so all of its rows come at the end. After each run the
+writer timed plain TCP for as many bytes as it had fetched, and its disk for the whole file. [The raw figures](../bench/scale/timings-output.csv) are kept.
+
+| seconds from the end of the analysis to the CSV | batches | runs | the link alone | the disk alone |
+| --- | --- | --- | --- | --- |
+| 1.6 GB on 16 machines, at 66aeccc | a, b | 8.7, 7.5 | 2.0, 2.1 | 0.5, 0.8 |
+| written 2 MB at a time, and the store's pages dropped once they are read (2d1e000) | c | 7.7, 7.8, 7.3 | 1.9 to 2.0 | 0.7 |
+| **and with `O_DIRECT`, if the writer has one or two cores** (508a9ab) | g | 5.8, 4.8, 3.8 | 2.0 to 2.1 | 2.8 to 3.8 |
+| 5.8 GB on 64 machines, at 2d1e000 | d | 29.7 | 11.8 | 2.4 |
+| **the same, with `O_DIRECT`** | e, w | 27.5, 25.5, **27.8** | 11.5 to 12.0 | 4.4 to 6.2 |
+
+**The target is missed:** the link and the disk together need 16 to 18 s of the writer's one core. In a profile, decompressing took a quarter of that core, and keeping the pieces in the writer's own store a fifth.
+The last machine exited at most 0.3 s after the catalog was written. Where the output can leave during the analysis, little is left: the full 3 TB on 64 machines had 3.4 s, and 8.4 GB in 22 windows 2.0 s.
+
+Sending numbers and printing them on the writer would not help. In a profile of 3 million rows, printing took 816 samples and decompressing 692, and we reckon that packed numbers are
+only a tenth smaller. Dropping pages from the cache gained less than we expected, since the store grows faster than the file is written.
+
 ## Fields
 Chunks are all of one shape and blocks need not be. Where the boundaries between blocks have a large common divisor, chunks lie inside blocks and the step
 takes no round. Otherwise one exchange brings each shared chunk to the block that has its middle cell. Workers compress either way, so for NetCDF the
@@ -99,4 +117,4 @@ or partial file.
 - `gather` still has its own way to two machines. It could be one more output of the log, which would remove that code and allow several in a job.
 - The replicas also hold blocks. On machines of one core, the first replica's blocks will run slowly while it writes. Keeping blocks off it was not tried,
   since it would make the blocks of a window uneven over the rest.
-- Nothing here was timed on a parallel file system, over a real network at this size, or with the full 5.7 GB.
+- Nothing here was timed on a parallel file system.

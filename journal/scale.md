@@ -110,26 +110,18 @@ but we did not prove that. The takeover of the coordinator's role did not happen
 prevent it**. The kernel has two thirds of the processor time. In a run on 32 local machines, 30% of all processor time went into
 providing fresh pages.
 
-## The full 3 TB run: an estimate, not a measurement
-The full run has 10.8 times as many cells as the census of 275 GB above. We assume as many times the eddies, which makes 1 GB
-packed and 4 GB of text. A real ocean may have several times more, and the last two steps grow with them.
+## The full 3 TB, and the series on 64 machines
+This was added on 2027-01-05, in place of an estimate. The input is `--synthetic 1024,42,2400,3600 --seed 91 --smooth 8`, in 65,536 blocks, so again nothing here measures
+reading. Both catalogs had 39,558,295 eddies in 5.7 GB, with a SHA-256 that begins `fdb36a60f52be31e`, and snapshots 700 and 701 of each passed `reference/census.py`.
 
-The analysis is scaled from 6.3 s, which was the median time from the start until the last rows were made, and is divided by the
-number of cores. That is optimistic for 16 cores, but on the other hand the measured time includes making the synthetic input.
-Printing on one core is scaled from 1.6 s. On 16 cores the disk sets its pace. We assume that no step overlaps another, although
-most of the fetching did.
+| seconds from the start until | the analysis is done | the catalog is written | the last machine exits |
+| --- | --- | --- | --- |
+| 256 machines of 4 cores, at 19c4ca3; two runs | 9.7, 8.5 | 34.4, 29.8 | 48.3, 45.0 |
+| 64 machines of one core, with the changes up to e9cc3d1; one run | 130.2 | 133.6 | 133.9 |
 
-| seconds | 256 of 1 core | 1,000 of 1 core | 256 of 16 cores | 1,000 of 16 cores |
-| --- | --- | --- | --- | --- |
-| assumed network and local disk | as measured, 75 MB/s | the same | 1 GB/s | the same |
-| assumed storage, in all | 20 GB/s | the same | 100 GB/s | the same |
-| start | 1 | 2 | 1 | 2 |
-| reading | 155 (the links' limit) | 150 | 30 | 30 |
-| analysis | 68 | 17 | 4 | 1 |
-| fetching the catalog | 13 | 13 | 1 | 1 |
-| printing it | 17 | 17 | 4 | 4 |
-| **in all** | **about 250** | **about 200** | **about 40** | **about 40** |
+The estimate for 256 machines of one core had been 68 s of analysis and 30 s for the catalog. The analysis is now about twice as quick as that, and the catalog of all but the last window
+leaves meanwhile.
 
-A death would add the 2 s that it takes to notice, and then a replay, or at worst the printing again. The storage decides the
-time, and more than 256 machines gain little. With 256 machines each has 11.6 GB of input, so we expect that 4 GiB of memory would
-not be enough.
+The other runs on 16 and 64 machines are in [timings-output.csv](../bench/scale/timings-output.csv). They are described with [the output](output.md#on-separate-machines),
+[stragglers](stragglers.md), [repeated deaths](repeated-deaths.md), and [the rehearsal for 1,000 machines](large-jobs.md), which also explains the slow join and the evictions when a
+partition heals. Those pages name each change as it was finally committed; most runs were made before it was merged with other work of the same hour.
