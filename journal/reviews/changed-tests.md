@@ -270,3 +270,38 @@ each give the catalog. A new case keeps the old steps and timing, and demands tw
 
 Another reviewer read the six commits that made tests strict again (1e5776e to 9af3697). Each only adds cases or assertions, or narrows
 an exemption, and all passed in `make test`.
+
+## The reshaping and the analysis library, from 70262b2 (2027-01-05)
+
+A reviewer who wrote none of these changes read every modification of a test since 70262b2, commit by commit, up to 5f2da53. For the
+commits that only rename, a script compared each file's tokens with the names and the wording of strings blanked out. No limit, seed or
+assertion differed, except for one added assertion. The events and fault kinds whose absence the simulator's stories assert all still exist.
+
+**Five tests had grown weaker, and one was lost. All six are strict again, and pass.**
+
+| test | commit | was the old test wrong? | what was weaker, and what was done |
+| --- | --- | --- | --- |
+| The simulated operator's wait before it judges a pause | 55791d1 | Yes. A worker that deadlocks while it cannot spill keeps the job paused until its node notices, after 30 s. Without any allowance, 4 of 6,000 seeds with a deadlock and spilling fail, one of them at the default timeouts. | The operator waited 30 s longer after any deadlock, on any machine and however long ago. Now the pause must name the deadlocked worker's machine, and the 30 s count from the deadlock. All 6,000 seeds pass. |
+| A starved machine sheds its blocks | 0d15926 | Yes. Its machine only slept for longer, as hot blocks do, so it demanded a false eviction. The new one really starves the machine, and also checks who was evicted. | The old workload moved to a test that stopped at round 15 and checked no answer. That test now runs to the end, and checks the answer and that nobody was evicted. |
+| A death changes no label | 40e3e09 | It was not edited, but the census's windows became shorter. | Its one death in the second window, at round 17, now came two rounds before the job's end. It now kills at rounds 14 to 17. |
+| A cache that is too small only costs time | 6ed2c0e | Yes, for one of its three shapes of chunk, which is now spilled and not inflated again. | Spilling was accepted for all three. The other two must be inflated again, as before. |
+| Interleaving gives every worker about as many blocks | 676229c | No. The old bound still holds. | A new upper bound replaced it, so a worker could have been left with far too few. Both are checked. |
+| Overlaps of runs at offsets above 2^31 | 40e3e09 | No. It was deleted when its code moved into the library. | It is back, as a test of labelling. |
+
+The other changes are as strict as what they replaced.
+
+| test | commit | why it changed | verdict |
+| --- | --- | --- | --- |
+| The limits of the checkers of liveness, recoveries and replicas | 55791d1 | New seeds draw their timeouts. | They are unchanged at the default timeouts, which every older campaign and story of a seed uses. |
+| Every fiftieth seed gains a deadlock | 5eee285 | It is a new kind of fault. | Those seeds keep their other faults. No seed that a story names is among them. |
+| A death in each round of the census | 6285669 | The plan has 12 rounds where it had 14, and a window 11 where it had 13. | It still kills in every round, and shows that there is no further one. Round 23 is the place that round 27 was. |
+| The unit test of stragglers | c35cdc7 | The decision moved to `StragglerDetector`, and uses another measure. | The new table has twelve cases for the old eight, including hot blocks, and gives exact times. |
+| The simulator's merges are declared pure | d9b666f | Only pure merges may use swap rounds. | The tree is still well covered. Of 3,000 seeds, 254 begin an epoch after swap rounds were chosen. A new planted bug and a new story cover those. |
+| The cost model's choice for 4,096 workers | 3e53eb5 | The model charged too little for a leader's messages. | The test forbids large groups, and now expects groups of 16 where it expected 64. |
+| The planted bugs | 239ffc1, bec8a11, 300e0aa, 06fafb4 | The code that they edit had changed. | They are the same bugs, for the same checkers. Three switch off a new assertion, so that the checker must still catch them. |
+| A death among 1,000 simulated machines | e9cc3d1 | A job of that size now has a failure timeout of 5 s. | The test should run what a real job runs. Its own limits are the same, though the checkers' grow with the timeout. Both stories also pass with the former 1.5 s, so the change hides no failure. |
+| A resume gives no job the result of another | b5b1502 | A second job under `--dir` now runs in a directory of its own. | It demands the right answers there, and keeps both refusals for a script that names one directory twice. It was read, and not run. |
+| Reading ahead in the cache, the census's layout, the report's probe, an installed library's dependencies, and the wording of errors | 5d2b525, 7049fec, a619995, 711da70, f66b478, 580e223 | The behavior that each tests was changed on purpose. | Each is as exact about the new behavior. |
+
+**What is still open.** With a drawn timeout, the checker of liveness is generous: it allows 27 minutes at a timeout of 40 s. And no
+checker's limit shrinks with a timeout that is shorter than the default. The six restorations have been checked only by their author.

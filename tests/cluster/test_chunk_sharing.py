@@ -106,7 +106,8 @@ def test_a_cache_that_is_too_small_only_costs_time(jobs, chunks, megabytes, how,
     file = write(jobs, chunks, shape=(4, 4, 200, 400))
     outcome = start(jobs, file, "1,1,3,4", how, layout, "--read-cache", megabytes).outcome()
     assert outcome["sum"] == file.weighted.sum()
-    assert outcome["input"]["chunks_inflated"] > file.chunks or outcome["input"]["bytes_spilled"] > 0
+    can_spill = chunks == (1, 1, 200, 400)  # The others do not fit in the cache at all.
+    assert outcome["input"]["chunks_inflated"] > file.chunks or (can_spill and outcome["input"]["bytes_spilled"] > 0)
 
 
 def test_a_reader_that_has_no_room_to_read_ahead_still_inflates_for_the_others(jobs):

@@ -4,10 +4,15 @@ from harness import wait_until
 from probe import BLOCKS, Probe
 
 
-def check_answer(probe, *launchers):
+def finish(probe, *launchers):
     probe.clear("slow")
     outcomes = [launcher.outcome() for launcher in launchers]
     outcome, = (outcome for outcome in outcomes if "answer" in outcome)
+    return outcome
+
+
+def check_answer(probe, *launchers):
+    outcome = finish(probe, *launchers)
     assert outcome["answer"] == probe.answer()
     assert outcome["blocks_moved"] > 0 and outcome["recoveries"] == 0
 
@@ -64,3 +69,6 @@ def test_a_machine_whose_blocks_wait_is_not_evicted(jobs, start_node):
     names = ["ash", "birch", "cedar", "snail"]
     nodes = [start_node(name, probe.command("--json --commit 100000"), machines=4) for name in names]
     assert nodes[0].wait_for_round(15)["blocks_moved"] == 0
+    outcome = finish(probe, *nodes)
+    assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)
+    assert events_named("move-by-replay", nodes) == []

@@ -48,11 +48,17 @@ void Operator::on_status(const CoordinatorStatus& coordinator_status) {
   }
 }
 
-// A worker that deadlocks while it is out of room cannot say that it has room again.
-Duration Operator::time_to_notice_a_deadlock() const {
-  const bool may_be_stale =
-      faults_.has_struck("worker-deadlock") && !world_.ledger.coordinator_status()->no_room.empty();
-  return may_be_stale ? world_.settings.timeouts.blocked_worker() : 0s;
+void Operator::on_event(std::string_view event, Machine* machine) {
+  if (event == "fault:worker-deadlock") deadlocked_at_[machine->name] = world_.now();
+}
+
+// A worker that deadlocks while its disk has no room for spilled blocks cannot say that there is
+// room again. So a pause that names its machine counts only from when its node must have noticed.
+Time Operator::pause_counts_from() const {
+  const std::string& reason = world_.ledger.coordinator_status()->no_room;
+  const auto deadlock = deadlocked_at_.find(reason.substr(0, reason.find(' ')));
+  if (deadlock == deadlocked_at_.end()) return *paused_since_;
+  return std::max(*paused_since_, deadlock->second + world_.settings.timeouts.blocked_worker());
 }
 
 void Operator::on_second() {
@@ -64,8 +70,7 @@ void Operator::on_second() {
   if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_) ||
       has_only_bad_machines(world_)) {
     faults_.repair();
-  } else if (paused_since_ && world_.now() > std::max(*calm, *paused_since_) + timeout() +
-                                                 time_to_notice_a_deadlock()) {
+  } else if (paused_since_ && world_.now() > std::max(*calm, pause_counts_from()) + timeout()) {
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (!faults_.repair() && !started_over_) start_over();
   }

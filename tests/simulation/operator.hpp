@@ -23,12 +23,14 @@ class Operator : public Observer {
 
  private:
   void on_status(const CoordinatorStatus& coordinator_status) override;
+  void on_event(std::string_view event, Machine* machine) override;
   void on_second() override;
   void start_over();
-  Duration time_to_notice_a_deadlock() const;
+  Time pause_counts_from() const;
 
   World& world_;
   Faults& faults_;
+  std::map<std::string, Time> deadlocked_at_;  // by machine
   std::optional<Time> paused_since_;
   std::optional<Time> started_over_;
 };

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "algorithms/components/tracks.hpp"
 #include "labelling_rig.hpp"
 #include "layout/axis.hpp"
 
@@ -214,6 +215,17 @@ TEST(Labelling, NoBlockHoldsMuchOfTheAnswerOfACheckerboard) {
     const std::size_t answer_bytes = cost.regions * (sizeof(Component) + sizeof(std::int64_t));
     EXPECT_LT(cost.peak_bytes, answer_bytes / 20);
   }
+}
+
+// The offsets of a large block need all of their 32 bits.
+TEST(Labelling, OverlapsCountCellsOfTheSameKindOnly) {
+  using namespace components;
+  const std::vector<LabelRun> earlier{
+      {0, 10, 0, 1}, {10, 12, 1, 2}, {20, 30, 0, 1}, {4'000'000'000, 4'000'000'009, 1, 2}};
+  const std::vector<LabelRun> later{
+      {5, 12, 0, 0}, {19, 22, 0, 0}, {25, 26, 1, 1}, {4'000'000'008, 4'000'000'020, 1, 1}};
+  const std::vector<Overlap> overlaps = overlaps_between(unpack_runs(pack_runs(earlier)), later, 2);
+  EXPECT_EQ(to_bytes(overlaps), to_bytes(std::vector<Overlap>{{1, 0, 7}, {2, 1, 1}}));
 }
 
 TEST(Labelling, RefusesOptionsThatMakeNoSense) {

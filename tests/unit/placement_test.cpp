@@ -142,6 +142,7 @@ TEST(Interleave, GivesEveryWorkerAboutAsManyBlocks) {
         place(grid.block_count(), {}, machines, Epoch(3), exchanges), machines, exchanges);
     ASSERT_EQ(placement.block_count(), grid.block_count());
     const std::vector<double> given = loads(placement, machines, Epoch(3));
+    EXPECT_LE(given.back() - given.front(), 1 + given.back() / 30) << "trial " << trial;
     ASSERT_LE(given.back(), 1 + 1.01 * grid.block_count() / std::ssize(given)) << "trial " << trial;
   }
 }
