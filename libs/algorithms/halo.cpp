@@ -5,7 +5,8 @@
 namespace bw {
 namespace {
 
-// The cells of the grid that a part of a box shows, and how far that part lies from them.
+// A box may reach past the end of a periodic axis. An image is the cells of the grid that one part
+// of the box stands for, with the shift from those cells to that part.
 struct Image {
   Box cells;
   Coords shift;

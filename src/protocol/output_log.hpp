@@ -13,8 +13,8 @@
 
 namespace bw {
 
-// Where a piece stands in the log. ResultChunks with the same place keep the order in which they
-// were emitted.
+// Where a piece stands in the log. Pieces with the same place keep the order in which they were
+// emitted.
 struct PiecePlace {
   Round round;
   std::uint32_t call = 0;      // counts a block's callbacks in that round

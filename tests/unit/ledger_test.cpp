@@ -166,7 +166,7 @@ struct HangingLedger : storage::BlockingLedger {
     released.wait(false);
     return CasResult::won;
   }
-  void write_status(const Bytes& /*coordinator status*/) override { published = true; }
+  void write_status(const Bytes& /*status*/) override { published = true; }
 
   std::atomic<bool> released = false;
   std::atomic<bool> published = false;

@@ -56,7 +56,8 @@ RunSums sums_of(const Cores& cores, std::size_t run, const bw::Coords& first, st
            section * width * geometry.axes.y.values[j], section * cores.vorticity[run]}};
 }
 
-// On 1-D axes, a longitude is within half a turn of their middle, so in the file's own convention.
+// The weighted mean position. On 1-D axes, the longitude is given within 180 degrees of the axis's
+// middle, so that it follows the file's own convention.
 std::array<double, 2> mean_position(const EddySums::Weighted& whole, const Axes& axes) {
   const double x = whole.x / whole.weight;
   const double cos = whole.cos / whole.weight;
@@ -64,7 +65,8 @@ std::array<double, 2> mean_position(const EddySums::Weighted& whole, const Axes&
   if (!axes.spherical) {
     return axes.curvilinear ? axes.curvilinear->coordinates_of({x, y, 0}) : std::array{x, y};
   }
-  const bool is_ring = x * x + cos * cos < 1e-13;  // an even one, around the globe
+  // An eddy that circles the globe evenly has no mean longitude.
+  const bool is_ring = x * x + cos * cos < 1e-13;
   if (axes.curvilinear) {
     const auto [longitude, latitude] = axes.curvilinear->coordinates_of({cos, x, y});
     return {is_ring ? undefined : longitude, latitude};

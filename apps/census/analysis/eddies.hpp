@@ -12,9 +12,11 @@ namespace census {
 
 // Sums over the cells of an eddy, or of a part of one.
 struct EddySums {
-  // The sum of the cells' weights, and weighted sums. Those of the position are of x, nothing and y
-  // on a plane; of the sine and cosine of longitude, and latitude, on 1-D axes in degrees; and of
-  // P1, P0 and P2 of grids.md on 2-D ones.
+  // The sum of the cells' weights, and weighted sums. What `x`, `cos` and `y` sum depends on the
+  // grid:
+  //   on a plane                x, nothing and y
+  //   on 1-D axes in degrees    sin(longitude), cos(longitude) and latitude
+  //   on 2-D axes in degrees    P1, P0 and P2 of docs/spec/grids.md
   struct Weighted {
     double weight = 0;
     double x = 0;

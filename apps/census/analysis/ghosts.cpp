@@ -7,7 +7,8 @@
 namespace census {
 namespace {
 
-// Cells of one block, and the columns to add to find them in the ghost layer of another.
+// Cells of one block that lie in another's ghost layer. Across the seam of a periodic axis, `shift`
+// is added to their columns.
 struct Strip {
   bw::Box box;
   std::int64_t shift = 0;

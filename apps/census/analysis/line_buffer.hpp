@@ -1,7 +1,8 @@
 #pragma once
 
-// The latest rows of u and v in a sweep from south to north, and step 1 of census.md on them. Pass
-// p leaves row j in slot j - p, over the row to its south, which it no longer needs.
+// Holds the latest rows of u and v in a sweep from south to north, and smooths them in place (step
+// 1 of docs/spec/census.md). Each pass writes a row's result over the row to its south, which the
+// pass no longer needs. So after p passes, row j is in slot j - p.
 //
 // Most cells are nowhere near a coast, so the rows of each step get a land mask once. A pass skips
 // the groups of columns that are all land, and tests for land only in those along a coast.
@@ -20,8 +21,8 @@ class LineBuffer {
 
   void restart() { may_overflow_ = false; }
 
-  // A step makes room, fills each of the newest rows, masks their land, and makes each pass in
-  // turn.
+  // The sweep advances in steps of `step_rows` rows. In each step the caller calls advance(), fills
+  // the newest() rows, calls mask_land(), and calls smooth() for each pass in turn.
   void advance();
   Components<float*> newest(int row) const;
   void mask_land(Land land);
@@ -36,8 +37,8 @@ class LineBuffer {
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;
 
-  // The last three rows that all passes had finished when the step's `row` went in, from `column`
-  // on.
+  // The three latest rows that have had every pass, as of the step's new row number `row`. They
+  // start at `column`.
   Rows smoothed(int row, int component, std::int64_t column) const;
 
  private:

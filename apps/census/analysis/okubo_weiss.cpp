@@ -1,6 +1,6 @@
-// One sweep from south to north does everything. The few rows that are unpacked in a step let every
-// smoothing pass advance by as many, and then yield as many rows of W. So all live rows are in
-// cache.
+// Smooths u and v, and computes the Okubo-Weiss parameter W, in one sweep from south to north. Each
+// step unpacks a few rows, advances every smoothing pass by that many, and computes that many rows
+// of W. So the rows in use always fit in the processor's cache.
 
 #include "census/analysis/okubo_weiss.hpp"
 
@@ -85,7 +85,8 @@ class Feed {
     Components<Plane> planes;
   };
 
-  // Bands side by side, which together have this row and perhaps some after it.
+  // Reads the bands that lie side by side across this row. A band is a rectangle of cells that the
+  // reader has in one piece, and may go on for some more rows.
   void read_bands(std::int64_t row) {
     bands_.clear();
     Rect rest{row, own_.first_column, own_.first_row + own_.rows - row, own_.columns};
@@ -118,8 +119,8 @@ class Smoother {
     if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
   }
 
-  // Calls `visit(row, u, v)` for each of the block's rows, from 0, that may have sea, once all
-  // passes have reached `lead` rows beyond it. Those are the north rows of `u` and `v`.
+  // Calls `visit(row, u, v)` for each of the block's rows that may have sea, counting from 0. `u`
+  // and `v` each hold three smoothed rows, of which the northern one is `row` + `lead`.
   void sweep(std::int64_t level, std::int64_t lead, const auto& visit) {
     feed_.start_level(level);
     lines_.restart();

@@ -1,5 +1,5 @@
-// The processor cannot predict which candidates are cores, or where runs end. So nothing here
-// branches on either.
+// A core is a cell whose W is below the threshold. The processor cannot predict which candidates
+// are cores, or where runs end, so nothing here branches on either.
 
 #include "census/analysis/row_cores.hpp"
 

@@ -41,7 +41,7 @@ class RowCores {
   std::int64_t candidates_before_ = 0;
 
   // These have an entry for each core of the row. A key is twice the column, plus 1 if the
-  // vorticity is positive. The keys come after one that no run can continue.
+  // vorticity is positive. A sentinel comes before the first key, so that it always starts a run.
   std::vector<std::uint32_t> keys_;
   std::vector<float> w_;
   std::vector<float> vorticity_;

@@ -14,12 +14,12 @@ inline constexpr int step_rows = 4;
 
 // Which of the cells that are unpacked into a line buffer are land.
 enum class Land : std::uint8_t {
-  not_finite,  // in u or v
-  also_zero,   // in both
+  not_finite,  // u or v is not finite
+  also_zero,   // the same, or both are 0
   marked,      // only what is undefined already, in each component by itself
 };
 
-// What some rows hold, with a bit for each of 64 groups of columns.
+// Where some rows have sea and land. Each bit stands for one group of columns.
 struct LandMask {
   std::uint64_t sea = 0;   // The group has some sea.
   std::uint64_t land = 0;  // The group has some land, or the column on either side of it has.

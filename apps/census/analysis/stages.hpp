@@ -18,7 +18,7 @@ struct Stages {
   bool single = false;
 
   static Stages choose(const bw::Coords& cells, const bw::Coords& blocks, std::int64_t smooth);
-  // How many ghosts there are for each cell of a block, in a layer of that width.
+  // The ratio of a block's ghost cells to its own cells, for a layer of that width.
   static double ghost_share(const bw::Coords& cells, const bw::Coords& blocks, std::int64_t width);
 };
 
@@ -39,7 +39,8 @@ class Batch {
 
  private:
   std::int64_t levels_ = 0;
-  bw::Box box_;  // the slices pose as the levels, from 0, of one snapshot
+  // The slices of all snapshots are stacked, as if they were the levels of a single snapshot.
+  bw::Box box_;
   Components<std::vector<float>> values_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// What a Labelling holds. Each member is emptied by the step that fills the next.
+// What a block's Labelling holds between rounds. Each member is emptied once the next one has been
+// computed from it. settings.hpp explains the words.
 
 #include <map>
 
@@ -32,11 +33,12 @@ struct Collected {
   Tracks tracks;
 };
 
-// What the first snapshot of a collector needs of the one before it.
+// What a collector must know of the snapshot before its first, in order to link their regions.
 struct Predecessor {
   std::int64_t snapshot = 0;
   Renumbering renumbering;
-  std::optional<Tracks> tracks;  // if it is of an earlier window, and so knows them all
+  // Set if that snapshot is in an earlier window, where the ids of all its tracks are known.
+  std::optional<Tracks> tracks;
 };
 
 struct BlockState {

@@ -1,12 +1,13 @@
-// The one exchange between neighboring blocks. Runs go forward only: the block that receives them
-// works out the contacts, and the block that sent them keeps its ports.
+// The one exchange between neighboring blocks. Each border is sent in one direction only. The
+// sender numbers its components on the border (its ports) and sends their runs. The receiver works
+// out which of its own components touch which ports.
 
 #include "algorithms/components/exchanges.hpp"
 
 namespace bw::components {
 namespace {
 
-// In place of a direction: the runs are all those of the snapshot before.
+// This value of `direction` marks runs that are not a border, but the whole previous snapshot.
 constexpr std::uint32_t from_snapshot_before = UINT32_MAX;
 
 struct BorderRuns {

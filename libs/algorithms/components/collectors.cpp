@@ -6,11 +6,11 @@
 namespace bw::components {
 namespace {
 
-// Where blocks hold many snapshots, this many share the collecting. More would add to every block's
-// links.
+// A row is all the blocks that hold the same snapshots. At most this many of them are collectors,
+// since every block of the row needs a link to each.
 constexpr std::int64_t max_collectors_in_row = 16;
 
-// Numbers from 0 up to 1, of which any few in a row lie far apart.
+// Maps consecutive indices to fractions between 0 and 1 that lie far apart.
 double scattered(std::int64_t index) {
   constexpr double golden_ratio = 0.6180339887498949;
   const double multiple = static_cast<double>(index) * golden_ratio;
@@ -30,7 +30,8 @@ Collectors::Collectors(const Decomposition& decomposition, int track_axis)
       const Box bounds = window.bounds(holder(row, 0));
       const std::int64_t snapshots = bounds.shape()[axis_];
       const std::int64_t count = std::min({snapshots, holders_, max_collectors_in_row});
-      // A worker often has the same blocks of every row, so each row takes others as collectors.
+      // A worker often holds the same positions in every row. Each row therefore has its collectors
+      // at other positions, which spreads them over the workers.
       const auto offset = static_cast<std::int64_t>(scattered(row) * static_cast<double>(holders_));
       for (std::int64_t i = 0; i < count; ++i) {
         chain_.push_back({holder(row, (i * holders_ + offset) / count),

@@ -23,9 +23,10 @@ class Collectors {
   std::int64_t longest_chain() const { return longest_chain_; }
 
   using Pairs = std::vector<std::pair<BlockId, BlockId>>;
-  // Each block, with each collector of its snapshots in any window.
+  // Links from each block to the collectors of its snapshots, in any window.
   Pairs blocks_and_collectors() const;
-  // Each collector, with the one that is `distance` places later in its window, or in any window.
+  // Links from each collector to the one that is `distance` places later in its window, or in any
+  // window.
   Pairs collectors_apart(std::int64_t distance, bool across_windows) const;
 
  private:

@@ -9,7 +9,7 @@ using Exchanges = std::vector<Labeller::Exchange>;
 // Gives each of a block's snapshots its exits, its entries and its overlaps.
 Labeller::Exchange border_exchange(const SharedSettings& settings);
 
-// What follows that without tracks, and with them.
+// The exchanges that follow that one: the first list without tracks, and the second with them.
 Exchanges tree_exchanges(const SharedSettings& settings);
 Exchanges collector_exchanges(const SharedSettings& settings);
 

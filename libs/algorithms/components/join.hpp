@@ -1,12 +1,14 @@
 #pragma once
 
-// The work of a collector, whose cost follows the number of components and not of cells.
+// Joins the components of several blocks, which is a collector's work. Its cost grows with the
+// number of components, and not with the number of cells.
 
 #include <blockwork/algorithms/connected_components.hpp>
 
 namespace bw::components {
 
-// A face, an edge or a corner that two blocks share. They may be one block, across a seam.
+// A face, an edge or a corner that two blocks share. On a periodic axis a block may share one with
+// itself.
 struct Border {
   BlockId from;
   BlockId to;

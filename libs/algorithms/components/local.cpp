@@ -5,7 +5,8 @@
 namespace bw::components {
 namespace {
 
-// Lists for a border start with this much room, since growing them would show in small blocks.
+// Lists for a border reserve this many entries, since in a small block the time to grow them would
+// be noticeable.
 constexpr std::size_t usual_count = 16;
 
 DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, int connectivity) {
@@ -102,7 +103,8 @@ class SideFinder {
     const std::uint32_t begin = target.layout.offset(cell);
     const auto cells = static_cast<std::uint32_t>(end - cell[axis]);
     std::vector<LabelRun>& runs = target.side.runs;
-    // On a side that cuts across the rows, their single cells make up runs along another axis.
+    // If the side is perpendicular to the rows, each run gives it one cell. Adjacent cells of the
+    // same component are joined into a run again.
     if (!runs.empty() && runs.back().end == begin && runs.back().component == run.component) {
       runs.back().end += cells;
     } else {

@@ -15,7 +15,7 @@ struct Side {
   std::vector<std::uint32_t> components;
 };
 
-// The layer of cells of a box from which `sign` times `step` leads out of it.
+// The face, edge or corner of a box, one cell thick, that lies in the direction `sign` * `step`.
 Box border_box(Box box, const Step& step, int sign);
 
 struct LocalComponents {

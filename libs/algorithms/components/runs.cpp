@@ -13,7 +13,8 @@ RunLayout::RunLayout(const Box& box) : box_(box) {
   std::int64_t stride = 1;
   for (int axis = shape.size() - 1; axis >= 0; --axis) {
     strides_[axis] = stride;
-    // No step is ever taken along an axis of one cell, so it needs no unused offset.
+    // RunLayout leaves an unused offset at the end of each axis. An axis of one cell needs none,
+    // since no cell has a neighbor along it.
     if (shape[axis] <= 1) continue;
     if (shape[axis] >= std::min<std::int64_t>(INT32_MAX, UINT32_MAX / stride)) {
       throw BadInput(

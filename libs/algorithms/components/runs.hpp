@@ -36,10 +36,11 @@ void for_each_touch(Runs a, std::int64_t shift, Runs b, const auto& visit) {
   }
 }
 
-// How far away a row lies whose cells may be neighbors of those of another.
+// The distance from a row to another one in which its cells may have neighbors.
 struct RowShift {
   std::int64_t offset = 0;
-  // Along how many more axes the cells may differ. If any, they may be in adjacent columns too.
+  // The connectivity lets neighbors differ along this many axes besides those that separate the two
+  // rows. If it is not 0, cells in adjacent columns are neighbors too.
   int spare_axes = 0;
 };
 
@@ -54,7 +55,7 @@ class RowShifts {
 
  private:
   static_assert(max_axes == 4);
-  std::array<RowShift, 3 * 3 * 3> shifts_;  // not a vector, whose cost would show in small blocks
+  std::array<RowShift, 3 * 3 * 3> shifts_;  // a vector's allocation would slow small blocks
   std::size_t count_ = 0;
 };
 

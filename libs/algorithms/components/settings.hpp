@@ -1,6 +1,16 @@
 #pragma once
 
-// How a labelling works, in the order of its steps:
+// The words of this folder:
+//
+//   run         consecutive cells of one row that are to be labelled (LabelRun)
+//   component   connected runs, as far as one block or one group of blocks can see
+//   region      a component that is complete, since it continues in no other block
+//   snapshot    the cells at one position along the track axis, which is usually time
+//   step        a direction from a block to a neighbor, across a face, an edge or a corner
+//   exit, entry the two sides of a border between blocks; a step leaves one and reaches the other
+//   port        the number by which a component is known on an exit
+//
+// How a labelling works, in order:
 //
 // 1. local.hpp     Each block finds the components of its own runs, and the runs on its borders.
 // 2. borders.cpp   One exchange tells each block which of its components touch a neighbor's.

@@ -8,7 +8,8 @@
 namespace bw::components {
 namespace {
 
-// In each round of pointer jumping, a collector hears from one less than this many earlier ones.
+// Each round of pointer jumping multiplies by this the distance over which tracks are known. A
+// collector receives from `jump_ways` - 1 earlier ones.
 constexpr std::int64_t jump_ways = 8;
 
 struct SnapshotPart {
@@ -91,7 +92,8 @@ class Tracking {
     }
   }
 
-  // Afterwards, all of a collector's ancestors are in the last snapshot of the collector before it.
+  // Links each of the collector's snapshots to the one before. Afterwards every region either knows
+  // its track, or points to an ancestor in the last snapshot of the previous collector.
   void link(BlockState& state, Inbox<Bytes>& inbox, const Block& /*block*/) const {
     Predecessor predecessor;
     for (const auto [from, bytes] : inbox) predecessor = from_bytes<Predecessor>(bytes);
@@ -116,7 +118,8 @@ class Tracking {
     }
   }
 
-  // The ancestors of each sender are in the snapshot of the sender before it.
+  // Follows the pointers back through the senders, from the latest to the earliest. Those of each
+  // sender point into the snapshot of the sender before it.
   static void follow_tracks(BlockState& state, Inbox<Bytes>& inbox) {
     std::map<std::int64_t, Tracks, std::greater<>> latest_first;
     for (const auto [from, bytes] : inbox) {

@@ -30,7 +30,8 @@ void sum_overlaps(std::vector<Overlap>& overlaps, std::size_t later_count) {
 }  // namespace
 
 std::vector<Overlap> overlaps_between(Runs earlier, Runs later, std::size_t later_components) {
-  // A component mostly meets the same one row after row, so there is little left to sort.
+  // A component usually overlaps the same earlier one in row after row. Adding to its latest entry
+  // leaves few entries to sort.
   std::vector<Overlap> overlaps;
   overlaps.reserve(2 * later_components);
   std::vector<std::size_t> latest(later_components, SIZE_MAX);

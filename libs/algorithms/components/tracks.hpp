@@ -29,7 +29,8 @@ class Tracks {
   Tracks(std::span<const Component> regions, const std::vector<std::vector<Overlap>>& overlaps,
          const Renumbering& before, const Renumbering& now);
 
-  // Takes over what the snapshot of the ancestors knows.
+  // One step of pointer jumping: each region that points to an ancestor takes that ancestor's
+  // entry.
   void follow(const Tracks& ancestors);
 
   // Throws std::logic_error if any is not known yet.

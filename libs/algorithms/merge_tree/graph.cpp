@@ -124,8 +124,9 @@ void Stage::resolve(std::span<const Branch> ancestry) {
                                  number_here(ancestry[i].parent)};
   }
 
-  // The local survivor may have died earlier, in another region. Deaths come in order, so a branch
-  // that is dead for one of them is dead for the rest, and the paths can be compressed.
+  // The node that survived a saddle in this region may have died earlier in another, so the parent
+  // is its first ancestor that is still alive. Deaths are handled in order, so a branch that is
+  // skipped once would always be skipped, and the paths can be compressed.
   std::vector<Node> shortcuts(branches_.size());
   std::iota(shortcuts.begin(), shortcuts.end(), 0);
   for (const Node node : closed_) {

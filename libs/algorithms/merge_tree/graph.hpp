@@ -3,6 +3,10 @@
 // A region of the grid, reduced to what its merge tree depends on. journal/merge-trees.md has the
 // reasoning.
 //
+// A merge tree visits the cells from the most extreme value to the least, and a *level* is a place
+// in that order. A component is *born* at an extremum. It *dies* at the saddle where it meets an
+// older component, which is its parent in the tree.
+//
 // The nodes are the region's extrema. Going through the levels in order, arcs join their
 // components. A component is *open* once it has reached a port, where it may continue in another
 // region. An extremum that dies before that is *closed*: its saddle is final, and it stays behind

@@ -75,8 +75,8 @@ std::vector<Coords> choose_group_shapes(const Decomposition& blocks) {
   return shapes;
 }
 
-// Takes the block's highest stage, and resolves it with what came from above. At the top nothing
-// came, and nothing is open.
+// Takes the block's stage for the largest group, and resolves it with the branches that the level
+// above has sent. The top level has no open nodes, and needs none.
 GroupStage resolve_highest(std::vector<Bytes>& stages, Bytes& ancestry) {
   auto group = from_bytes<GroupStage>(stages.back());
   stages.pop_back();
@@ -217,7 +217,8 @@ void MergeTreeSteps::list_pairs(MergeTree& tree) const {
     if (branch.death == never) {
       pairs.push_back({branch.birth.index, birth, ranking.end()});
     } else if (ranking.distance(branch.birth.rank, branch.death.rank) > options_.min_persistence) {
-      // That also leaves out a cell that only seemed an extremum inside its tile, and died at once.
+      // A cell on a tile's edge may be an extremum only within its tile. It dies at its own level,
+      // so this test leaves it out too.
       pairs.push_back({branch.birth.index, birth, ranking.value_of(branch.death.rank),
                        branch.death.index, stage.branches()[branch.parent].birth.index});
     }

@@ -21,9 +21,11 @@ constexpr int x_axis = 2;
 constexpr double earth_radius_m = 6'371'000;
 constexpr double radians_per_degree = std::numbers::pi / 180;
 
-// With less, a particle that runs along a block's edge changes blocks in nearly every step.
+// With a narrower halo, a particle that runs along a block's edge changes blocks in nearly every
+// step.
 constexpr std::int64_t halo_cells = 4;
-// The velocity that all blocks together hold at one time, unless one step needs more.
+// Steps are taken in batches. A batch loads at most this many cells of the velocity, over all
+// blocks and snapshots, unless that is too few for one step.
 constexpr std::int64_t max_batch_cells = std::int64_t{1} << 25;
 
 // Each stage's offset into the step, and its weight.

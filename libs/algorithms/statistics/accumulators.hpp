@@ -77,7 +77,7 @@ struct StandardDeviation {
   }
 
  private:
-  // Of the differences from the mean.
+  // The sum of the squared differences from the mean.
   static double squares(const Sums& sums) { return sums[3] - sums[2] * sums[2] / sums[0]; }
 };
 

@@ -13,13 +13,14 @@ namespace {
 
 constexpr std::uint64_t sign_bit = 1ULL << 63;
 
-// These bound a merged value to 1 MB in the first pass, in which any block may fill it, and to 64
-// MB later, when a block has only a few of the keys.
+// These limit a merged value to 1 MB in the first pass, in which every block may fill all bins.
+// Later passes allow 64 MB, since each block then has few keys in the ranges that are left.
 constexpr std::size_t max_first_bins = 1 << 16;
 constexpr std::size_t max_later_bins = 1 << 22;  // of all ranges
 constexpr std::size_t min_bins_per_range = 1 << 8;
 
-// The array of the first pass fits a core's cache. Fewer keys than `min_dense_keys` are sorted.
+// The first pass counts keys in an array of 2^`dense_bits` bins, which fits in a core's cache. If
+// there are fewer than `min_dense_keys`, it sorts them instead.
 constexpr int dense_bits = 18;
 constexpr std::size_t min_dense_keys = 1 << 12;
 constexpr int filter_bits = 15;
@@ -68,7 +69,7 @@ std::uint32_t excess_bits(std::uint64_t number, int bits) {
   return std::max(static_cast<int>(std::bit_width(number)) - bits, 0);
 }
 
-// Prefixes must not fall.
+// Must be called in the order of the prefixes.
 void append(std::vector<KeyCounts::Bin>& bins, std::uint64_t prefix, std::int64_t count) {
   if (bins.empty() || bins.back().prefix != prefix) bins.push_back({prefix, 0});
   bins.back().count += count;
@@ -76,7 +77,8 @@ void append(std::vector<KeyCounts::Bin>& bins, std::uint64_t prefix, std::int64_
 
 // The fewest further bits to drop that leave at most `max_bins`.
 std::uint32_t bits_to_drop(std::span<const KeyCounts::Bin> bins, std::size_t max_bins) {
-  std::array<std::size_t, 65> joined_by{};  // neighbors, by the number of bits that joins them
+  // Dropping one more bit, the n-th, joins `joined_by[n]` pairs of adjacent bins.
+  std::array<std::size_t, 65> joined_by{};
   for (std::size_t i = 1; i < bins.size(); ++i) {
     ++joined_by[std::bit_width(bins[i].prefix ^ bins[i - 1].prefix)];
   }

@@ -60,7 +60,8 @@ BlockId ReducedOutput::writer_of(BlockId tile) const {
   return decomposition_.block_at(tiles_.position(tile));
 }
 
-// Any block may be the first of those that share a part of the result, since the job has an order.
+// The first of the blocks that share a part of the result sends it. Which one that is depends on
+// the job's order of blocks, so every block gets these links.
 Links ReducedOutput::links_to_tiles() const {
   return {decomposition_.block_count(), [&](BlockId block) {
             std::vector<BlockId> writers =

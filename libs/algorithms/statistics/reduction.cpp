@@ -193,7 +193,7 @@ Box Reduction::result_box(const Box& cells) const {
 
 Coords Reduction::result_shape() const { return result_box({grid_shape_, grid_shape_}).upper; }
 
-// Of all blocks together, at most.
+// An upper bound on the size of all blocks' partial results together.
 std::int64_t Reduction::partial_bytes(const Coords& blocks) const {
   std::int64_t bytes = 0;
   with_kind<double>(statistic_, [&]<class Kind>(Kind) { bytes = sizeof Kind::empty; });
@@ -239,7 +239,7 @@ void Reduction::add(Partial& partial, const Values& values, const Box& cells) co
 }
 
 void Reduction::merge(Partial& earlier, Partial later) const {
-  earlier.sums.merge(later.sums);  // which leaves the groups that both have
+  earlier.sums.merge(later.sums);  // the groups that both have stay in `later`
   for (auto& entry : later.sums) {
     with_kind_of(entry.second, statistic_, [&]<class Kind>(Kind) {
       merge_each(Planes<Kind>::in(earlier.sums.at(entry.first)), Planes<Kind>::in(entry.second));

@@ -65,7 +65,7 @@ Histogram Histogram::with_edges(std::vector<double> edges) {
   return {std::move(edges), std::move(counts)};
 }
 
-// The edges have the bits of NumPy's.
+// The edges are exactly those that numpy.histogram would choose.
 Histogram Histogram::with_even_bins(std::int64_t count, ValueRange range) {
   if (count < 1) throw BadInput(fmt::format("a histogram needs 1 bin or more, and not {}", count));
   if (range.min > range.max) range = {0, 1};

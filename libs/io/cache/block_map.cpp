@@ -39,7 +39,8 @@ struct Share {
   std::optional<Box> hull;
 };
 
-// Those with a large share take turns, so that a machine at the chunk's edge does not send it all.
+// The machines that own much of the chunk take turns as its reader. One that owns only an edge is
+// left out, since it would have to send nearly all that it read.
 std::optional<std::uint16_t> pick_reader(const std::map<std::uint16_t, Share>& shares,
                                          std::uint64_t turn) {
   std::int64_t largest = 0;

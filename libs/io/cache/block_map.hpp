@@ -13,7 +13,8 @@ struct ChunkPlan {
   std::int64_t cells_at_reader = 0;     // its own blocks', and those that it sends to others
   std::int64_t cells_here = 0;          // of this machine's blocks
   std::optional<Box> box_here{};        // the smallest that holds those
-  // If each machine reads the chunk from its first cell to its last, how often a cell is read.
+  // How often the average cell would be read, if every machine read for itself all that lies
+  // between the first and the last cell that it needs.
   double reads_per_cell = 1;
 };
 

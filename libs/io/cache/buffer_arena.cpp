@@ -17,7 +17,7 @@ void discard_whole_pages(Buffer buffer) {
   const std::uintptr_t first = (address + page - 1) / page * page;
   const std::uintptr_t end = (address + buffer.size()) / page * page;
   if (first >= end) return;
-  // The first works on shared memory only, and the second frees private memory only.
+  // MADV_REMOVE works only on shared memory, and MADV_DONTNEED frees only private memory.
   void* pages = reinterpret_cast<void*>(first);
   if (madvise(pages, end - first, MADV_REMOVE) != 0) madvise(pages, end - first, MADV_DONTNEED);
 }

@@ -183,7 +183,8 @@ bool ChunkCache::decode_next() noexcept {
   return true;
 }
 
-// Null if this process can decode none, since a callback of another has opened their arrays.
+// A stored chunk that this process can decode, or null. It cannot decode those of an array that
+// only another worker has opened.
 ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk) const {
   for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
     chunk = {find_array_(entry->key().array), entry->key().index};
@@ -211,9 +212,9 @@ void ChunkCache::wake_decoders() {
   shared_.monitor.announce_arrivals(INT_MAX);
 }
 
-// Claims the chunk, and takes it from where it is to `ready`. If there is no room it returns false,
-// with the claim and the lock still held. Those who saw the claim have been woken. A stored chunk
-// has its room already.
+// Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its cells
+// it returns false, and still holds the claim and the lock. That cannot happen to a stored chunk,
+// whose room was allocated when it was read.
 bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
@@ -255,8 +256,8 @@ Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
   return table.allocate(bytes, Priority::at_any_cost);
 }
 
-// Of a chunk that is ready or spilled. It may let go of the lock. A small part of a chunk
-// that will have to make room is copied, since a pin would hold all of it in memory.
+// Returns a range of a chunk that is ready or spilled, and may release the lock. If the chunk may
+// soon be spilled, a small range is copied, since a pin would hold the whole chunk in memory.
 Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
   if (entry.state() == State::spilled) return read_spilled(lock, entry, range);
   const Buffer cells = entry.cells.subspan(range.offset, range.bytes);
@@ -367,9 +368,10 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
   return deferred;
 }
 
-// The room for the cells is taken now too, or stored chunks could fill the memory and leave none in
-// which to decode them. If there is no room, the chunk is deferred. Locating it may open a file,
-// so that comes second, and the stored bytes may then use the reserve.
+// Allocates room for both the decoded cells and the stored bytes. Otherwise stored chunks could
+// fill the memory and leave none in which to decode them. If there is no room, the chunk is
+// deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
+// may then use the reserve.
 bool ChunkCache::locate_and_allocate(Read& read) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);

@@ -22,15 +22,16 @@ inline ChunkKey key_of(const Chunk& chunk) {
   return {chunk.array->id(), chunk.index, chunk.range_offset, chunk.range_bytes};
 }
 
-// One process's access to the chunks of its machine. Whichever thread claims a step (reading a
-// chunk, or decoding it) does it for all, without the lock. Any thread may use it, and it must
-// outlive its Cells.
+// One process's access to the chunks of its machine. The thread that claims the reading or the
+// decoding of a chunk does that work for all the workers, without holding the lock. Any thread may
+// use the cache, which must outlive every Cells that it has returned.
 class ChunkCache {
  public:
   using State = ChunkTable::State;
   using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);  // or null
 
-  // Of the memory, this much more than the budget goes to the table. Little of it is touched.
+  // The memory must be this much larger than the budget, for the ChunkTable's own containers. Few
+  // of those pages are ever touched.
   static constexpr std::size_t overhead_bytes = detail::WorkerContext::index_bytes;
 
   // `memory` starts as zeros, and is shared with any other processes that use it in this way. So
@@ -44,7 +45,7 @@ class ChunkCache {
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
   State want(const Chunk& chunk, Lifetime lifetime, bool queue);
-  // The same for a chunk that is ready, and then returns that range of it; or else null.
+  // If the chunk is ready, does the same and returns that range of it. Otherwise it returns null.
   Cells want_if_ready(const Chunk& chunk, ByteRange range, Lifetime lifetime);
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
   void on_epoch(std::uint32_t epoch);  // cheap if it is not new
@@ -74,17 +75,18 @@ class ChunkCache {
   void wait_for_arrival(std::uint64_t known_arrivals);
   void wake_decoders();
 
-  // The version rises whenever a chunk that was claimed is given up.
+  // The version rises whenever a thread ends its claim on a chunk, whether or not it succeeded.
   std::uint64_t version() const;
   std::uint64_t progress() const;  // rises with that, and also in the course of a long read
-  // Sleeps through most changes to chunks other than these.
+  // Waits for one of these chunks to change. A change to another chunk may end the wait too.
   void wait_for_change(std::uint64_t known_version, std::span<const ChunkKey> chunks,
                        std::chrono::nanoseconds timeout);
 
   void trim();
   std::size_t extent_bytes();  // no more than this of the budget is in use
 
-  // In a forked process, where the lock may be held for ever and the pins are the parent's.
+  // Call this in a forked child, so that it never takes the lock. A thread that the child does not
+  // have may hold it, and the pins belong to the parent.
   void abandon() { is_abandoned_ = true; }
 
  private:

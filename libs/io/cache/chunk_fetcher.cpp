@@ -11,7 +11,8 @@ std::int64_t bytes_of(const ChunkPart& part) {
   return part.box.cells() * part.chunk.array->encoding().cell_bytes();
 }
 
-// The two may be of different views of one array, in which the same box means other cells.
+// Comparing boxes is not enough. The two parts may come from different views of one array, in which
+// the same box means other cells.
 bool contains(const ChunkPart& outer, const ChunkPart& inner) {
   if (outer.strides != inner.strides || outer.box.intersect(inner.box) != inner.box) return false;
   std::int64_t offset = outer.offset;

@@ -3,11 +3,12 @@
 namespace bw::io {
 namespace {
 
-// The memo starts afresh beyond these.
+// The Memo is cleared when it holds more than these.
 constexpr std::size_t max_variables = 256;
 constexpr std::size_t max_plans = 1 << 13;
 
-// A range of a chunk is read by itself, and never along with its neighbors.
+// Only a range of a chunk is read if that saves at least this much. A range needs a request of its
+// own, whereas whole chunks that are adjacent share one.
 constexpr std::int64_t min_spared_bytes = 128 << 10;
 
 constexpr std::int64_t max_samples_in_row = 8;

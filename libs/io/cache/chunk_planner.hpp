@@ -38,7 +38,8 @@ class ChunkPlanner {
 
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
-  // Whether this worker has about half as many blocks near that one as lie along the last axis.
+  // Whether this worker holds about half a row of blocks (along the last axis) around that one. It
+  // will then use enough of a mapped chunk for mapping to pay.
   bool has_half_a_row() const;
   std::int64_t window() const;  // of the box
   // `is_whole_step` says that the box is all that the block will read of the variable in one step.
@@ -47,7 +48,8 @@ class ChunkPlanner {
   // As VariableLayout::chunks_in, but of an uncompressed chunk a machine takes only what it needs.
   std::vector<ChunkPart> parts_in(const Box& box);
 
-  // Nothing if this machine reads the chunk, or the block has no cell of its own in it.
+  // The other machine that reads the chunk. There is none if this machine reads it, or if the block
+  // has no cell of its own in it.
   struct Reader {
     std::uint16_t machine = 0;
     std::int64_t demand_cells = 0;

@@ -30,8 +30,9 @@ constexpr Duration poll_interval = 1ms;
 // Pages go back to the system once the machine has read nothing for this long.
 constexpr Duration trim_delay = 2s;
 
-// Reads that share a slow link all end together, so a later batch must not be begun along with the
-// one that is awaited: then the link would idle while both are computed.
+// Limits how much is being read at once. Reads that share a slow link all end together. If a later
+// batch were begun along with the one that a block waits for, both would arrive late, and the link
+// would then be idle while they are computed.
 std::int64_t max_reading_bytes(const detail::WorkerContext* worker) {
   constexpr std::int64_t of_a_machine = 128 << 20;
   constexpr std::int64_t min_of_a_worker = 16 << 20;
@@ -255,7 +256,7 @@ void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_versi
   }
   const Clock::time_point start = Clock::now();
   worker_->poll(poll_interval);
-  // A pause of this machine is not the other's silence.
+  // If this machine was itself paused, that time must not count against the machine that it asked.
   network_->fetcher.on_waited(std::min<Duration>(Clock::now() - start, 100 * poll_interval));
 }
 

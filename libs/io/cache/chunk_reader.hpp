@@ -9,8 +9,12 @@
 
 namespace bw::io {
 
-// What lies beneath a Variable's calls. Each chunk has one reader, which inflates it once and gives
-// its cells to the blocks that need them. See journal/chunk-cache.md.
+// Carries out the reads of a Variable. Each chunk is read and decoded by one machine, its *reader*,
+// which gives the cells to the blocks that need them. See journal/chunk-cache.md.
+//
+// A chunk is *stored* when its bytes are in memory as the file has them, and *ready* when they have
+// been decoded. A block *wants* a chunk before it reads from it, and *releases* the cells that it
+// has finished with. Once the released cells reach the chunk's *demand*, its buffer can be reused.
 //
 //   ChunkCache, ChunkTable    the chunks of one machine, in memory that its workers share
 //   SpilledChunks             those of them that have gone to its disk

@@ -101,7 +101,7 @@ bool ChunkServer::try_answer(const Request& request, bool& has_decoded) {
   try {
     cells = lacked_room ? cache_.try_get(request.chunk, range, cache_.version())
                         : cache_.try_decode(request.chunk, range);
-    // Room is being made, or another worker came between.
+    // Try again later if room is being made, or another worker has just taken up the chunk.
     if (!cells && (lacked_room || cache_.state(request.chunk) != state)) return false;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
   }
@@ -127,7 +127,8 @@ void ChunkServer::answer(const Request& request, const Cells& decoded) {
   worker_.send(request.from, to_bytes(ChunkMessage(given)), std::move(cells));
 }
 
-// Slow storage must not look like a dead machine. But if the storage hangs, this falls silent.
+// Tells the workers that wait that reading is making progress, so that they do not take slow
+// storage for a dead machine. If the storage hangs, nothing is sent, and they time out.
 void ChunkServer::reassure_askers() {
   const auto now = std::chrono::steady_clock::now();
   if (now - reassured_at_ < worker_.failure_timeout() / 8) return;

@@ -192,8 +192,9 @@ ChunkTable::Entry* ChunkTable::oldest_finished() const {
   return !wanted_.empty() && is_finished(*wanted_.front()) ? wanted_.front() : nullptr;
 }
 
-// Only the lost blocks read a chunk again, so its demand is never met. They go through the chunks
-// together, so once some have finished with one, it is the best to give up.
+// The best chunk to evict during a replay. Only the lost blocks read a chunk again, so its demand
+// is never met. But they go through the chunks together, so a chunk that some of them have released
+// will probably not be needed for long.
 ChunkTable::Entry* ChunkTable::oldest_replayed() const {
   const auto searched = wanted_ | std::views::take(max_searched_chunks);
   const auto found = std::ranges::find_if(searched, [](const Entry* entry) {

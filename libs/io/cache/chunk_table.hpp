@@ -19,10 +19,12 @@ struct ChunkKey {
   friend auto operator<=>(const ChunkKey&, const ChunkKey&) = default;
 };
 
-// How much use a chunk gets before its buffer is free for another.
+// How many of a chunk's cells must be released before its buffer may be reused.
 struct Demand {
-  std::int64_t cells = 0;  // that will be released, each counted once for every block that reads it
-  bool is_guess = true;    // so a chunk that is wanted again afterwards is kept for good
+  std::int64_t cells = 0;  // a cell counts once for every block that reads it
+  // If the chunk is wanted again after a guessed demand was met, the guess was wrong. From then on,
+  // meeting the demand does not make the chunk the first to be evicted.
+  bool is_guess = true;
 };
 
 // How long a chunk will be needed.
@@ -51,7 +53,7 @@ class ChunkTable {
     failed
   };
 
-  // What a new buffer may cost.
+  // What may be displaced to make room for a new buffer.
   enum class Priority : std::uint8_t {
     ahead,        // no chunk that is still wanted, and an eighth of the memory stays free
     reserve,      // the same, but it may use that eighth

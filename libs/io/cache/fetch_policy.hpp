@@ -16,8 +16,8 @@ class FetchPolicy {
   using Duration = std::chrono::nanoseconds;
   using Time = std::chrono::steady_clock::time_point;
 
-  // The silence ends short of the failure timeout, so that a dead machine's chunks are being read
-  // here by the time that it is evicted.
+  // The wait for a machine is shorter than the failure timeout, so that a dead machine's chunks are
+  // already being read here when it is evicted.
   explicit FetchPolicy(Duration failure_timeout)
       : max_silence_(failure_timeout * 2 / 3), grace_(failure_timeout / 3) {}
 
@@ -35,8 +35,8 @@ class FetchPolicy {
     const auto found = silence_.find(machine);
     return found != silence_.end() && found->second >= max_silence_;
   }
-  // A twentieth of the time may go on trying again, so that one bad moment does not decide for
-  // good.
+  // Whether fetching has saved more time than it has cost. A twentieth of the elapsed time is
+  // allowed on top, so that a worker tries again after one bad moment.
   bool pays(Time now) const { return waited_ <= grace_ + saved_ + (now - began_at_) / 20; }
 
   // As in TCP's slow start, little is asked for at first, and twice as much with each round trip

@@ -24,7 +24,8 @@ struct CellsWanted {
   bool is_awaited = false;  // otherwise it is a prefetch
 };
 
-// Its payload has them in C order, or is empty if the asker had better read the chunk itself.
+// The answer to CellsWanted. Its payload has the cells in C order, or is empty if the asker should
+// read the chunk itself.
 struct CellsGiven {
   std::uint64_t serial = 0;
   std::int64_t cost_ns = 0;  // of reading and decoding the whole chunk

@@ -44,8 +44,9 @@ bool ReadAhead::is_available() {
 
 bool ReadAhead::is_at_hand(const Chunk& chunk) {
   if (chunk.array->is_compressed()) return false;
-  // One miss must not settle it for the chunks that follow in an open file. They may arrive
-  // meanwhile, and then this worker would copy what the workers beside it have mapped.
+  // If the last chunk was not in the page cache, later ones are checked only if their file is open,
+  // which makes it cheap. They may have arrived since, and this worker would otherwise copy what
+  // the other workers have mapped.
   const bool is_open = chunk.array->is_in_one_file() && last_located_array_ == chunk.array->id();
   if (!(was_last_cached_ || is_open) || cache_.state(chunk) != State::absent) return false;
   last_located_array_ = chunk.array->id();

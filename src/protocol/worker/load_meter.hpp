@@ -38,8 +38,9 @@ class LoadMeter {
   void take_costs(const std::function<void(BlockId, float seconds)>& take);
 
  private:
-  // The worker's cost is measured as a whole. The sum of its blocks' minima would miss whatever
-  // slows the whole worker, since that strikes a different block in each iteration.
+  // The worker's cost is measured as a whole, and not summed from those of its blocks. A block's
+  // cost is the minimum over its last few iterations (see SteadyCost). That hides anything which
+  // slows the whole worker, since such a delay strikes a different block in each iteration.
   struct WorkerLoad {
     SteadyCost cost;
     bool has_news = false;

@@ -154,7 +154,7 @@ TEST(Story, CopiesGoAroundAPartitionThatHasCostARecoveryOnce) {
 
 TEST(Story, ACoordinatorPartitionedFromBothHoldersGivesWayToOneThatReachesThem) {
   struct : Observer {
-    void on_stuck(const CoordinatorStatus& /*coordinator status*/) override {
+    void on_stuck(const CoordinatorStatus& /*status*/) override {
       ADD_FAILURE() << "it stays paused";
     }
   } impatient;

@@ -28,7 +28,7 @@ class Observer {
   // A compare-and-swap took effect. `before` is null for the first.
   virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
   virtual void on_proposal(const Record& /*next*/) {}
-  virtual void on_status(const CoordinatorStatus& /*coordinator status*/) {}
+  virtual void on_status(const CoordinatorStatus& /*status*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
   virtual void on_envelope(const Envelope& /*envelope*/, Machine& /*to*/) {
   }  // as it leaves its worker
@@ -41,7 +41,7 @@ class Observer {
   // A note of the protocol's, or one of the simulator's own.
   virtual void on_event(std::string_view /*event*/, Machine* /*machine*/) {}
   // The job has been paused for so long, with no fault under way, that the operator steps in.
-  virtual void on_stuck(const CoordinatorStatus& /*coordinator status*/) {}
+  virtual void on_stuck(const CoordinatorStatus& /*status*/) {}
   virtual void on_second() {}
 };
 
