@@ -30,7 +30,7 @@ These were weighed by reading, and only the last was built. A refactoring has on
 lines to 131, and `next_record` shows the order of all decisions on one screen. The tests in `tests/unit/coordinator/` are mostly tables: a
 row changes something about a healthy cluster of four machines, and names the decision that must follow.
 
-Three things differ from the maintainer's sketch.
+A maintainer had sketched these classes before the work began. Three things differ from that sketch.
 
 - **The sketch's `RecoveryPlanner` is two classes.** `MembershipPolicy` finds the reasons for a new epoch, and `RecoveryPlanner` turns them
   into a record. The eviction of a slow machine needs the second without the first.
@@ -73,8 +73,9 @@ wrong answer.
 | 625010278 | 0.25 s | A machine lost its workers. An earlier heartbeat of its own arrived late and seemed to show them alive, so the machine that had reported the broken link was evicted. | A report is confirmed after 400 ms, and not after two heartbeats. |
 | 375001939 | 40 s | A new coordinator waited four minutes for members to connect. | The allowance for a first packet is a fixed 5.5 s on top of the timeout for connecting, which makes 99 s here. |
 
-The checkers' limits on time now grow with the timeouts too. Two seeds (375012813 and 5875012713) showed a gap in a checker. If a worker
-deadlocks while it is out of room, the job seems paused for room until the deadlock is noticed, and the simulated operator did not wait that long.
+The checkers' limits on time now grow with the timeouts too. Two seeds (375012813 and 5875012713) showed a gap in a checker. A job pauses
+when a worker is short of memory and its disk is too full to spill to. If that worker then deadlocks, it cannot report that the disk has been freed,
+so the pause lasts until its node notices the deadlock, after 30 s. The simulated operator, who judges whether a pause is needless, waited only 18 s.
 
 After the fixes, 1 of 150,000 seeds with drawn timeouts fails, and we have left it failing. In seed 5125017950 the two machines' disks are
 full three times in turn, with no commit in between. The coordinator takes that for a result that fits in no store, and pauses until the third
