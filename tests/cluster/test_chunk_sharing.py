@@ -154,26 +154,30 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
 
 
+DEEP_SHAPE, DEEP = (24, 2, 160, 256), (12, 1, 40, 64)
+
+
+def census_of_deep_chunks(jobs):
+    """The input, options under which each chunk lasts for six windows, and the catalog."""
+    path = swirls(DEEP_SHAPE, storage=dict(zlib=True, chunksizes=DEEP)).write(jobs.folder / "ocean.nc")
+    options = "--blocks 24,1,2,2 --window 2"
+    return path, options, census(jobs, path, options, name="expected.csv", layout="--processes 1")
+
+
 @pytest.mark.parametrize("layout", ["--processes 4", "--machines 2 --processes 2"])
 def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(jobs, layout):
-    shape, chunks = (24, 2, 160, 256), (12, 1, 40, 64)
-    path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
-    options = "--blocks 24,1,2,2 --window 2"
-    expected = census(jobs, path, options, name="expected.csv", layout="--processes 1")
+    path, options, expected = census_of_deep_chunks(jobs)
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", path, options, layout, "--read-cache 2 --failure-timeout 60 -o", catalog)
     counts = job.outcome()["input"]
     assert catalog.read_bytes() == expected.read_bytes()
     assert counts["bytes_spilled"] > 0
-    assert counts["chunks_inflated"] <= 2 * count_chunks(shape, chunks) + counts["fetches_abandoned"]
+    assert counts["chunks_inflated"] <= 2 * count_chunks(DEEP_SHAPE, DEEP) + counts["fetches_abandoned"]
 
 
 @pytest.mark.parametrize("fault", ["--kill m0@9", "--freeze m1@30", "--kill m2@70"])
 def test_a_machine_dies_while_its_chunks_are_on_the_disk_or_being_decoded(jobs, fault):
-    shape, chunks = (24, 2, 160, 256), (12, 1, 40, 64)
-    path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
-    options = "--blocks 24,1,2,2 --window 2"
-    expected = census(jobs, path, options, name="expected.csv", layout="--processes 1")
+    path, options, expected = census_of_deep_chunks(jobs)
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", path, options, "--machines 3 --processes 2 --read-cache 1 -o", catalog, fault)
     outcome = job.outcome()
