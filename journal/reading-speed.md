@@ -84,3 +84,55 @@ makes room once a block is waiting (b36d414). These are single runs on four mach
 
 The opens came from finding a chunk before there was room for it, again and again. The last row shows what is left: at a load of 100, a
 reader can be slow enough to be given up on.
+
+## Where it stands
+These are from the functions of [`reading.py`](../bench/reading.py) at f971458, with every answer checked, and [`speed.csv`](../bench/input/speed.csv) has each run.
+A cell is the whole process's time over the floor's, and is bold if its worst run misses the target. *C++* and *Python* are
+[an analyst's job](../bench/input/fast_cells.cpp) that gives no hints. The *Zarr* store has the 228 snapshots in 464 deflated chunks of 8 x 3 x 268 x 400.
+
+| | target | slices | default chunks | deep chunks | Zarr | zstd slices |
+| --- | --- | --- | --- | --- | --- | --- |
+| the floor, in seconds | | 0.72 | 0.70 | 0.56 | 0.60 | 0.43 |
+| census, default blocks | 1.5 | **1.54 (1.56)** | **1.64 (1.70)** | **1.54 (1.55)** | 1.33 (1.38) | **1.84 (1.91)** |
+| the same on 4 machines | 1.5 | **1.53 (1.61)** | **1.63 (1.66)** | **1.68 (1.75)** | **1.68 (1.68)** | |
+| census, across | 2 | 1.51 (1.53) | 1.66 (1.71) | **2.54 (2.55)** | 1.93 (2.00) | |
+| the same on 4 machines | 2 | 1.53 (1.56) | 1.69 (1.69) | **2.48 (2.66)** | **2.40 (2.42)** | **2.00 (2.02)** |
+| census, `1,1,8,8`, 4 machines | 2 | **2.50 (2.75)** | 1.93 (1.94) | **3.00 (3.12)** | **3.17 (3.40)** | |
+| C++, default blocks | 1.5 | **1.38 (1.51)** | 1.37 (1.39) | 1.39 (1.45) | 1.30 (1.33) | **1.58 (1.65)** |
+| C++, across, 4 machines | 2 | 1.54 (1.76) | 1.44 (1.47) | 1.57 (1.64) | 1.25 (1.30) | |
+| C++, `1,1,8,8`, 4 machines | 2 | **2.19 (2.36)** | 1.50 (1.56) | 1.46 (1.55) | **2.15 (2.15)** | |
+| Python, default blocks | 1.5 | **1.85 (1.93)** | **1.96 (1.99)** | **1.98 (1.98)** | **1.87 (1.92)** | |
+| Python, across, 4 machines | 2 | **2.15 (2.17)** | 1.97 (1.99) | **2.48 (2.55)** | **2.03 (2.08)** | |
+| census, default blocks; it and the floor held to 16 of the 32 threads | 1.5 | **1.81 (1.99)** | | **2.06 (2.15)** | |  |
+
+Every run read and inflated 1.000 times its input. A NetCDF file was opened 17 times, once by each worker and once to inspect it, and the Zarr
+store's files 532 times in all. The targets for time are met by the C++ job in most cases, and by the census in some. The misses have these causes:
+
+- **The floor uses 16 threads, and we use all 32.** The census of slices takes 21 processor seconds, which is 0.67 s of the whole machine, or 0.9 of the floor. The rest goes on the first
+  chunks, when nothing can be computed, and on the last window's labelling, when nothing is left to inflate. The counts of busy cores put each at about 0.2 s. The last
+  row shows the cost without spare cores. With zstd the floor is so low that the analysis takes as long as the decoding.
+- **Blocks of 67 x 100 cells cost the census more than their cells do.** Across deep chunks it takes 27 processor seconds against 18, while the C++ job meets the target with the same blocks.
+- **With `1,1,8,8` on four machines, up to three quarters of the cells cross between machines,** encrypted. On slices that adds half to the processor time.
+- **Python** takes 0.3 s on an input of no size, mostly to import NumPy and Blockwork. Its arithmetic also makes temporary arrays.
+
+On slow storage (500 MB/s, and 2 ms for each request) the five inputs were timed side by side, each through its own mount:
+
+| | target | slices | default chunks | deep chunks | Zarr | contiguous, 228 snapshots |
+| --- | --- | --- | --- | --- | --- | --- |
+| the floor, in seconds | | 5.79 | 5.62 | 4.69 | 4.67 | 9.40 |
+| census, default blocks | 1.15 | 1.03 (1.03) | 1.08 (1.09) | 1.05 (1.06) | **1.37 (1.38)** | 1.03 (1.04) |
+| census, across, 4 machines | 1.15 | 1.05 (1.05) | 1.10 (1.11) | **1.20 (1.22)** | **1.42 (1.43)** | 1.05 (1.06) |
+| C++, across, 4 machines | 1.15 | 1.14 (1.14) | 1.04 (1.07) | 1.09 (1.10) | **1.39 (1.42)** | 1.02 (1.02) |
+| Python, default blocks | 1.15 | 1.10 (1.11) | 1.10 (1.11) | 1.10 (1.11) | **1.44 (1.44)** | |
+
+With deep chunks on four machines the whole input is one window, so its labelling and its last batch are not hidden. **Zarr misses because of its stamp.** We list and `stat`
+every chunk before the job begins, so that [a change is noticed](changed-input.md), and again at the end. On a store of half this size the first pass took 0.58 s, which
+is 2.5 ms for each chunk, so this file system seems to answer a directory's lookups one at a time. Taking the stamp while the job runs would hide it, but the stamp is part
+of the job's fingerprint, and we did not try.
+
+One count misses too. If uncompressed input is in the page cache of a local disk, machines whose narrow blocks share its rows each copy them. With `1,1,8,8`
+on four machines the census copied 1.38 times an input with slices of 536 x 800, and 3.13 times one with slices of 268 x 400. None of that reaches the storage.
+
+## How it is tested
+The threads run under ThreadSanitizer in `ChunkReaderTest`, and `test_chunk_sharing.py` kills and freezes machines whose chunks are on the disk. Once, by hand, we also ran 757 random jobs
+on two to four machines with caches of 0 to 16 MB, many with a kill or a freeze. Each gave the answer of one worker, to the bit.
