@@ -46,6 +46,19 @@ that used to work. Neither was built. Standard operators on numbers count as pur
 The simulator's merges give that hint too, and `make test` requires that some seeds recover after swap rounds were chosen. Two planted bugs, a
 fold in the wrong order and a trusted value from a lost source, must be caught.
 
+## On 32 separate machines
+These were virtual machines of one core with one block each, as [before](merge-cost-model.md#on-32-separate-machines). Their traffic goes through tunnels that
+use the same core, and their speeds vary by up to a factor of two. The code was that of f14f969, and `merge_bench` checked every answer. The figures are ms for
+one merge of 64 bytes, as the median (and the worst) of three runs ([raw figures](../bench/engine/separate-machines.csv)).
+
+| network | the best tree | `auto` | its choice |
+| --- | --- | --- | --- |
+| plain, with a round trip of about 2 ms | 6.7 (6.8) | 6.0 (6.8) | 8,4, both swapped |
+| 20 ms added each way | 47.2 (47.5) | 25.7 (26.0) | 32, swapped |
+
+So swap rounds nearly halve a merge where latency is all of its cost. On the plain network their gain is hardly more than the noise: in one run, `auto` was 14% behind its
+own schedule given as a fixed one.
+
 ## Wrong guesses
 - **We expected the all-reduce to matter most.** On one host it gains 8%, which is within the noise, and polling gains 32%. We found the
   sleeping only from the scheduler's share of a profile.

@@ -96,6 +96,11 @@ A single receiver at 100 Mbit/s used to be [evicted again and again](congestion.
 three, once with two needless recoveries, and took 11 to 12 s for a merge whose bytes need 5.2. With 16 MiB it took 51 s, and made
 no recovery.
 
+**Added on 2027-01-05.** Three fresh runs on 32 such machines, with the code of f14f969 and so under TLS, confirm that correction. For 2 MiB on the plain
+network `auto` chose 8,4 split each time, and took 46.7, 42.2 and 43.0 ms. That is 1.00, 1.10 and 0.98 times the best of six fixed split schedules, so **the
+target is met, once with nothing to spare.** That best was 4,8 in all three runs, by 3 to 7% over 8,4, so the two are about as good as each other
+([raw figures](../bench/engine/separate-machines.csv)). Small merges may now end in [swap rounds](all-reduce.md).
+
 ### The model's errors
 ![predicted against measured](merge-cost-model.png)
 
