@@ -12,11 +12,6 @@ constexpr std::int64_t blocks_per_worker = 4;
 constexpr std::int64_t min_block_cells = 1 << 16;
 constexpr std::int64_t min_row_cells = 512;  // of an input that can be divided anywhere
 
-// A block reads across all of its chunks at once, so they should be few enough to stay in the
-// processor's caches.
-constexpr std::int64_t cached_block_cells = 1 << 20;
-constexpr std::int64_t max_blocks_per_worker = 64;
-
 // Partial results are allocated, serialized and merged, which is worth it only if they are small
 // beside the input. A worker may hold several at once.
 constexpr std::int64_t min_cells_per_partial_byte = 12;
@@ -68,9 +63,6 @@ Grid Reduction::choose_grid(const std::vector<std::vector<std::int64_t>>& chunk_
   const std::int64_t to_fit = partial_bytes(one) / std::max<std::int64_t>(room, 1) + 1;
   divide(false, chunks, std::max(wanted, to_fit));
   divide(false, grid_shape_, to_fit);
-  if (!chunk_boundaries.empty()) {
-    divide(false, chunks, std::min(cells / cached_block_cells, max_blocks_per_worker * needed));
-  }
 
   const Coords along_kept_axes = blocks;
   const auto max_partial_bytes =
