@@ -105,6 +105,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [labelling](labelling.md) | Blocks keep runs of cells, and only the components on a group's surface go up a tree. The census uses the same code. |
 | [site](site.md) | MkDocs builds the site from the repository's own pages, and a test runs their code. |
+| [statistics](statistics.md) | Reductions, quantiles and stencils read their input in batches and keep none of it; with the figures beside Dask. |
 | [merge-trees](merge-trees.md) | Only the extrema whose regions reach a block's faces go up a hierarchy of groups, and their final branches come back down. |
 | [particles](particles.md) | A particle changes blocks between the stages of a Runge-Kutta step, so no step is too long for the halo. |
 | [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
