@@ -42,7 +42,8 @@ same to the byte. [Raw figures](../bench/algorithms/census-on-the-library.csv).
 | 4,096 of 65,536 cells | 2.41 (2.61) | 2.67 (2.75) | 11% | **missed** |
 | 65,536 of 4,096 cells | 5.29 (5.57) | 5.70 (6.31) | 8% | **missed** |
 
-A profile shows no one cause. The library allocates more for each block and each border, because it keeps a list for each direction and serializes the measures
+On an idle host, [the standard input](window-length.md#the-librarys-labelling-and-the-reshaping) took no longer on the library, in the census's own
+blocks or with `--blocks 16,1,8,8`. For the small blocks above, a profile shows no one cause. The library allocates more for each block and each border, because it keeps a list for each direction and serializes the measures
 between the steps. The blocks of the 3 TB run have millions of cells, so we kept the one implementation.
 
 ## Against the targets
