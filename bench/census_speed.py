@@ -20,7 +20,7 @@ CATALOG = SCRATCH / "speed.csv"
 PROGRAMS = [BLOCKWORK, *BASELINES]
 FEW_SNAPSHOTS = "4,21,2400,3600"
 FOUR_MACHINES = "--machines 4 --processes 4"
-DEATHS_AT = (0.25, 0.5, 0.75)  # of each command's own undisturbed time, in turn
+DEATHS_AT = (0.25, 0.5, 0.75)  # of each command's quickest undisturbed run, in turn
 
 
 def side_by_side(texts):
@@ -70,7 +70,7 @@ class Case:
 
         calm = self.undisturbed()
         row(self.name, side_by_side([str(times) for times in calm]))
-        ours, *theirs = alternate(*(striker(program, times.median) for program, times in zip(PROGRAMS, calm)))
+        ours, *theirs = alternate(*(striker(program, min(times.values)) for program, times in zip(PROGRAMS, calm)))
         verdict = ("sooner than each baseline", all(ours.median < other.median for other in theirs)) if theirs else ()
         row("the same, m2 stopped early, halfway or late", side_by_side([str(ours), *map(str, theirs)]), *verdict)
 

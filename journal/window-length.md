@@ -67,6 +67,26 @@ And more must be read again after a death, which counts where uncompressed input
 ## Where the targets stand
 [`targets.txt`](../bench/windows/targets.txt) has every run. Figures are medians of three, with the worst in brackets.
 
+### From launch to the catalog, through a silent death
+Each commit's m2 is stopped at a quarter, a half and three quarters of its own undisturbed time, one run each. The first four rows
+are from the idle host, and the last two from a busy shared one with AVX-512, whose load was 30 to 116.
+
+| input, blocks and machines | 088ada4 | 19c4ca3 | 153a436 |
+| --- | --- | --- | --- |
+| contiguous 16,16,1024,2048 in 16,1,8,8, on 4 machines of 4 workers | 2.10 (2.31) | 2.18 (2.30) | 2.22 (2.43) |
+| the same, deflated | 2.69 (2.91) | 3.65 (3.98) | 3.74 (4.02) |
+| contiguous 4,21,2400,3600 in the census's own blocks | 2.31 (2.53) | 2.45 (2.52) | 2.49 (2.69) |
+| the same in 1,1,8,8 | 2.82 (2.87) | 3.23 (3.32) | 3.40 (3.45) |
+| synthetic 6,21,4000,5000 in 6,1,16,16 | 3.90 (3.95) | 4.10 (4.15) | 4.40 (5.13) |
+| synthetic 48,21,2400,3600 in 48,1,8,8, on 8 machines of 3 | 6.65 (7.49) | 7.50 (7.71) | 8.76 (9.06) |
+
+Every median is now lower than both of the others. **But in the first, third and fifth rows the gain over 19c4ca3 is only 4 to 6%**, which
+is within the noise, and with an early death the third was slower, 2.24 s against 2.08. Those jobs take about a second, so the failure timeout is most of
+their time. Only replaying a silent machine's blocks before it is evicted could shorten that, and we did not build it.
+
+The last row was tried on the idle host too. One of its stops caused no recovery, probably because that job had already finished, and the
+script then kept none of the row's figures. It now times the stops by the quickest undisturbed run.
+
 ### A late death on slow storage
 Four machines read deflated slices through [a slow file system](../bench/input/slowfs.cpp), at 125 MB/s each, and one is stopped at 80% of
 the run. It may add 2 s, and 1.2 times the lost window shared among the survivors. These runs were on a busy shared host, at 088ada4.
