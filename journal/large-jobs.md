@@ -20,7 +20,10 @@ Each row is one run, and includes the changes above it.
 | n | **Beyond 300 machines, heartbeats become rarer, and the failure timeout grows with them** (e9cc3d1). | The catalog was written after 48.5 s, with no takeover. One node of the crowded ones was evicted as silent. | |
 
 With those changes, the same catalog came through a silent death in 49.8 s (batch t), and 40 merges of 65,536 values gave the right answer (u). A drill with commits made two of them
-before its time limit (v). That limit ended the coordinator first, and 256 nodes then tried to take over within 5 s, which overwhelmed etcd again. So the turns of an election now also grow with the interval of heartbeats.
+before its time limit (v). That limit ended the coordinator first, and 256 nodes then tried to take over within 5 s, which overwhelmed etcd again. So the turns of an election now also grow with the interval of heartbeats (6f09450).
+
+**The death of the coordinator among 997 is not shown to be survived in good time.** With those longer turns (batch z), there were 61 attempts at a takeover in a minute, and no catalog when the limit of 100 s
+came. Every successor shared its core with 15 other nodes, and the first coordinator had needed most of a core, so we think that this rehearsal cannot decide it. The simulator passes that case.
 
 **The choice has a price.** Among 1,000 machines a death is noticed after 5 s, and joining takes 7 s even if etcd has many cores. Up to 128 machines
 nothing changes, and among 256 joining is spread over a second. Passing heartbeats up a tree would keep the 1.5 s, but a death inside the tree
