@@ -34,6 +34,9 @@ class Merged(Generic[T]):
 
     __hash__ = object.__hash__
 
+    def __array_ufunc__(self, *arguments: Any, **keywords: Any) -> Any:
+        raise TypeError(f"{self} has no value of its own; give the callback one more argument, the block")
+
     def _value(self, grid: Grid, holder: Any, writable: bool) -> T:
         """`holder` is the engine's result, block or context."""
         if grid is not self._grid:

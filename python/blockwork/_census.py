@@ -8,9 +8,11 @@ import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
+
+import numpy as np
 
 from . import _census_input, _engine, _identity, _node, _notebook, _options
 from ._datasets import expanded_paths
@@ -53,6 +55,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     """
     options |= dict(u=u, v=v, blocks=blocks)
     files = files if hasattr(files, "dims") or isinstance(files, (str, os.PathLike)) else list(files)
+    _check_arguments(files, options)
+    output = output and os.path.expanduser(output)
 
     def identity() -> str:
         paths = _identity.input_files(_paths_of(files, options, is_node=True, cleanup=contextlib.ExitStack()))
@@ -60,6 +64,17 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
     return _node.run_command_as_job(identity, lambda handover: _catalog(files, output, options, handover))
+
+
+def _check_arguments(files: Any, options: dict[str, Any]) -> None:
+    """The library's other calls take DataArrays and the names of dimensions, so those are the likely mistakes."""
+    if isinstance(files, list) and any(hasattr(one, "dims") for one in files):
+        raise BadInput("the census takes a list of paths, or one Dataset: join them with xr.merge, or give the paths")
+    if arrays := [name for name, value in options.items() if hasattr(value, "dims") and np.ndim(value) > 0]:
+        raise BadInput(f"`{arrays[0]}` is the name of a variable, and not the variable, as in "
+                       'census(dataset, u="ugos", v="vgos")')
+    if isinstance(options["blocks"], Mapping):
+        raise BadInput("the census's `blocks` are four counts, along time, depth, y and x, as in (8, 1, 2, 2)")
 
 
 def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any],

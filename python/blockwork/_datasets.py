@@ -177,12 +177,13 @@ def _whole(raw: Any) -> Variable:
 
 def expanded_paths(paths: Paths) -> list[str]:
     """A lone string may be a pattern."""
+    paths = os.path.expanduser(paths) if isinstance(paths, str) else paths
     if isinstance(paths, str) and glob.has_magic(paths) and not os.path.exists(paths):
         if not (found := sorted(glob.glob(paths))):
             raise BadInput(f"no file matches {paths}")
         paths = found
     listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
-    return [os.path.abspath(path) for path in listed]
+    return [os.path.abspath(os.path.expanduser(path)) for path in listed]
 
 
 @overload

@@ -1,6 +1,7 @@
 import os
 import sys
 import traceback
+import warnings
 from types import TracebackType
 
 from . import _engine
@@ -18,6 +19,14 @@ class JobFailed(RuntimeError):
     """The job ended without an answer. Ends a script with status 1."""
 
     __module__ = "blockwork"
+
+
+def warn(message: str) -> None:
+    """Of arguments that have a meaning, but seldom the one intended. The warning points at the analyst's line."""
+    ours, frame, level = os.path.dirname(__file__) + os.sep, sys._getframe(), 1
+    while frame.f_back and frame.f_code.co_filename.startswith(ours):
+        frame, level = frame.f_back, level + 1
+    warnings.warn(message, stacklevel=level)
 
 
 def describe(error: BaseException, frames: TracebackType | None) -> str:

@@ -74,6 +74,7 @@ class Grid:
             dims = dims or list(cells)
             cells = [cells[name] for name in dims]
         self.windows = windows
+        self._periodic_axes = {axis for axis, wraps in enumerate(periodic) if wraps}
         axis_of = {name: axis for axis, name in enumerate(dims)}
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),

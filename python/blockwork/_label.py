@@ -2,7 +2,7 @@ import os
 from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
-from ._errors import BadInput
+from ._errors import BadInput, warn
 from ._input import names_in
 from ._label_step import LabelStep, checked_measure
 from ._library import Fields, LibraryCall
@@ -71,4 +71,8 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         if labels is not None:
             step.use_labels(labels)
         regions = step.gather_regions()
-    return call.run().get(regions)
+    table = call.run().get(regions)
+    if above is None and below is None and (table["min"].min(), table["max"].max()) == (0, 1):
+        warn("the field looks like a mask, but it holds numbers, so without a bound its zeros are in the regions "
+             "too: give above=0")
+    return table

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import _engine, _sources
 from ._block import Answer
-from ._errors import BadInput
+from ._errors import BadInput, warn
 
 if TYPE_CHECKING:
     import pandas
@@ -84,6 +84,12 @@ class LabelStep:
         settings = (_bound(above, "above", cells), _bound(below, "below", cells),
                     min(_whole_number(connectivity, "connectivity", 1), len(dims)),
                     min(_whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
+        if None not in settings[:2] and settings[0] >= settings[1]:
+            warn(f"no value is both above {above} and below {below}. For both extremes, label abs(field), or a "
+                 "mask such as (field < low) | (field > high)")
+        if connectivity > len(dims):
+            warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
+                 "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
         job._identity.append(repr(("label", self._names, settings)))
         self._step = _engine.LabelStep(job._plan, source, *settings[:2], list(measured.values()), *settings[2:])
 

@@ -56,6 +56,10 @@ class Fields(Mapping[str, Any]):
 
     def __init__(self, fields: Mapping[str, Any]) -> None:
         self._fields = {name: _checked(field, name) for name, field in fields.items()}
+        unnamed = [name for name, field in fields.items() if isinstance(field, np.ndarray) and field.ndim > 0]
+        if unnamed and any(not str(dim).startswith("dim_") for field in self.values() for dim in field.dims):
+            raise BadInput(f"{unnamed[0]} is a NumPy array, but fields are matched by the names of their dimensions: "
+                           "pass a DataArray, such as other.copy(data=array)")
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
         self.dims: tuple[Hashable, ...] = tuple(whole[0].dims if whole else sizes)
@@ -129,7 +133,7 @@ class Fields(Mapping[str, Any]):
     def check_output(self, path: Any) -> None:
         if not isinstance(path, (str, os.PathLike)) or not os.fspath(path).rstrip("/").endswith((".nc", ".zarr")):
             raise BadInput(f"`output` must be a path that ends in .zarr or .nc, and not {path!r}")
-        target = os.path.realpath(path)
+        target = os.path.realpath(_outputs.absolute(path))
         if not os.path.isdir(os.path.dirname(target)):
             raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")
         for name, field in self.items():
@@ -198,4 +202,5 @@ def open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
     """Lazily."""
     import xarray
 
+    path = _outputs.absolute(path)
     return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None)[name]

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import sys
 from collections.abc import Mapping
 from typing import Any
@@ -24,7 +25,7 @@ def as_words(options: Mapping[str, Any]) -> list[str]:
             items = [str(item) for item in value]
             words += [f"{option}={v}" for v in (items if name in _REPEATED else [",".join(items)])]
         elif value is not None and value is not False:
-            words.append(f"{option}={value}")
+            words.append(f"{option}={os.path.expanduser(str(value))}")
     return words
 
 
@@ -63,8 +64,9 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
         # False and None make no word, but `skipna=False` must not pass in silence.
         words = as_words({name: value}) or as_words({name: True})
         if words[0].split("=")[0] not in _engine.RunOptions.help().split() and _parse(words).arguments:
-            raise BadInput(f"`{name}` is not an argument of this call, and not a run option\n"
-                           f"{_engine.RunOptions.help()}")
+            known = re.findall(r"^ +--([\w-]+)", _engine.RunOptions.help(), re.M)
+            raise BadInput(f"`{name}` is not an argument of this call, and not a run option. help() lists the call's "
+                           f"arguments, and the run options are {', '.join(known).replace('-', '_')}")
     defaults = as_words(keywords)
     options = _parse(defaults + (sys.argv[1:] if _is_script() else []))
     if options.arguments in (["--help"], ["-h"]):

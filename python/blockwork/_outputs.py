@@ -45,7 +45,7 @@ def _with_attributes(given: Any) -> tuple[Any, Attributes]:
 
 
 def absolute(path: str | os.PathLike) -> str:
-    return str(Path(path).absolute())
+    return str(Path(os.path.expanduser(path)).absolute())
 
 
 class _Column:
@@ -181,7 +181,7 @@ def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
 
 def write_from_memory(array: Any, path: str | os.PathLike) -> None:
     """Has xarray write a small DataArray, which appears under its name only once it is complete."""
-    target = Path(os.path.realpath(path))
+    target = Path(os.path.realpath(absolute(path)))
     if target.is_dir() and any(target.iterdir()) and not (target / "zarr.json").exists():
         raise BadInput(f"{target} is a folder, but no Zarr store that may be replaced")
     array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])

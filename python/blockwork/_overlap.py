@@ -3,13 +3,14 @@
 import contextlib
 import inspect
 import os
+import sys
 from collections.abc import Callable, Hashable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _fields, _input, _options, _outputs, _sources
-from ._errors import BadInput
+from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
+from ._errors import BadInput, warn
 from ._library import Fields, LibraryCall, open_output
 
 if TYPE_CHECKING:
@@ -47,6 +48,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
+            A few blocks test that, by calling it again on a part of their arrays, and print a warning if it
+            is not so. With `check=True` all do, and that is an error.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
         depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
@@ -72,6 +75,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     if not isinstance(fill, (int, float, np.integer, np.floating, np.bool_)):
         raise BadInput(f"`fill` must be a number, and not {fill!r}")
     inputs = Fields({f"field {number}": field for number, field in enumerate(fields, 1)})
+    _warn_of_outer_product(inputs)
     inputs.check_output(output)
     depth = depth if isinstance(depth, Mapping) else dict.fromkeys(inputs.dims, depth)
     inputs.check_names(depth=depth, periodic=periodic, blocks=blocks)
@@ -81,8 +85,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
 
     boundaries = [] if blocks else inputs.chunk_boundaries()
     windows = _dimension_of_windows(inputs, _input.names_in(periodic), boundaries, blocks)
-    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows,
-                            _options.run_options(options), _MAX_WORKER_BYTES)
+    run_options = _options.run_options(options)
+    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     readers = [_reader(call.inputs[name], _sources.type_of(field), depths, fill) for name, field in inputs.items()]
     apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
@@ -91,13 +95,38 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
-        result = _checked(apply(lent, *[read(lent, with_halo) for read in readers]), with_halo)
+        arrays = [read(lent, with_halo) for read in readers]
+        if run_options.check or _depth_check.is_sampled(call.job.grid, lent.window(), lent.id()):
+            # The function may change its arguments, and may return the same buffer each time.
+            result = _checked(apply(lent, *map(np.copy, arrays)), with_halo).copy()
+            divided = [axis for axis, length in enumerate(shape) if length < inputs.shape[axis]]
+            if (axis := _depth_check.axis_with_too_little_depth(func, arrays, result, depths, divided)) is not None:
+                _report_too_little_depth(inputs.dims[axis], depths[axis], is_error=run_options.check)
+        else:
+            result = _checked(apply(lent, *arrays), with_halo)
         return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
 
     with contextlib.nullcontext() if windows is None else call.job.each_window():
         call.job._plan.write_field(call.output(output, "result"), arrays_of)
     call.run(depths, fill)
     return open_output(output, "result")
+
+
+def _warn_of_outer_product(fields: Fields) -> None:
+    """A C-grid's u(y, x_u) and v(y_v, x) broadcast to four dimensions. Two coordinates are meant to."""
+    ranks = [len(field.dims) for field in fields.values()]
+    if max(ranks) < len(fields.dims) and sum(rank > 1 for rank in ranks) > 1:
+        warn(f"no field has all the dimensions, so the result has the sizes {fields.sizes}. If some of those "
+             "are the same dimension, or a staggered one, rename them or interpolate to the same cells")
+
+
+def _report_too_little_depth(dim: Hashable, depth: int, is_error: bool) -> None:
+    message = (f"the function of map_overlap looks further along {dim} than its depth of {depth}, so the result "
+               f"depends on the blocks: raise `depth`, or give `blocks` that leave {dim} whole")
+    if is_error:
+        raise BadInput(message)
+    sys.stderr.write(f"blockwork: warning: {message}\n")  # Python's warnings do not leave a worker
+    sys.stderr.flush()
 
 
 def _check_takes(func: Callable, count: int) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 from . import _engine, _input, _options
 from ._block import Answer
-from ._errors import BadInput
+from ._errors import BadInput, warn
 from ._library import Fields, LibraryCall
 
 if TYPE_CHECKING:
@@ -78,6 +78,28 @@ def _velocity_scale(field: Any, name: str) -> float:
     return 0.01 if form[1] else 1
 
 
+def _is_plain_number(span: Any) -> bool:
+    return isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64)
+
+
+def _warn_of_units(u: Any, sphere: bool, scale: float) -> None:
+    if scale != 1:
+        warn(f"the velocity is divided by 100, since its units are {u.attrs['units']!r}. Arithmetic may keep "
+             'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
+    length_unit = str(u[u.dims[-1]].attrs.get("units")).strip().lower()
+    speed = re.fullmatch(_SPEED, str(u.attrs.get("units")).strip(), re.I)
+    if not sphere and speed and re.fullmatch(r"km|kilomet.*" + ("|m|met(er|re)s?" if speed[1] else ""), length_unit):
+        warn(f"on a plane nothing is converted, but the velocity is in {speed[0]} and the coordinates are in "
+             f"{length_unit}: scale one of them, and correct its `units`")
+
+
+def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
+    low, high = min(axis), max(axis)
+    if outside := np.count_nonzero((seeds < low) | (seeds > high)):
+        warn(f"{outside} of {seeds.size} particles start with {name} outside the grid, whose {dim} goes from {low:g} "
+             f"to {high:g}, so they are NaN. If {dim} wraps around, name it in `periodic`")
+
+
 @dataclasses.dataclass
 class _Clock:
     """Turns times into numbers: seconds since the first snapshot for dates, or else the axis's own."""
@@ -99,13 +121,15 @@ class _Clock:
     def length(self, span: Any, name: str) -> float:
         import pandas
 
-        if isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64):
+        if _is_plain_number(span):
             if self.has_dates:
                 raise BadInput(f'`{name}` needs a unit, as in "6h", since the flow has dates')
             return float(span) * self.unit
         if not self.has_dates and not self.on_sphere:
             raise BadInput(f"`{name}` must be a plain number, as the flow's times are")
         try:
+            if isinstance(span, str) and re.fullmatch(r"[-+\d.\s]+", span):
+                raise ValueError("pandas would take it for nanoseconds")
             return pandas.Timedelta(span).total_seconds()
         except ValueError:
             raise BadInput(f'`{name}` must be a length of time such as "6h", and not {span!r}') from None
@@ -160,12 +184,18 @@ def declare(job: "Job", u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, e
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")
+    _warn_of_units(u, sphere, scale)
     clock = _Clock(u[time_dim], sphere)
     times = [clock.number(time, "time") for time in clock.coordinate.values]
+    if times != sorted(times):
+        raise BadInput(f"the flow's times must rise: use .sortby({time_dim!r}), and a negative `duration` to go back")
     if end is not None and duration is not None:
         raise BadInput("give `end` or `duration`, but not both")
     if end is None and duration is None and len(times) == 1:
         raise BadInput("the flow is steady, so give a `duration`")
+    if (sphere and len(times) == 1 and not clock.has_dates and duration is not None
+            and _is_plain_number(step) != _is_plain_number(duration)):
+        raise BadInput('give a unit to both `step` and `duration`, as in "5D", or give both in seconds')
     length = None if duration is None else clock.length(duration, "duration")
     first = clock.number(start, "start") if start is not None else times[-1 if length and length < 0 else 0]
     last = first + length if length is not None else times[-1] if end is None else clock.number(end, "end")
@@ -182,6 +212,9 @@ def declare(job: "Job", u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, e
     x, y = _seeds(x, y)
     flat = [np.ascontiguousarray(seeds.values, float).ravel() for seeds in (x, y)]
     axes = [times, *(u[dim].values.astype(float).tolist() for dim in (y_dim, x_dim))]
+    for name, seeds, axis in ("x", flat[0], 2), ("y", flat[1], 1):
+        if axis not in job.grid._periodic_axes:
+            _warn_of_seeds_outside(seeds, axes[axis], name, u.dims[axis])
     job._identity.append(repr((hashlib.sha256(b"".join(flat)).hexdigest(), axes, sphere, first, last, steps, every)))
     positions_of = _engine.advect(job._plan, job._field(u), job._field(v), axes, sphere, scale, *flat, first, last,
                                   steps, every if record_every else 0)

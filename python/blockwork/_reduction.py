@@ -22,6 +22,10 @@ class _Groups:
     def __init__(self, by: Any, sizes: Mapping[Hashable, int], coords: Mapping[Hashable, Any]) -> None:
         import xarray
 
+        for dim, labels in getattr(by, "indexes", {}).items():
+            if dim in coords and not labels.equals(coords[dim].to_index()):
+                raise BadInput(f"the field cannot be grouped by that: they have different coordinates along {dim}, "
+                               "so align them, as with by.reindex_like(field)")
         along_each = {f"_along_{axis}": (dim, np.zeros(length, bool))
                       for axis, (dim, length) in enumerate(sizes.items())}
         try:

@@ -127,7 +127,7 @@ class StatisticsSteps:
         return NativeMerged(self.grid, _engine.top(self._plan, self._source(cells), int(k)),
                             lambda raw: _top_cells(raw, dtype))
 
-    def reduce(self, cells: Any, how: str, dim: Any, by: Any = None,
+    def reduce(self, cells: Any, how: str, dim: Any = None, by: Any = None,
                receive: Callable[..., Any] | None = None) -> Answer | None:
         """Reduces along some dimensions, as `bw.reduce` does, for the script or for the blocks.
 

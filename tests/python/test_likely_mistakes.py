@@ -1,0 +1,132 @@
+"""What a newcomer to the library gets wrong. Most of these once gave a plausible answer and no message."""
+
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+from scipy import ndimage
+
+import blockwork as bw
+
+SST = xr.DataArray(np.random.default_rng(0).normal(10, 1, (4, 40, 60)).astype("f4"), dims=("time", "lat", "lon"),
+                   coords={"lat": np.arange(40.0), "lon": np.arange(0.0, 360, 6)}, name="sst")
+U = xr.ones_like(SST[0])
+TOO_LITTLE = "looks further along {} than its depth"
+
+
+@pytest.fixture(autouse=True)
+def in_scratch_and_without_warnings(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", category=UserWarning, module=__name__)
+        yield
+
+
+def overlap(func, depth=0, **options):
+    return bw.map_overlap(func, SST, depth=depth, fill=0, output="out.nc",
+                          **dict(blocks={"time": 2, "lat": 2, "lon": 3}, processes=2) | options)
+
+
+def advect(u=U, **arguments):
+    return bw.advect(u, u, **dict(x=[60], y=[20], step="1h", duration="2h", processes=2) | arguments)
+
+
+@pytest.mark.parametrize("func, depth, dim", [
+    (lambda cells: ndimage.gaussian_filter(cells, (0, 1, 2)), {"lat": 4, "lon": 2}, "lon"),
+    (lambda cells: np.gradient(cells, axis=1), {"lon": 1}, "lat"),
+    (lambda cells: np.roll(cells, -2, 2), 1, "lon"),
+    (lambda cells: cells - cells.mean(axis=0), 0, "time")])
+def test_too_little_depth_is_noticed(capfd, func, depth, dim):
+    overlap(func, depth)
+    assert TOO_LITTLE.format(dim) in capfd.readouterr().err
+
+
+def test_too_little_depth_fails_a_check(tmp_path):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lat")):
+        overlap(lambda cells: np.gradient(cells, axis=1), check=True)
+    assert not (tmp_path / "out.nc").exists()
+
+
+def doubled_in_place(cells):
+    cells *= 2
+    return cells
+
+
+@pytest.mark.parametrize("func, options", [
+    (lambda cells: ndimage.uniform_filter(cells, (1, 5, 5)), dict(depth={"lat": 2, "lon": 2})),
+    (lambda cells: cells - cells.mean(axis=0), dict(blocks={"lat": 4})),
+    (lambda cells: cells + np.random.rand(*cells.shape), {}),
+    (lambda cells: cells + np.ones((2, 20, 20)), {}),
+    (lambda cells: cells > 10, {}), (lambda cells: cells * np.nan, {}), (doubled_in_place, {})])
+def test_enough_depth_gives_no_warning(capfd, func, options):
+    overlap(func, **options)
+    assert "warning" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("call, message", [
+    (lambda: bw.map_overlap(np.hypot, U[:3, :4].rename(lon="lon_u"), U[:3, :4].rename(lat="lat_v"), depth=0,
+                            output="out.nc", processes=2), "no field has all the dimensions"),
+    (lambda: bw.label((SST > 10).astype("i1"), processes=2), "looks like a mask"),
+    (lambda: bw.label((SST > 10).where(SST.lat > 5), processes=2), "looks like a mask"),
+    (lambda: bw.label(SST, above=11, below=9, processes=2), "no value is both above 11 and below 9"),
+    (lambda: bw.label(SST[0], above=11, connectivity=4, processes=2), "give 1 for 4 neighbors"),
+    (lambda: advect(x=[-60, 60]), "1 of 2 particles start with x outside the grid, whose lon goes from 0 to 354"),
+    (lambda: advect(x=[20], y=[60], periodic="lon"), "start with y outside"),
+    (lambda: advect(U.assign_attrs(units="centimeter/s")), "divided by 100"),
+    (lambda: advect(U.rename(lon="x").assign_coords(x=("x", U.lon.values, {"units": "km"})).assign_attrs(units="m/s"),
+                    step=1, duration=2), "in m/s and the coordinates are in km")])
+def test_a_likely_mistake_gives_a_warning_at_the_analysts_line(call, message):
+    with pytest.warns(UserWarning, match=message) as caught:
+        call()
+    assert __file__ in [warning.filename for warning in caught]
+
+
+def test_their_correct_neighbors_give_none():
+    bw.map_overlap(np.hypot, SST.lat, SST.lon, depth=0, output="out.nc", processes=2)
+    bw.label(SST > 10, connectivity=3, processes=2)
+    bw.label(SST.where(SST > 10), processes=2)
+    advect(x=[-60], periodic="lon")
+    xr.testing.assert_identical(advect(step=3600, duration=7200), advect())
+
+
+@pytest.mark.parametrize("call, message", [
+    (lambda: advect(duration=5), "give a unit to both"),
+    (lambda: advect(U.expand_dims(time=np.array([9, 0], "M8[D]"))), "times must rise"),
+    (lambda: advect(duration="7200"), "`duration` must be a length of time"),
+    (lambda: bw.label(SST[0], above=0, measure={"u": U.values}), r"measure\['u'\] is a NumPy array"),
+    (lambda: bw.reduce(SST, "mean", by=SST.lat[::-1] // 10), "different coordinates along lat"),
+    (lambda: bw.quantile(SST, 0.5, dim="time"), "^`dim` is not an argument.* machines, .*failure_timeout.*$"),
+    (lambda: bw.census(SST.to_dataset(), u=SST, v=SST), "`u` is the name of a variable"),
+    (lambda: bw.census([SST.to_dataset()] * 2), "a list of paths, or one Dataset"),
+    (lambda: bw.census(SST.to_dataset(), blocks={"lat": 2}), "four counts")])
+def test_a_mistake_is_refused_with_its_remedy(call, message):
+    with pytest.raises(bw.BadInput, match=message):
+        call()
+
+
+def test_arithmetic_on_the_name_of_a_merged_value_says_how_to_read_it(run):
+    job = bw.Job.like(SST)
+    job.load(SST)
+    median = job.quantile(None, 0.5)
+    job.each(lambda cells: cells - median)
+    with pytest.raises(bw.JobFailed, match=r"block\.get"):
+        run(job)
+
+
+def test_a_step_reduces_all_dimensions_by_default(run):
+    job = bw.Job.like(SST)
+    job.load(SST)
+    count = job.reduce(None, "count")
+    assert run(job).get(count) == SST.size
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_paths_may_begin_with_a_tilde(tmp_path, monkeypatch):
+    (home := tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(home))
+    SST.to_netcdf(home / "sst.nc")
+    sst = bw.open("~/ss*.nc", "sst")
+    assert (bw.reduce(sst, "max", "time", output="~/max.zarr", dir="~/job", processes=2) == SST.max("time")).all()
+    bw.reduce(sst, "max", output="~/max.nc", processes=2)
+    assert sorted(path.name for path in home.iterdir()) == ["job", "max.nc", "max.zarr", "sst.nc"]
