@@ -433,7 +433,7 @@ def test_the_example_in_the_guide(tmp_path):
     (tmp_path / "fronts.py").write_text(re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1])
     values = numbers(shape=(4, 300, 400))
     for day in range(4):
-        xr.Dataset({"sst": (DIMS[1:], values[day])}).to_netcdf(tmp_path / f"sst-{day}.nc")
+        xr.Dataset({"sst": (DIMS[1:], values[day])}).to_netcdf(tmp_path / f"sst_{day}.nc")
     done = subprocess.run([sys.executable, "fronts.py", "--processes", "2", "--dir", "job"], cwd=tmp_path,
                           capture_output=True, text=True, check=True)
     assert int(done.stdout) == np.sum(abs(values[:, 2:] - values[:, :-2]) > 1)
