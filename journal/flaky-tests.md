@@ -26,3 +26,9 @@ a pause for a moment. Nothing is restored from the dead machine, and the job pau
 ## Wrong guesses
 Our first guess for the second row was that the [longer timeouts under congestion](congestion.md) had made dead machines count as
 alive. But the logs had no entry about congestion.
+
+## A replay log that took more than its limit
+2027-01-05. `test_a_worker_keeps_no_more_for_replay_than_it_may` failed with a peak of 323 MB, where it allows 320 for a log of 256. Six more runs gave 303
+to 324 MB, and 274 to 285 with huge pages switched off. A message of 1 MiB and its header went into a buffer of 1.125 MiB, the log counted only the message,
+and in a huge page the unused eighth is real memory. The test was right. The log now counts its buffers, and large buffers have room for a header beyond their
+round size. Six runs then gave 272 to 276 MB.

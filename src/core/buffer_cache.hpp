@@ -33,10 +33,11 @@ class BufferCache {
   static Size size_for(std::size_t bytes) {
     if (current_ == nullptr || bytes > largest_bytes) return {bytes, no_shelf};
     // Eight sizes for each doubling, so that at most an eighth is wasted.
-    bytes = std::max(bytes, smallest_bytes);
+    const std::size_t header = bytes > small_bytes ? header_bytes : 0;
+    bytes = std::max(bytes - header, header > 0 ? small_bytes + 1 : smallest_bytes);
     const std::uint32_t shift = std::bit_width(bytes - 1) - 4;
     const std::size_t eighths = ((bytes - 1) >> shift) + 1;  // from 9 to 16
-    return {eighths << shift, static_cast<std::uint32_t>(8 * (shift - 3) + eighths - 9)};
+    return {(eighths << shift) + header, static_cast<std::uint32_t>(8 * (shift - 3) + eighths - 9)};
   }
 
   static void* allocate(Size size) {
@@ -72,7 +73,11 @@ class BufferCache {
 
   static constexpr std::size_t huge_bytes = std::size_t{512} << 20;
   static constexpr std::size_t smallest_bytes = 128;
-  static constexpr std::size_t largest_bytes = std::size_t{4} << 20;
+  // Larger buffers have room for headers beyond their round size. Messages often hold a power of
+  // two, and would otherwise waste the whole eighth, which takes real memory in a huge page.
+  static constexpr std::size_t small_bytes = 16 << 10;
+  static constexpr std::size_t header_bytes = 256;
+  static constexpr std::size_t largest_bytes = (std::size_t{4} << 20) + header_bytes;
   static constexpr std::size_t max_spare_bytes = std::size_t{32} << 20;
   static constexpr std::uint32_t no_shelf = 8 * 16;
 

@@ -1,5 +1,7 @@
 #include "protocol/envelopes.hpp"
 
+#include "core/buffer_cache.hpp"
+
 namespace bw {
 namespace {
 
@@ -66,7 +68,7 @@ EnvelopeBatch EnvelopeBatch::trimmed() const {
 
 std::size_t EnvelopeBatch::bytes() const {
   std::size_t bytes = sizeof *this + packed_.size();
-  for (const Bytes& body : large_) bytes += sizeof body + body.size();
+  for (const Bytes& body : large_) bytes += sizeof body + BufferCache::size_for(body.size()).bytes;
   return bytes;
 }
 

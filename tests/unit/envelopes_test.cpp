@@ -36,6 +36,28 @@ TEST(EnvelopeBatch, ComeOutAsTheyWentIn) {
   }
 }
 
+TEST(EnvelopeBatch, CountTheMemoryThatTheirBuffersTake) {
+  const BufferCache buffers;
+  const auto bytes_with = [](std::uint32_t size) {
+    EnvelopeBatch batch;
+    batch.add(envelope_of(size));
+    return batch.bytes();
+  };
+  EXPECT_LT(bytes_with((1 << 20) + 64), (1 << 20) + 1024);
+  EXPECT_GT(bytes_with((1 << 20) + 4096), 9 << 17);
+}
+
+TEST(BufferCache, EachShelfHasOneSizeWhichIsLargeEnough) {
+  const BufferCache buffers;
+  BufferCache::Size last = BufferCache::size_for(1);
+  for (std::size_t bytes = 2; bytes <= (4 << 20) + 256; ++bytes) {
+    const BufferCache::Size size = BufferCache::size_for(bytes);
+    ASSERT_TRUE(size.bytes >= bytes && size.shelf == last.shelf + (size.bytes != last.bytes))
+        << bytes;
+    last = size;
+  }
+}
+
 TEST(EnvelopeBatch, DoNotCopyALargeBody) {
   const Envelope large = envelope_of(100'000);
   EnvelopeBatch batch;

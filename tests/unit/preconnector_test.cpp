@@ -31,8 +31,9 @@ std::vector<std::uint64_t> dialed(std::uint32_t machines, const std::vector<int>
     view->placement.ranges.push_back({{BlockId(i), BlockId(i + 1)}, {MachineId(i), 0}, Epoch(1)});
   }
   DialingHost host;
+  const Settings settings;
   const WorkerEnvironment env{
-      detail::plan_of(job), {}, host, BlockOrder(detail::plan_of(job)), {}, view};
+      detail::plan_of(job), settings, host, BlockOrder(detail::plan_of(job)), {}, view};
   BlockTable blocks(env.plan);
   blocks.on_epoch(view->placement, env.self, Epoch(), Round(1), LocalBlock::Phase::unloaded);
 
