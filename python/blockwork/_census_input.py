@@ -24,6 +24,9 @@ _COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
 _DECODERS = {"ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray",
              "LazilyIndexedArray", "_ElementwiseFunctionArray", "NativeEndiannessArray"}
 
+# The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
+_PACKING = ("_FillValue", "missing_value", "scale_factor", "add_offset")
+
 
 def _is_coordinate(name: Any, variable: Any) -> bool:
     units = str(variable.attrs.get("units", "")).lower()
@@ -76,16 +79,39 @@ def _files_behind(variable: Any, name: str) -> list[str]:
     return list(paths)
 
 
-def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
+def _open(path: str) -> Any:
     import xarray
 
+    return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None)
+
+
+def _is_decoded_alike(ours: Any, theirs: Any) -> bool:
+    """Not if the script has corrected an attribute before `decode_cf`, or if only xarray heeds one."""
+    mine, stored = ours.attrs | ours.encoding, theirs.attrs | theirs.encoding
+    keys = [key for key in _PACKING if ours.encoding or key in mine]  # `drop_encoding` changes no value
+    return "_Unsigned" not in mine | stored and all(
+        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in keys)
+
+
+def _is_joined_axis(axis: Any, paths: list[str]) -> bool:
+    """Whether these files have the coordinate's values, one part after another."""
+    start = 0
+    for path in paths:
+        with _open(path) as file:
+            part = file.variables[axis.dims[0]]
+            if not part.equals(axis[start:start + part.size]):
+                return False
+            start += part.size
+    return start == axis.size
+
+
+def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
     used = _used_names(dataset, named)
     lazy = {name: _files_behind(dataset.variables[name], name)
             for name in used if not dataset.variables[name]._in_memory}
     paths = list(dict.fromkeys(path for files in sorted(lazy.values(), key=len, reverse=True) for path in files))
     with contextlib.ExitStack() as stack:
-        files = {path: stack.enter_context(xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None))
-                 for path in {files[0] for files in lazy.values()}}
+        files = {path: stack.enter_context(_open(path)) for path in {files[0] for files in lazy.values()}}
         for file in files.values():
             require(set(_used_names(file, named)) <= set(used))
         for name in used:
@@ -100,8 +126,12 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
                 is_field = name in named or _VELOCITIES.fullmatch(name)
                 require(set(holders) <= set(lazy[name]) if is_field else holders[0] == lazy[name][0])
                 require(lazy[name] == [path for path in paths if path in lazy[name]])
-            else:  # of a joined axis, the first file has only the start
-                require(theirs.equals(ours[:theirs.shape[0]] if ours.dims == (name,) else ours))
+                require(_is_decoded_alike(ours, theirs))
+            elif ours.dims == (name,) and theirs.shape[0] < ours.size:
+                along = [lazy[other] for other in lazy if name in dataset.variables[other].dims]
+                require(_is_joined_axis(ours, max(along, key=len)))
+            else:
+                require(theirs.equals(ours))
     return paths
 
 
@@ -116,6 +146,7 @@ def files_of(dataset: Any, named: Collection[str]) -> list[str] | None:
 def copy_to_file(dataset: Any, named: Collection[str], path: str | os.PathLike) -> None:
     """Writes the variables that the census may use as NetCDF, with little of them in memory."""
     import netCDF4
+    import xarray
 
     used = _used_names(dataset, named)
     axes = [name for name in used if dataset.variables[name].dims == (name,)]
@@ -125,6 +156,8 @@ def copy_to_file(dataset: Any, named: Collection[str], path: str | os.PathLike) 
             variable = dataset.variables[name]
             if name in axes or variable.dtype.kind not in "fiub":
                 continue
+            if "_Unsigned" in variable.attrs:  # which the census does not heed
+                variable = xarray.conventions.decode_cf_variable(name, variable)
             if variable.ndim == 3 and _is_coordinate(name, variable):
                 variable = variable[0]  # `open_mfdataset` repeats it along time
             coordinates = [other for other in dataset[name].coords if other in used and other not in axes]

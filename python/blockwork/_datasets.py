@@ -68,8 +68,9 @@ class Variable:
     part, and `variable.values` all of it.
     """
 
-    def __init__(self, raw: Any, dims: Sequence[str], dtype: Any = None) -> None:
+    def __init__(self, raw: Any, dims: Sequence[str], dtype: Any = None, selections: tuple = ()) -> None:
         self._raw = raw
+        self._selections = selections  # those that led to it, for a job's fingerprint
         self.name: str = raw.name()
         self.dims: tuple[str, ...] = tuple(dims)
         self.shape: tuple[int, ...] = tuple(raw.shape()[:len(dims)])
@@ -107,14 +108,15 @@ class Variable:
 
     def astype(self, dtype: Any) -> "Variable":
         """A view as float32 or float64; or as the stored type of integers, which is not unpacked."""
-        return Variable(self._raw, self.dims, dtype)
+        return Variable(self._raw, self.dims, dtype, self._selections)
 
     def __getitem__(self, key: Any) -> "Variable":
         selection = selection_of(key, self.shape)
         names = iter(self.dims)
         dims = [("" if item is None else next(names), item) for item in selection]
         raw = selected(self._raw, selection if self.dims else [0, *selection])
-        return Variable(raw, [name for name, item in dims if not isinstance(item, int)], self.dtype)
+        return Variable(raw, [name for name, item in dims if not isinstance(item, int)], self.dtype,
+                        (*self._selections, selection))
 
     def isel(self, **indices: int | slice) -> "Variable":
         """Indexes by the names of dimensions, as in `sst.isel(depth=0, time=slice(0, 30))`."""
@@ -125,10 +127,16 @@ class Variable:
     def _transposed(self, order: Sequence[int]) -> "Variable":
         if list(order) == sorted(order):
             return self
-        return Variable(self._raw.with_axes(order), [self.dims[axis] for axis in order], self.dtype)
+        return Variable(self._raw.with_axes(order), [self.dims[axis] for axis in order], self.dtype, self._selections)
+
+    @functools.cached_property
+    def _is_marked_unsigned(self) -> bool:
+        return np.dtype(self._raw.type()).kind == "i" and str(self.attrs.get("_Unsigned")).lower() == "true"
 
     def _read_into(self, array: np.ndarray, first: Sequence[int], lower: Sequence[int],
                    upper: Sequence[int]) -> None:
+        if self.dtype.kind == "f" and self._is_marked_unsigned:
+            raise BadInput(f"{self.name} holds unsigned numbers in a signed type (_Unsigned): open it with xarray")
         read = self._raw.read_unpacked if self.dtype.kind == "f" else self._raw.read_stored
         read(array, first, lower, upper)
 

@@ -33,6 +33,7 @@ class Dimensions:
         self.declared = tuple(names)
         self.axis_of: dict[Hashable, int] = {name: axis for axis, name in enumerate(names)}
         self._labels: dict[Hashable, Any] = {}  # the first coordinate that was seen with each name
+        self._unchecked: list[Any] = []
 
     def names(self) -> list[Hashable]:
         """For each axis, the first name that is known for it, or one that is made up."""
@@ -65,6 +66,18 @@ class Dimensions:
             self._learn(source)
             self._check_labels(source)
         return self.order(source)
+
+    def check_labels_at_run(self, source: Any) -> None:
+        """For a variable that need not span the grid. The one that does may be declared later."""
+        self._unchecked.append(source)
+
+    def check_labels(self) -> None:
+        """Raises BadInput if one of those has the grid's coordinates in another order."""
+        for source in self._unchecked:
+            try:
+                self._check_labels(source)
+            except ValueError as error:
+                raise BadInput(str(error)) from None
 
     def order(self, source: Any) -> list[int]:
         """As `match`, by what is known so far, and without learning or checking."""

@@ -115,13 +115,28 @@ def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str
 
 
 def checksum_in_memory(source: Any) -> int | None:
-    """Of an array of numbers with no file behind it, which each machine and resume makes anew."""
+    """Of an array of numbers in memory, which each machine and resume makes anew. One that was loaded
+    from a file counts too, since it may have been changed afterwards."""
     array = getattr(getattr(source, "variable", None), "_data", source)
-    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or paths_of(source):
+    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or any(_paths_under(array)):
         return None
+    return checksum(array)
+
+
+def checksum(array: np.ndarray) -> int:
     array = np.ma.filled(array)
     parts = np.array_split(array.reshape(-1) if array.flags.c_contiguous else array,
                            array.nbytes // _CHECKSUM_PART_BYTES + 1)
+
+    def of_part(part: np.ndarray) -> int:
+        return zlib.crc32(np.ascontiguousarray(part).view(np.uint8))
+
+    if len(parts) == 1:
+        return checksum_of_values([of_part(parts[0])])
     with concurrent.futures.ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 8)) as pool:
-        checksums = pool.map(lambda part: zlib.crc32(np.ascontiguousarray(part).view(np.uint8)), parts)
-        return zlib.crc32(repr(list(checksums)).encode())
+        return checksum_of_values(list(pool.map(of_part, parts)))
+
+
+def checksum_of_values(*values: Any) -> int:
+    """Of values whose `repr` is complete, and the same in every interpreter."""
+    return zlib.crc32(repr(values).encode())

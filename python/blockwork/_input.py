@@ -48,6 +48,13 @@ class Input:
         return _engine.Rereadable(
             paths, [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]])
 
+    def fingerprint(self, source: Any) -> int | None:
+        """Of all that decides an input's values, apart from the contents of its files. Call `prepare` first."""
+        if isinstance(source, Variable):
+            return _identity.checksum_of_values(source.dtype, source._selections)
+        view = self._files.view_of(source)
+        return view.fingerprint() if view else _identity.checksum_in_memory(source)
+
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""
         self._files.add([variable])

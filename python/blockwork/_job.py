@@ -383,14 +383,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
+        self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
         run_options.dir = _options.next_dir_from_command_line() or run_options.dir
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
-        checksums = list(map(_identity.checksum_in_memory, inputs))
         named = self._variables.values()
         self._generators.find(named)
         rereadable = self.grid._input.prepare(inputs, named)
+        checksums = list(map(self.grid._input.fingerprint, inputs))
         identity = repr((_identity.hash_of_code(), checksums, self._identity,
                          _identity.seed_of_hash(named)))
         results = []

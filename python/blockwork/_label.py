@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 from ._errors import BadInput, warn
 from ._input import names_in
 from ._label_step import LabelStep, checked_measure
-from ._library import Fields, LibraryCall
+from ._library import Fields, LibraryCall, without_epoch
 
 if TYPE_CHECKING:
     import pandas
@@ -62,7 +62,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
     if track is not None and track in names_in(periodic):
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
     call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
-    labels = None if output is None else call.output(output, "label")
+    labels = None if output is None else call.output(output, "label", without_epoch(fields.attrs))
     with call.job.each_window():
         step = LabelStep(call.job, fields["field"], call.sources["field"],
                          {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,

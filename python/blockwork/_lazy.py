@@ -14,6 +14,7 @@ import numpy as np
 
 from . import _engine
 from ._datasets import Selection, selected
+from ._identity import checksum, checksum_of_values
 
 Corner = Sequence[int]
 Decoder = tuple[Callable[[np.ndarray], np.ndarray], ...]  # to be applied in this order
@@ -45,6 +46,10 @@ class LazyArray:
         """Empty if the array can be divided anywhere at no cost."""
         return []
 
+    def fingerprint(self) -> int:
+        """Of how the values come from the files, whose contents it does not cover."""
+        raise NotImplementedError
+
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Indexed(LazyArray):
@@ -66,6 +71,15 @@ class Indexed(LazyArray):
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         return self.array[tuple(map(slice, lower, upper))]
 
+    def fingerprint(self) -> int:
+        without_repeats = tuple(slice(None) if stride else slice(1) for stride in self.array.strides)
+        return checksum_of_values(self.shape, checksum_of_numbers(self.array[without_repeats]))
+
+
+def checksum_of_numbers(array: Any) -> int | None:
+    """None for an array of anything else, whose bytes may be addresses."""
+    return checksum(np.asarray(array)) if array.dtype.kind in "biufc" else None
+
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class View(LazyArray):
@@ -75,6 +89,7 @@ class View(LazyArray):
     decoders: tuple[Decoder, ...]
     starts: tuple[int, ...] = (0,)
     axis: int = 0
+    history: tuple = ()  # the selections, transpositions and joins that led to it
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -93,12 +108,13 @@ class View(LazyArray):
         axis = sum(not isinstance(item, int) for item in selection[:position])
         return View(selected(self.stored, selection), self.decoders[files],
                     tuple(max(start - first, 0) for start in self.starts[files]),
-                    axis if isinstance(along, range) else 0)
+                    axis if isinstance(along, range) else 0, (*self.history, list(selection)))
 
     def transpose(self, order: Sequence[int]) -> "View":
         if list(order) == sorted(order):
             return self
-        return View(self.stored.with_axes(order), self.decoders, self.starts, order.index(self.axis))
+        return View(self.stored.with_axes(order), self.decoders, self.starts, order.index(self.axis),
+                    (*self.history, tuple(order)))
 
     @staticmethod
     def join(views: Sequence["View"], axis: int) -> "View":
@@ -108,7 +124,8 @@ class View(LazyArray):
         return View(_engine.Variable.join([view.stored for view in views], axis),
                     tuple(decoder for view in views for decoder in view.decoders),
                     tuple(offset + start for view, offset in zip(views, offsets)
-                          for start in view.starts), axis)
+                          for start in view.starts), axis,
+                    (axis, *(view.fingerprint() for view in views)))
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         stored = np.empty(list(map(operator.sub, upper, lower)), self.stored.type())
@@ -128,6 +145,9 @@ class View(LazyArray):
     def chunk_boundaries(self) -> Boundaries:
         axes = range(len(self.shape)) if self.stored.is_compressed() else []
         return [self.stored.chunk_boundaries(axis) for axis in axes]
+
+    def fingerprint(self) -> int:
+        return checksum_of_values(self.stored.name(), self.history)
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -188,6 +208,9 @@ class Picked(LazyArray):
     def chunk_boundaries(self) -> Boundaries:
         return [(np.flatnonzero(np.diff(np.searchsorted(boundaries, along, "right"))) + 1).tolist()
                 for boundaries, along in zip(self.view.chunk_boundaries(), self.positions)]
+
+    def fingerprint(self) -> int:
+        return checksum_of_values(self.view.fingerprint(), *map(checksum, self.positions))
 
 
 def _is_consecutive(positions: np.ndarray) -> bool:
@@ -255,6 +278,15 @@ class Expression(LazyArray):
     def chunk_boundaries(self) -> Boundaries:
         return next(filter(None, (leaf.chunk_boundaries() for leaf in self._leaves()
                                   if leaf.shape == self.shape)), [])
+
+    def fingerprint(self) -> int:
+        return self._evaluate(lambda leaf: leaf.fingerprint(),
+                              lambda function, operands: checksum_of_values(_name_of(function), operands), {})
+
+
+def _name_of(function: Any) -> str:
+    """Dask passes the function of an expression to a wrapper, by keyword."""
+    return " ".join(getattr(one, "__name__", "") for one in [function, *getattr(function, "keywords", {}).values()])
 
 
 def _broadcast_box(operand: LazyArray, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:

@@ -18,8 +18,14 @@ if TYPE_CHECKING:
 MAX_DIMS = 4
 
 # These describe how the input was stored, and would make a reader change the output's values.
-_STORAGE_ATTRIBUTES = {"_FillValue", "_Unsigned", "actual_range", "add_offset", "coordinates", "dtype",
+_STORAGE_ATTRIBUTES = {"_Encoding", "_FillValue", "_Unsigned", "actual_range", "add_offset", "coordinates", "dtype",
                        "missing_value", "scale_factor", "valid_max", "valid_min", "valid_range"}
+
+
+def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:
+    """For labels, counts and the like, which xarray would read as dates if they had "days since 2000" as units."""
+    is_dates = "since" in str(attrs.get("units"))
+    return {name: value for name, value in attrs.items() if not (is_dates and name in ("units", "calendar"))}
 
 
 def _checked(field: Any, name: str) -> Any:

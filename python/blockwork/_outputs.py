@@ -131,10 +131,16 @@ class Table:
 
 def _storable(coordinate: Any) -> Any:
     """Without the encoding of its old file. Intervals and pandas' other own types become text."""
+    import pandas
     import xarray
 
-    values = coordinate.values if isinstance(coordinate.dtype, np.dtype) else np.asarray(coordinate.values).astype(str)
-    return xarray.Variable(coordinate.dims, values, coordinate.attrs)
+    values, attrs = np.asarray(coordinate.values), dict(coordinate.attrs)
+    if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) in ("integer", "floating"):
+        values = np.array(values.tolist())
+    if not isinstance(coordinate.dtype, np.dtype) and values.dtype.kind not in "biuf":
+        values = values.astype(str)
+        attrs.pop("_FillValue", None)  # bins have the attributes of the numbers that were binned
+    return xarray.Variable(coordinate.dims, values, attrs)
 
 
 def _is_stacked(name: Any, coordinate: Any) -> bool:

@@ -111,12 +111,13 @@ class _Clock:
         self.origin = self.coordinate.values[0]
         self.has_dates = self.coordinate.dtype.kind in "MmO"
         self.unit = 1.0  # of a plain number on the axis
-        if self.on_sphere and not self.has_dates and self.coordinate.size > 1:
+        if self.on_sphere and not self.has_dates:
             unit = str(self.coordinate.attrs.get("units", "")).split(" ")[0].lower()
-            if (unit := unit if unit == "s" else unit.rstrip("s")) not in _SECONDS_IN:
+            unit = unit if unit == "s" else unit.rstrip("s")
+            if unit not in _SECONDS_IN and self.coordinate.size > 1:
                 raise BadInput(f"{self.coordinate.name} holds plain numbers of an unknown unit: give it dates, or "
                                'a `units` attribute such as "days"')
-            self.unit = _SECONDS_IN[unit]
+            self.unit = _SECONDS_IN.get(unit, 1)
 
     def length(self, span: Any, name: str) -> float:
         import pandas
@@ -236,6 +237,9 @@ def declare_in_own_job(job: "Job", u: Any, v: Any, *others: Any) -> Answer:
         raise BadInput("particles need a job with the dimensions time, y and x, as Job.like(u) makes it")
     u, v = _arranged(u, v, job.grid._dimensions.declared)
     Fields({"u": u, "v": v})
+    if _is_axis(u, u.dims[1], "x") or _is_axis(u, u.dims[2], "y") or any(_is_time(u, dim) for dim in u.dims[1:]):
+        raise BadInput(f"particles need a job with the dimensions time, y and x in that order, and not {u.dims}: "
+                       "transpose u before Job.like(u)")
     return declare(job, u, v, *others)
 
 

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine
+from . import _engine, _identity
 from ._errors import BadInput
 from ._input import names_in
 
@@ -51,6 +51,7 @@ class Reduction:
     Attributes:
         dims, coords: those of the result.
         names_in_file: a name for each axis of the engine's result; None if that cannot be written.
+        identity: what decides the result, for the job's fingerprint.
     """
 
     def __init__(self, how: str, dim: Any, by: Any, sizes: Mapping[Hashable, int],
@@ -72,6 +73,8 @@ class Reduction:
             statistics[how], list(sizes.values()), [dims.index(name) for name in self._reduced],
             *([self._groups.of_cell, self._groups.count, self._group_axis] if self._groups else []))
         self._label(coords)
+        self.identity = repr((how, self._reduced, self.dims,
+                              self._groups and (self._groups.shape, _identity.checksum(self._groups.of_cell))))
 
     def _dims_to_reduce(self, dim: Any, groups: _Groups | None) -> list[Hashable]:
         if dim is None or dim is ...:

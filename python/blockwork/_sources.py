@@ -60,6 +60,7 @@ def _axes_on_grid(variable: Any, grid: Grid) -> Sequence[int]:
     if names is not None and len(names) < len(grid.cells) and all(name in axis_of for name in names):
         axes = [axis_of[name] for name in names]
         if tuple(variable.shape) == tuple(grid.cells[axis] for axis in axes):
+            grid._dimensions.check_labels_at_run(variable)
             return axes
     if len(variable.shape) > len(grid.cells):
         raise BadInput(f"the field has shape {variable.shape}, but the grid {grid.cells}")

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
-from ._library import Fields, LibraryCall, load_xarray, open_output
+from ._library import Fields, LibraryCall, load_xarray, open_output, without_epoch
 from ._reduction import Reduction
 
 if TYPE_CHECKING:
@@ -52,24 +52,24 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
     call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
     call.job._meanwhile = load_xarray
-    arguments = how, reduction.dims, [coordinate.shape for coordinate in reduction.coords.values()]
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
     dtype = _sources.type_of(field)
+    attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
 
     # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
     lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
     if output is None or reduction.names_in_file is None or lacks_integers:
-        answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, fields.attrs)
+        answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
 
         def write(result: Any) -> None:  # on only one of the machines that run the script
             _outputs.write_from_memory(result.get(answer).rename(name), output)
 
-        return call.run(*arguments, finish=None if output is None else write).get(answer)
+        return call.run(reduction.identity, finish=None if output is None else write).get(answer)
     file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
                                  reduction.names_in_file)
-    _outputs.declare_variable(file.file(), name, fields.attrs, reduction.coords)
+    _outputs.declare_variable(file.file(), name, attrs, reduction.coords)
     _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
-    call.run(*arguments)
+    call.run(reduction.identity)
     return open_output(output, name).transpose(*reduction.dims)
 
 

@@ -47,6 +47,7 @@ class StatisticsSteps:
     grid: Grid
     _plan: Any
     _open_scopes: list
+    _identity: list[str]
     _source: Callable[[Any], Any]
     _callback: Callable[[Callable, int], Callable]
 
@@ -156,6 +157,8 @@ class StatisticsSteps:
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
         reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), getattr(cells, "coords", {}))
+        self._identity.append(reduction.identity)
+        self.grid._dimensions.check_labels_at_run(by)
         if receive is None:
             return self._reduce_for_script(source, reduction, _type_if_known(cells), getattr(cells, "name", None), {})
         tell = self._callback(receive, 2)

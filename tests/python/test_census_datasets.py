@@ -100,6 +100,29 @@ def test_a_changed_dataset_is_never_taken_for_its_file(tmp_path, change, chunks)
     assert files_of(change(xr.open_dataset(path, chunks=chunks)), ()) is None
 
 
+@pytest.mark.parametrize("correction", [{"scale_factor": np.float32(-1)}, {"missing_value": np.float32(0.5)}])
+def test_a_dataset_that_is_decoded_otherwise_is_not_taken_for_its_file(tmp_path, correction):
+    (path,) = write(tmp_path, "roms")
+    raw = xr.open_dataset(path, decode_cf=False)
+    assert files_of(xr.decode_cf(raw), ()) and files_of(xr.decode_cf(raw).drop_encoding(), ())
+    raw["u"].attrs.update(correction)
+    assert files_of(xr.decode_cf(raw), ()) is None
+
+
+def test_a_time_that_is_changed_in_a_later_file_is_noticed(tmp_path):
+    data = in_two_files(*write(tmp_path, "roms"))
+    later = data.time.copy(data=data.time.values + np.array([0, 5], "m8[D]"))
+    assert files_of(data.assign_coords(time=later), ()) is None
+
+
+@pytest.mark.parametrize("mask_and_scale", [True, False])
+def test_a_dataset_of_unsigned_values_in_a_signed_type(tmp_path, mask_and_scale):
+    packed = dict(dtype="i2", _Unsigned="true", scale_factor=2 ** -13, add_offset=-4, _FillValue=np.int16(-1))
+    xr.load_dataset(*write(tmp_path, "roms")).to_netcdf(path := tmp_path / "packed.nc", encoding={"u": packed})
+    pd.testing.assert_frame_equal(census(xr.open_dataset(path, mask_and_scale=mask_and_scale)),
+                                  census(xr.load_dataset(path)))
+
+
 def test_a_slice_and_an_expression(tmp_path):
     (path,) = write(tmp_path, "roms")
     whole, data = census(path), xr.open_dataset(path, chunks={}).isel(time=1)

@@ -163,3 +163,44 @@ def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
     assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 0, 1]
+
+
+# The script's field depends on a settings file. While there is a file named "stop", it dies after its first job.
+CHANGING = """
+import os, numpy as np, xarray as xr, blockwork as bw
+n, by = int(open("settings").read()), None
+field, lazy = xr.open_dataarray("sst.nc"), xr.open_dataarray("sst.nc", chunks=2)
+{change}
+bw.reduce(field, "sum", "x", by=by)
+if os.path.exists("stop"):
+    os.kill(os.getpid(), 9)
+bw.top(field, 1)
+"""
+
+
+@pytest.mark.parametrize("change", [
+    "by = xr.DataArray(np.arange(4) < n, dims='x', name='group')",
+    "field = field[n:n + 2]",
+    "field = field[[3, n, 0]]",
+    "field = bw.open('sst.nc', 'sst')[n:n + 2]",
+    "field.load().values *= n",
+    "field = lazy * n",
+    "field = lazy * np.full(4, n)",
+    "field = (lazy * n).rolling(x=2).mean()",
+])
+def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
+    folder = jobs.folder
+    xr.DataArray([1., 2., 3., 4.], dims="x", name="sst").to_netcdf(folder / "sst.nc")
+    (folder / "analysis.py").write_text(CHANGING.format(change=change))
+    (folder / "settings").write_text("1")
+    (folder / "stop").touch()
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    assert job.wait() == -9, job.stderr
+    (folder / "stop").unlink()
+
+    (folder / "settings").write_text("2")
+    refused = blockwork("resume", folder / "job")
+    assert refused.returncode != 0 and "another program, plan, arguments, input" in refused.stderr
+    (folder / "settings").write_text("1")
+    resumed = blockwork("resume", folder / "job")
+    assert resumed.returncode == 0, resumed.stderr
