@@ -305,3 +305,6 @@ The other changes are as strict as what they replaced.
 
 **What is still open.** With a drawn timeout, the checker of liveness is generous: it allows 27 minutes at a timeout of 40 s. And no
 checker's limit shrinks with a timeout that is shorter than the default. The six restorations have been checked only by their author.
+
+**Later changes, up to 6357684.** The same reviewer read these, but did not run them. None is weaker. One limit became tighter (2ec366e), two tests
+now share an identical set-up (e3a64a2), one follows the guide's new file names (695db07), and one keeps its settings alive (b849feb). The rest only add tests.
