@@ -32,6 +32,8 @@ Times are until the catalog is written, and each ratio is the worst run over the
 
 | | undisturbed | one machine slow | times as long | target |
 | --- | --- | --- | --- | --- |
+| one of 8 on an idle host of 32 cores, at a quarter of its speed (2ec366e) | 5.38, 5.27, 5.00 | 6.51, 6.92, 6.49 | 1.31 | 1.33 |
+| the same, with `--blocks 192,1,8,8` | 6.72, 6.30, 6.57 | 7.36, 7.85, 8.59 | 1.31 | 1.33 |
 | one of 64 separate machines, at a fifth of its speed | 17.2, 16.9, 15.7 | 21.9, 17.0, 16.0 | **1.30** | 1.2 |
 
 On 64 machines, other programs took four fifths of a different machine's core in each run, and it was evicted 1.2 to 1.4 s after the job began. Two runs lost nothing.

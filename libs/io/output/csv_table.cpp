@@ -15,9 +15,6 @@ namespace {
 constexpr std::size_t max_text_bytes = 8 << 20;  // that a piece could come to
 // A block's rows are often only a few pages, and the kernel handles large writes far more cheaply.
 constexpr std::size_t min_write_bytes = 2 << 20;
-// A writer with so few cores is limited by them, and the page cache would take a third of its time.
-// With more, the cache lets the threads write side by side.
-constexpr std::size_t max_threads_for_direct = 2;
 
 struct TextPiece {
   std::int64_t rows = 0;
@@ -39,7 +36,9 @@ class CsvWriter final : public OutputWriter {
         file_(table.destination(), temporary_.name(), O_WRONLY),
         size_(header.size()) {
     file_.write(0, header);
-    if (pool_.threads() <= max_threads_for_direct) direct_.emplace(file_, temporary_.name());
+    // The page cache would take a third of a single core. With more cores, it lets the threads
+    // write side by side.
+    if (TaskPool::cores() == 1) direct_.emplace(file_, temporary_.name());
   }
 
   void write(const Bytes& bytes) override {

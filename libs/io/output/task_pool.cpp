@@ -6,18 +6,14 @@
 #include <utility>
 
 namespace bw::io {
-namespace {
 
-// Even on one core a second thread pays, since tasks wait for the disk.
-std::size_t thread_count() {
+std::size_t TaskPool::cores() {
   cpu_set_t cores;
-  const int count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp(count, 2, 16);
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-}  // namespace
-
-TaskPool::TaskPool() : max_threads_(thread_count()) {}
+// Even on one core a second thread pays, since tasks wait for the disk.
+TaskPool::TaskPool() : max_threads_(std::clamp<std::size_t>(cores(), 2, 16)) {}
 
 void TaskPool::add(Task task) {
   std::unique_lock lock(mutex_);

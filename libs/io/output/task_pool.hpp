@@ -17,6 +17,8 @@ class TaskPool {
 
   TaskPool();
 
+  static std::size_t cores();  // that this process may use
+
   // Waits while enough tasks are queued. Both throw what an earlier task has thrown.
   void add(Task task);
   void wait_for_all();
