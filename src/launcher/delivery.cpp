@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <thread>
 
 #include "protocol/result_reader.hpp"
@@ -105,9 +104,6 @@ OutputFiles prepare_outputs(const PreparedJob& job) {
   const std::optional<NodeOptions>& node = job.file.node;
   const OutputContext context{fmt::format("{:016x}", job.setup.secret.job()),
                               node ? node->name : "local", node ? job.file.machines : 1};
-  // Without this, a write beyond the limit on file size would kill the launcher. It is to fail as
-  // on a full disk.
-  if (!job.setup.plan.outputs.empty()) std::signal(SIGXFSZ, SIG_IGN);
   for (const std::shared_ptr<Output>& output : job.setup.plan.outputs) output->prepare(context);
   std::vector<fs::path> stores;
   for (int i = 0; i < (node ? 1 : job.file.machines); ++i) {

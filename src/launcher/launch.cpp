@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "launcher/delivery.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
@@ -80,6 +82,9 @@ void write_output(Result& result, const Finish& finish, const RunOptions& option
 
 std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
                               const Finish& finish) {
+  // Without this, a log or an output that grew beyond the limit on file size would kill the
+  // launcher. The write is to fail as on a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   note_inherited_files();
   const PreparedJob job = prepare(plan, options);
   std::optional<Result> result = run(job, options, finish);
