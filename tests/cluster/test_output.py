@@ -21,7 +21,8 @@ def run(jobs, load, *options):
 
 
 def start_held(jobs, load, *options):
-    """On local machines, whose workers send only as many envelopes as the shim allows."""
+    """On local machines, which send each other only as many envelopes as the shim allows. It does not hold back
+    the workers of one machine, since they share memory."""
     shim = Shim.create(jobs.folder / "dials")
     dir = jobs.folder / "job"
     return jobs.spawn([*shim.prefix, *load.command, *words(*options, "--json --dir", dir)], dir), shim
@@ -142,7 +143,7 @@ def test_a_finished_job_whose_workers_wrote_the_chunks_keeps_its_store(jobs):
 @pytest.mark.parametrize("table", ["table.csv", "table.nc"])
 def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table):
     load = Writing(table, "-", cells=(6, 6, 8), rows=20_000)
-    job, shim = start_held(jobs, load, "--processes 2")
+    job, shim = start_held(jobs, load, "--machines 2 --processes 1")
     job.wait_for(lambda status: status["state"] == "running")
     resource.prlimit(job.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
     shim.allow(FOR_EVER)
