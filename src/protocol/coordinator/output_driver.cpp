@@ -26,11 +26,23 @@ Round complete_through(const ClusterSnapshot& cluster, const Checkpoint& checkpo
   return all_saved && is_round_known ? round : std::min(slowest, round);
 }
 
+bool awaits_members(const ClusterSnapshot& cluster) {
+  const auto is_unheard = [&](const Member& member) {
+    return member.alive && !cluster.detector.of(member).heartbeat;
+  };
+  return !cluster.absences.settled && std::ranges::any_of(cluster.view.members, is_unheard);
+}
+
 }  // namespace
 
 void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& links,
                           const Checkpoint& checkpoint, bool last_try) {
-  choose_replicas(cluster, links, last_try);
+  inherited_ranks_.clear();
+  if (replicas_.empty() && awaits_members(cluster)) {
+    inherit_ranks(cluster);
+  } else {
+    choose_replicas(cluster, links, last_try);
+  }
   assignment_ = {.through = complete_through(cluster, checkpoint)};
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (heartbeat.output.pieces_made == 0) continue;
@@ -49,6 +61,16 @@ void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& lin
     if (peer == nullptr) continue;
     holders_.emplace(machine, peer->node.address);
     if (whole.empty()) damaged_holders_.push_back(machine);
+  }
+}
+
+// A new coordinator may not have heard from the replicas yet. If it chose among the machines that
+// it has heard, those would fetch and write all the output again.
+void OutputDriver::inherit_ranks(const ClusterSnapshot& cluster) {
+  for (const Member& member : cluster.view.members) {
+    const PeerState& peer = cluster.detector.of(member);
+    if (member.alive && peer.machine && peer.heartbeat && peer.heartbeat->output.rank)
+      inherited_ranks_[*peer.machine] = *peer.heartbeat->output.rank;
   }
 }
 
@@ -91,8 +113,9 @@ std::size_t OutputDriver::rank_of(MachineId machine) const {
 }
 
 std::optional<OutputAssignment> OutputDriver::assignment_of(MachineId machine) const {
-  const std::size_t rank = rank_of(machine);
-  const bool is_replica = rank < replicas_.size();
+  const bool is_inherited = inherited_ranks_.contains(machine);
+  const std::size_t rank = is_inherited ? inherited_ranks_.at(machine) : rank_of(machine);
+  const bool is_replica = is_inherited ? rank != UINT32_MAX : rank < replicas_.size();
   if (!is_replica && std::ranges::count(damaged_holders_, machine) == 0) return std::nullopt;
   OutputAssignment assignment = is_replica ? assignment_ : OutputAssignment();
   assignment.rank = is_replica ? rank : UINT32_MAX;

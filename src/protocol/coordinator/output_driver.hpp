@@ -30,10 +30,13 @@ class OutputDriver {
                                            std::span<const MachineId> of_rest) const;
 
  private:
+  void inherit_ranks(const ClusterSnapshot& cluster);
   void choose_replicas(const ClusterSnapshot& cluster, const LinkMonitor& links, bool last_try);
   std::size_t rank_of(MachineId machine) const;  // past the last if it is no replica
 
   std::vector<MachineId> replicas_;
+  // Until it has chosen those: the ranks that the last coordinator gave out.
+  std::map<MachineId, std::uint32_t> inherited_ranks_;
   OutputAssignment assignment_;           // what every replica is told, apart from its rank
   std::map<MachineId, Address> holders_;  // of the commit's log, or of what is left of it
   // If no holder has the whole log, these fetch what they lack from each other.

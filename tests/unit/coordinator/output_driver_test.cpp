@@ -47,6 +47,28 @@ TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
   EXPECT_FALSE(driver.assignment_of(MachineId(1)));
 }
 
+TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
+  TestCluster c;
+  c.heartbeats[3].output.rank = 0;
+  c.heartbeats[2].output.rank = 1;
+  const Heartbeat late = c.heartbeats.extract(3).mapped();
+  c.detector.emplace(c.context, *c.view, PreviousCoordinator());
+  c.pass(100ms);
+  OutputDriver driver = updated(c);
+  EXPECT_FALSE(driver.assignment_of(MachineId(1)));
+  EXPECT_EQ(driver.assignment_of(MachineId(2)).value().rank, 1);
+
+  OutputDriver if_it_died = driver;
+  c.kill({});
+  if_it_died.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_EQ(names_of(if_it_died.replicas()), "m2 m1");
+
+  c.heartbeats[3] = late;
+  c.pass(100ms);
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_EQ(names_of(driver.replicas()), "m3 m2");
+}
+
 TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoint) {
   const auto through = [](const Checkpoint& checkpoint) {
     return [=](TestCluster& c) {
