@@ -22,12 +22,27 @@ Each row is one run, and includes the changes above it.
 With those changes, the same catalog came through a silent death in 49.8 s (batch t), and 40 merges of 65,536 values gave the right answer (u). A drill with commits made two of them
 before its time limit (v). That limit ended the coordinator first, and 256 nodes then tried to take over within 5 s, which overwhelmed etcd again. So the turns of an election now also grow with the interval of heartbeats (6f09450).
 
-**The death of the coordinator among 997 is not shown to be survived in good time.** With those longer turns (batch z), there were 61 attempts at a takeover in a minute, and no catalog when the limit of 100 s
-came. Every successor shared its core with 15 other nodes, and the first coordinator had needed most of a core, so we think that this rehearsal cannot decide it. The simulator passes that case.
-
 **The choice has a price.** Among 1,000 machines a death is noticed after 5 s, and joining takes 7 s even if etcd has many cores. Up to 128 machines
 nothing changes, and among 256 joining is spread over a second. Passing heartbeats up a tree would keep the 1.5 s, but a death inside the tree
 would then silence healthy machines, so we did not build it. We did not try batch n without the pacing of records, so that may not be needed.
+
+## The coordinator's death among 997
+In the first trial (batch z) there were 61 attempts at a takeover in a minute, and no catalog at the limit of 100 s. Every successor shared its core with 15 other nodes,
+and the first coordinator had needed most of a core. So we gave the first two successors a machine each, on three more machines.
+
+The takeover then succeeded, and showed a defect. The new coordinator chose the output's replicas among the first machines that it heard from, and kept them. They fetched
+all the output again, here on a sixteenth of a core. Since 143c5e4 a new coordinator repeats the ranks that the nodes report until it has heard from all, or given up on them.
+
+| seconds to the catalog, and attempts at a takeover | it dies after 12 s | 16 s | 24 s |
+| --- | --- | --- | --- |
+| before (b849feb; batches ca, cb, cc) | 78.9; 7 | 63.4; 1 | none at the limit of 100 s; 1. Run again to look for a hang: 69.9; 1 |
+| **after** (143c5e4; batch cd) | 70.8; 3 | 46.8; 1 | 47.3; 1 |
+
+Every catalog that we hashed was the right one. For the run of 46.8 s we collected the logs too soon: that is when the other 996 machines had ended, and we have no hash.
+In the second series the second replica had a machine of its own too, so the rows differ in more than the code. We did not find out whether the run that reached its limit was only slow.
+
+Two weaknesses are left, and both show in the run of 70.8 s. Every node sends its vote to the same five members, and those that shared a core were then too busy to be heard, and were evicted.
+And the writer changed after all, from the first replica to the second.
 
 ## The cause of the slow join
 [On 256 machines](scale.md) joining took 0.6 s, and we wrote that etcd's processors were not the cause. Today they are. On 16 machines the job begins after 0.35 s and on
