@@ -180,6 +180,10 @@ class Jobs:
         self.folder = folder
         self._started = []
 
+    @property
+    def latest(self):
+        return self._started[-1]
+
     def spawn(self, command, dir, cwd=None):
         """Any command line, such as `blockwork node` inside a network namespace."""
         self._started.append(Job(command, dir, self.folder / f"output{len(self._started)}", cwd))

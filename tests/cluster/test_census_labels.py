@@ -46,6 +46,7 @@ def test_a_death_changes_no_label(jobs, victim, round, how):
     files = write(jobs, SmallRing(1), "nemo", noise)
     labelled(jobs, files, how=f"--blocks 1,1,3,5 --window 1 --kill {victim}@{round} {how}",
              layout="--machines 3 --processes 2").close()
+    assert jobs.latest.outcome()["recoveries"] >= 1
     assert not (jobs.folder / "job0" / victim).exists()
 
 

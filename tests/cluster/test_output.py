@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from harness import send_signal, wait_until, words
+from harness import children, send_signal, wait_until, words
 from outputs import OUTPUT_JOB, Writing, leftovers, read_output
 from shim import FOR_EVER, Shim
 
@@ -140,12 +140,29 @@ def test_a_finished_job_whose_workers_wrote_the_chunks_keeps_its_store(jobs):
     assert not (jobs.folder / "field.zarr").exists()
 
 
+def start_one_machine_held(jobs, load):
+    """It cannot write to the ledger, and so cannot begin, until the shim lets its syncs through."""
+    shim = Shim.create(jobs.folder / "dials")
+    shim.slow_syncs(FOR_EVER, "/ledger")
+    dir = jobs.folder / "job"
+    job = jobs.spawn([*shim.prefix, *load.command, *words("--processes 2 --json --dir", dir)], dir)
+    wait_until(lambda: shim.syncs_delayed and children(job.process.pid), "the node's first write to the ledger")
+    return job, shim
+
+
+@pytest.mark.parametrize("machines", [1, 2])
 @pytest.mark.parametrize("table", ["table.csv", "table.nc"])
-def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table):
+def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table, machines):
+    """With one machine, the resume depends on the only replica."""
     load = Writing(table, "-", cells=(6, 6, 8), rows=20_000)
-    job, shim = start_held(jobs, load, "--machines 2 --processes 1")
-    job.wait_for(lambda status: status["state"] == "running")
+    if machines == 1:
+        job, shim = start_one_machine_held(jobs, load)
+    else:
+        job, shim = start_held(jobs, load, "--machines 2 --processes 1")
+        job.wait_for(lambda status: status["state"] == "running")
+    assert temporaries_in(jobs.folder) == []
     resource.prlimit(job.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    shim.slow_syncs(0)
     shim.allow(FOR_EVER)
     assert job.wait() == 1 and f"cannot write {table}" in job.stderr
     assert load.is_absent(jobs.folder) and leftovers(jobs.folder) == []
