@@ -304,7 +304,31 @@ The other changes are as strict as what they replaced.
 | Reading ahead in the cache, the census's layout, the report's probe, an installed library's dependencies, and the wording of errors | 5d2b525, 7049fec, a619995, 711da70, f66b478, 580e223 | The behavior that each tests was changed on purpose. | Each is as exact about the new behavior. |
 
 **What is still open.** With a drawn timeout, the checker of liveness is generous: it allows 27 minutes at a timeout of 40 s. And no
-checker's limit shrinks with a timeout that is shorter than the default. The six restorations have been checked only by their author.
+checker's limit shrinks with a timeout that is shorter than the default.
 
 **Later changes, up to 6357684.** The same reviewer read these, but did not run them. None is weaker. One limit became tighter (2ec366e), two tests
 now share an identical set-up (e3a64a2), one follows the guide's new file names (695db07), and one keeps its settings alive (b849feb). The rest only add tests.
+
+## The last changes, up to 143c5e4 (2027-01-05)
+
+Another reviewer, who wrote none of them, checked the six restorations above and every change to a test after 6357684.
+
+| test | commit | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- | --- |
+| The six restorations | 4d3bffe | They were too lax. | Yes. Five only add cases or assertions, and the operator never waits longer than it did. But the test of a death during labelling would still have passed if its death had come after the job's end. It now demands a recovery. |
+| An output that does not fit is written by a resume | be08b32 | Yes. With no sends allowed, one machine of two workers still finished within 5 s, so the limit on file size raced with the job. Two machines stayed in round 0. | No. It lost the job with one machine, whose resume depends on the only replica. That case is back beside the new one, and is held at its first write to the ledger. Both assert that nothing was written before the limit was set. |
+
+No other existing test changed. No other test starts a single machine and relies on the shim to hold its workers: the rest start three or more.
+In the cases that were read, a test that leaves one machine of three waits for a pause, in which that machine cannot go on.
+
+**What was run.** On a busy host, the output's four cases and the 16 deaths during labelling passed 12 times each, and the restored tests
+of moves and of the cache passed 10 times each. The two restored unit tests and 3,000 seeds of the simulator passed. The two changes
+in the table have been checked only by their author.
+
+**The reviewer also read three late fixes** (07ea831, b849feb and 143c5e4), and found nothing that loses data or gives a wrong answer. Two small gaps
+were found by reading, and are still open.
+
+- A new coordinator inherits the output's replicas only while it has no write to the ledger under way. A replica that it first hears during
+  such a write is told that it has no rank, and forgets its own. The output may then be fetched again, which costs time.
+- The replay log leaves a buffer's header of 16 bytes out when it rounds a body's size up. So a body that exactly fills a size class is counted
+  up to a ninth too low. Among bodies of a power of two, that affects only those of 2 to 16 KiB.
