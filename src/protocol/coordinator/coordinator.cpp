@@ -68,6 +68,7 @@ void Coordinator::decide() {
   context_.congestion_anywhere = failure_detector_.worst_congestion();
 
   const ClusterSnapshot cluster(context_, record(), versions_, failure_detector_, links_);
+  if (cluster.has_outputs()) output_.inherit_ranks(cluster);
   if (!record().outcome && ledger_.can_propose()) {
     if (std::optional<Record> next = next_record(cluster)) ledger_.propose(std::move(*next));
   }

@@ -37,12 +37,7 @@ bool awaits_members(const ClusterSnapshot& cluster) {
 
 void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& links,
                           const Checkpoint& checkpoint, bool last_try) {
-  inherited_ranks_.clear();
-  if (replicas_.empty() && awaits_members(cluster)) {
-    inherit_ranks(cluster);
-  } else {
-    choose_replicas(cluster, links, last_try);
-  }
+  if (!replicas_.empty() || !awaits_members(cluster)) choose_replicas(cluster, links, last_try);
   assignment_ = {.through = complete_through(cluster, checkpoint)};
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (heartbeat.output.pieces_made == 0) continue;
@@ -67,6 +62,8 @@ void OutputDriver::update(const ClusterSnapshot& cluster, const LinkMonitor& lin
 // A new coordinator may not have heard from the replicas yet. If it chose among the machines that
 // it has heard, those would fetch and write all the output again.
 void OutputDriver::inherit_ranks(const ClusterSnapshot& cluster) {
+  inherited_ranks_.clear();
+  if (!replicas_.empty()) return;
   for (const Member& member : cluster.view.members) {
     const PeerState& peer = cluster.detector.of(member);
     if (member.alive && peer.machine && peer.heartbeat && peer.heartbeat->output.rank)
@@ -106,6 +103,7 @@ void OutputDriver::choose_replicas(const ClusterSnapshot& cluster, const LinkMon
   std::ranges::partial_sort(candidates, candidates.begin() + count, {}, drawbacks);
   candidates.resize(count);
   replicas_ = std::move(candidates);
+  inherited_ranks_.clear();
 }
 
 std::size_t OutputDriver::rank_of(MachineId machine) const {

@@ -11,6 +11,8 @@ class OutputDriver {
  public:
   // The machines count their pieces anew in each generation.
   void on_generation() { assignment_ = {}; }
+  // Call it before every reply, also while nothing can be decided, and before update().
+  void inherit_ranks(const ClusterSnapshot& cluster);
   // Call it before each decision. On the `last_try` for a second holder of the result, flapping
   // machines may become replicas too.
   void update(const ClusterSnapshot& cluster, const LinkMonitor& links,
@@ -30,7 +32,6 @@ class OutputDriver {
                                            std::span<const MachineId> of_rest) const;
 
  private:
-  void inherit_ranks(const ClusterSnapshot& cluster);
   void choose_replicas(const ClusterSnapshot& cluster, const LinkMonitor& links, bool last_try);
   std::size_t rank_of(MachineId machine) const;  // past the last if it is no replica
 

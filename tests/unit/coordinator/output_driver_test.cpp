@@ -54,7 +54,10 @@ TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
   const Heartbeat late = c.heartbeats.extract(3).mapped();
   c.detector.emplace(c.context, *c.view, PreviousCoordinator());
   c.pass(100ms);
-  OutputDriver driver = updated(c);
+  OutputDriver driver;
+  driver.inherit_ranks(c.snapshot());
+  EXPECT_EQ(driver.assignment_of(MachineId(2)).value().rank, 1);
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
   EXPECT_FALSE(driver.assignment_of(MachineId(1)));
   EXPECT_EQ(driver.assignment_of(MachineId(2)).value().rank, 1);
 
