@@ -16,10 +16,12 @@ import numpy as np
 
 from . import _engine
 from ._dask import Translator
+from ._errors import BadInput
 from ._identity import leaves_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
+_PACKING = "scale_factor", "add_offset", "_FillValue", "missing_value"
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
 
 
@@ -34,6 +36,11 @@ def _array_in_file(leaf: Any) -> tuple[str, str | None]:
     path = os.fspath(manager._args[0])
     require(isinstance(path, str) and os.path.isabs(path))
     return path, leaf.variable_name
+
+
+def _packing(attributes: dict[str, Any]) -> dict[str, Any]:
+    """Those that decode a variable, as text, so that NaN equals NaN."""
+    return {name: str(np.ravel(attributes[name]).astype(float).tolist()) for name in _PACKING if name in attributes}
 
 
 def _data_of(source: Any) -> list[Any]:
@@ -60,9 +67,22 @@ class Files:
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):
             self._files.update(zip(paths, _engine.Dataset(paths).files()) if paths else ())
+        for leaf in (leaf for source in sources for data in _data_of(source) for leaf in leaves_under(data)):
+            if path := self._path_if_replaced(leaf):
+                raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
         self._views.clear()
         for source in sources:  # once, and not in every worker
             self.view_of(source)
+
+    def _path_if_replaced(self, leaf: Any) -> str | None:
+        """The engine would read the new file, and xarray decode that by the old one's attributes."""
+        with contextlib.suppress(*NOT_RECOGNISED):
+            require(type(leaf).__name__ == "NetCDF4ArrayWrapper")
+            (path, name), manager = _array_in_file(leaf), leaf.datastore._manager
+            as_opened = manager._cache[manager._key].variables[name].__dict__  # unless xarray has closed the file
+            now = {attribute: value for attribute, (_, value) in self._stored(path, name).attributes().items()}
+            return path if _packing(as_opened) != _packing(now) else None
+        return None
 
     @staticmethod
     def _arrays_under(source: Any) -> Iterator[tuple[str, str | None]]:

@@ -1,6 +1,8 @@
 """Coordinates and attributes that could change what a result means."""
 
 import blockwork as bw
+import os
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -71,3 +73,14 @@ def test_unsigned_numbers_in_a_signed_type_are_not_unpacked_as_signed():
     with pytest.raises(bw.BadInput, match="_Unsigned"):
         bw.open("ice.nc", "ice").values
     assert bw.top(xr.open_dataarray("ice.nc"), 1, **SMALL).value[0] == 200
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_a_file_that_was_repacked_after_it_was_opened_is_refused(chunks):
+    for path, scale in ("sst.nc", 0.01), ("repacked.nc", 0.001):
+        SST.rename("sst").to_netcdf(path, encoding={"sst": dict(dtype="i2", scale_factor=scale, _FillValue=-1)})
+    sst = xr.open_dataset("sst.nc", chunks=chunks).sst
+    assert bw.quantile(sst, 1, **SMALL) == pytest.approx(SST.max())
+    os.replace("repacked.nc", "sst.nc")
+    with pytest.raises(bw.BadInput, match="sst.nc was replaced"):
+        bw.quantile(sst, 1, **SMALL)
