@@ -175,7 +175,9 @@ int main(bw::RunOptions options) {
   const Input input = request.open();
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
-  if (!input.summary.empty()) options.announcements.push_back(input.summary);
+  for (const std::string& line : {input.summary, input.warning}) {
+    if (!line.empty()) options.announcements.push_back(line);
+  }
   const CensusConfig config{
       *source, request.criteria,
       choose_layout(*source, request.criteria, request.layout, options.resources()),

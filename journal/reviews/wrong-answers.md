@@ -50,6 +50,9 @@ Dask's own names for its arrays would have been a shorter fix for the first. Som
 would then refuse each other. So the fingerprint is taken from our translation of the graph. Two processes gave equal ones for 200 random fields.
 
 ## What remains
+Two of these were narrowed after the review. A replaced NetCDF file is now refused if its packing differs from that of the file which xarray still has open.
+`Variable::read` refuses to unpack a variable that is marked `_Unsigned`, and the census of such a file warns, since its definition fixes the catalog.
+
 - **A replaced file (13).** xarray keeps the old file open, while our reader opens the path. xarray makes the same mistake with Zarr. We found no
   sure way to tell which file a variable came from. Open a file again after it has been replaced.
 

@@ -25,6 +25,13 @@ std::string VariableInfo::text(const std::string& attribute) const {
   return found == attributes.end() ? "" : found->second.text;
 }
 
+bool VariableInfo::is_marked_unsigned() const {
+  const bool is_signed = type == DataType::int8 || type == DataType::int16 ||
+                         type == DataType::int32 || type == DataType::int64;
+  const std::string mark = text("_Unsigned");
+  return is_signed && (mark == "true" || mark == "True" || mark == "TRUE");
+}
+
 double VariableInfo::number_or(const std::string& attribute, double otherwise) const {
   const auto found = attributes.find(attribute);
   if (found == attributes.end()) return otherwise;

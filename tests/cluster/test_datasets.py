@@ -194,3 +194,12 @@ def test_a_file_that_changes_during_the_run_is_named(jobs, how, change):
     outcome = job.outcome(exit_status=2)
     assert "sum" not in outcome
     assert re.fullmatch(r".*day002\.nc: (changed while|cannot be read: No such file).*", outcome["reason"])
+
+
+def test_unsigned_numbers_in_a_signed_type_are_not_unpacked_as_signed(jobs):
+    with netCDF4.Dataset(jobs.folder / "ice.nc", "w") as file:
+        file.createDimension("x", 40)
+        file.createVariable("ice", "i1", ("x",))[:] = -56
+        file["ice"]._Unsigned = "true"
+    job = jobs.start("ice ice.nc --processes 2", program=JOB)
+    assert "ice holds unsigned numbers" in job.outcome(exit_status=2)["reason"]

@@ -115,12 +115,22 @@ def test_a_time_that_is_changed_in_a_later_file_is_noticed(tmp_path):
     assert files_of(data.assign_coords(time=later), ()) is None
 
 
+def write_unsigned(folder):
+    packed = dict(dtype="i2", _Unsigned="true", scale_factor=2 ** -13, add_offset=-4, _FillValue=np.int16(-1))
+    xr.load_dataset(*write(folder, "roms")).to_netcdf(path := folder / "packed.nc", encoding={"u": packed})
+    return path
+
+
 @pytest.mark.parametrize("mask_and_scale", [True, False])
 def test_a_dataset_of_unsigned_values_in_a_signed_type(tmp_path, mask_and_scale):
-    packed = dict(dtype="i2", _Unsigned="true", scale_factor=2 ** -13, add_offset=-4, _FillValue=np.int16(-1))
-    xr.load_dataset(*write(tmp_path, "roms")).to_netcdf(path := tmp_path / "packed.nc", encoding={"u": packed})
+    path = write_unsigned(tmp_path)
     pd.testing.assert_frame_equal(census(xr.open_dataset(path, mask_and_scale=mask_and_scale)),
                                   census(xr.load_dataset(path)))
+
+
+def test_the_census_of_such_a_file_warns(tmp_path, capsys):
+    census(write_unsigned(tmp_path))
+    assert "'u' is marked _Unsigned" in capsys.readouterr().err
 
 
 def test_a_slice_and_an_expression(tmp_path):

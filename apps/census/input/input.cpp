@@ -55,6 +55,12 @@ Input open_input(const std::vector<std::string>& paths, const InputOptions& opti
   ModelGrid model = find_model_grid(dataset, u, v, options);
   Input input{.zero_is_land = model.is_plain && options.zero_is_land,
               .summary = summarize(model, names)};
+  for (const FileVariable& field : {u.front(), v.front()}) {
+    if (!field.info->is_marked_unsigned()) continue;
+    input.warning = "warning: '" + field.name() +
+                    "' is marked _Unsigned, but the census reads it as signed, so large values "
+                    "come out wrong. Give bw.census the Dataset that xarray opens instead";
+  }
   input.source = make_file_source(std::move(model));
   return input;
 }

@@ -11,6 +11,7 @@ struct Input {
   // found before its velocities are turned.
   bool zero_is_land = false;
   std::string summary;  // one line for the user, on what the grid was taken to be
+  std::string warning;  // another, if the values may not be what the files mean
 };
 
 // NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.

@@ -37,6 +37,8 @@ struct VariableInfo {
   std::string text(const std::string& attribute) const;
   // The attribute's first number, also if that is written as text; else `otherwise`.
   double number_or(const std::string& attribute, double otherwise) const;
+  // Whether `_Unsigned` says that its signed type holds unsigned numbers. Unpacking ignores that.
+  bool is_marked_unsigned() const;
 };
 
 // The stored cells of a box that lie in one chunk, seen without a copy. The cells and the encoding
@@ -98,7 +100,8 @@ class Variable {
   static Variable join(const std::vector<Variable>& variables, int axis);
 
   // The values in a box. As float or double they are unpacked, with NaN where they are missing. An
-  // integer type must be the stored one, and gives the stored values.
+  // integer type must be the stored one, and gives the stored values. Only those can be read of a
+  // variable that is marked unsigned.
   template <class T = float>
   Array<T> read(const Box& box) const {
     Array<T> values(box);
@@ -120,6 +123,9 @@ class Variable {
   template <class T>
   void read_into(Array<T>& values, const Box& box) const {
     if constexpr (std::is_floating_point_v<T>) {
+      if (info().is_marked_unsigned()) {
+        throw BadInput(info().name + " holds unsigned numbers in a signed type (_Unsigned)");
+      }
       read_unpacked(values.cells(), box);
     } else {
       read_stored(values.cells(), box, integer_type<T>());
