@@ -7,13 +7,4 @@ target_link_libraries(blockwork_grids PUBLIC Blockwork::blockwork PRIVATE Blockw
 # let its loops be vectorized.
 target_compile_options(blockwork_grids PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)
 
-if(NOT SKBUILD)
-  add_library(blockwork_grids_shared SHARED $<TARGET_OBJECTS:blockwork_grids>)
-  target_link_libraries(blockwork_grids_shared PUBLIC blockwork_shared PRIVATE blockwork_io_shared)
-  set_target_properties(blockwork_grids_shared PROPERTIES
-    OUTPUT_NAME blockwork_grids
-    EXPORT_NAME grids
-    SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
-    LINKER_LANGUAGE CXX)
-  install(TARGETS blockwork_grids_shared EXPORT BlockworkTargets LIBRARY DESTINATION lib)
-endif()
+install_as_shared(grids PUBLIC blockwork_shared PRIVATE blockwork_io_shared)

@@ -13,13 +13,4 @@ target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork PRIVATE ${depende
 # loops that choose between numbers be vectorized.
 target_compile_options(blockwork_io PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)
 
-if(NOT SKBUILD)
-  add_library(blockwork_io_shared SHARED $<TARGET_OBJECTS:blockwork_io>)
-  target_link_libraries(blockwork_io_shared PUBLIC blockwork_shared PRIVATE ${dependencies})
-  set_target_properties(blockwork_io_shared PROPERTIES
-    OUTPUT_NAME blockwork_io
-    EXPORT_NAME io
-    SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
-    LINKER_LANGUAGE CXX)
-  install(TARGETS blockwork_io_shared EXPORT BlockworkTargets LIBRARY DESTINATION lib)
-endif()
+install_as_shared(io PUBLIC blockwork_shared PRIVATE ${dependencies})
