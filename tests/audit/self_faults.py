@@ -16,7 +16,7 @@ import disks
 from harness import children, send_signal
 from record import Recorder, spans, whole_lines
 
-LANES_WITHOUT_MOVES = ["bulk", "files"]
+LANES_WITHOUT_MOVES = ["bulk", "files", "drills"]
 SLOTS_BETWEEN_RUINS = 3
 SLOTS_BETWEEN_WRITERS = 3
 INTO_A_MOVE_SECONDS = 0.05  # any sooner, and the clocks' skew could hide that the move had begun

@@ -24,11 +24,12 @@ from stalls import LONGEST_STALL_SECONDS  # noqa: E402
 
 LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each other's load
 WINDOW_LANES = ["windows", "more-windows", "files"]  # another such set
-ALL_LANES = LANES + WINDOW_LANES
+ALL_LANES = [*LANES, *WINDOW_LANES, "drills"]  # the last can run beside either set
 PORTS_IN_A_LANE = 10
 WINDOWS_IN_AN_ITERATION = 4
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
+SMALL_MERGES = "--blocks 2,2,4 --rounds 100 --merge-every 1 --ghost-bytes 64 --state-bytes 1024 --merge-bytes 64"
 LATE_MACHINE_SECONDS = 4
 OBSERVER_WAITS_SECONDS = 15
 
@@ -49,6 +50,9 @@ def describe_job(options, number, folder):
     recovery = f"--recovery {['replay', 'rollback'][turn % 2]}"
     if options.lane == "files":
         return describe_census_of_files(options, turn, recovery)
+    if options.lane == "drills":  # only a small, pure merge in a loop may take swap rounds
+        return (words(BLOCKWORK, "drill", SMALL_MERGES, "--commit", ["auto", "auto", 7, "auto", 40][turn % 5],
+                      "--schedule", ["auto", "4,4", 16][turn % 3], recovery), ["drill", 16, *words(SMALL_MERGES)])
     if options.lane != "bulk":
         plan = ["windows"] * (options.lane in WINDOW_LANES)
         iterations = options.iterations * (WINDOWS_IN_AN_ITERATION if plan else 1)
