@@ -167,3 +167,74 @@ the same bytes in every run as in the earlier audit, and no undisturbed run had 
 been compared with the reference.
 
 The repeat did not check any later commit, the three jobs that were made to end badly, the other loads' timings, or the rest of the list above.
+
+## A second check, after the coordinator and the worker were split up
+
+Since 165842d, the coordinator and the worker have been split up, the workers of one machine talk through shared memory, small merges in loops may take
+swap rounds, checkpoints are taken during replays and inside windows, stragglers are detected differently, and the output's replicas are kept through a takeover.
+A third reviewer, who wrote none of the code, ran each series once on **143c5e4**, with the checker unchanged, the seeds 5 and 2, and
+16 machines of the same size. Each machine had two workers for a job, so every job used shared memory. **The checker passed both series.**
+
+| | windows, files | cells, bulk | drills of 32 blocks | drills of 16 blocks |
+| --- | --- | --- | --- | --- |
+| round trip (ms) | about 2 | about 2 | 10, then 80, then 30 | 30 |
+| recording jobs, censuses, drills | 27, 104, 0 | 13, 425, 106 | 0, 0, 32 | 0, 0, 64 |
+| of these, with swap rounds | 0 | 0 | 0 | 42 |
+| callbacks recorded | 1,122,339 | 584,480 | | |
+| **faults** | **169** | **139** | **120** | **116** |
+| deaths: a kill, a hang, or two at once | 35 | 21 | 23 | 17 |
+| pauses | 18 | 16 | 13 | 15 |
+| a worker killed or stopped | 14 | 15 | 5 | 11 |
+| lost links: one way, both ways, or between workers | 57 | 37 | 26 | 24 |
+| partitions into two sides | 9 | 3 | 13 | 6 |
+| a disk that is empty, old, corrupt or gone | 32 | 43 | 40 | 41 |
+| power lost: one machine, all, or etcd | 4 | 4 | 0 | 2 |
+| of these, while blocks moved | 58 | 35 | 0 | 0 |
+| of these, aimed at the output's writer | 11 | 0 | 0 | 0 |
+| replays, rollbacks, pauses | 68, 83, 13 | 49, 74, 5 | 43, 50, 11 | 54, 42, 4 |
+| longest stall, and wait for status (s) | 11.7, 1.5 | 9.4, 1.5 | 9.3, 1.4 | 17.7, 1.4 |
+| the checker's verdict | passed | passed | no breach | no breach |
+
+**Swap rounds needed a lane of their own.** The cost model chose them for no job of the two series, so the lane `drills` was added. Each of the last
+two columns is the sum of three series of that lane, which ran side by side. The checker found no breach in any, but passed none, since each had fewer than
+100 faults and moved no blocks. Their two losses of power are one loss on all machines, which met two running jobs. The stall of 17.7 s was a partition of 15 s.
+
+Our first guess at the load was wrong: with 32 blocks, the model kept the tree even at 30 ms. With 16 blocks, it chose one swap round of 16 in 42 jobs. After that
+choice, 26 of them recovered from a fault, with 18 replays and 28 rollbacks, and every answer was the reference's. No job took two swap rounds in one merge, or a swap round after a level of the tree.
+
+A first look at the first series showed breaches in one job. The copy of one machine's record had been cut short, as the tool that unpacked it reported.
+With the whole copy they were gone. No series was run again.
+
+### What the check covers
+
+| promise | from | verdict |
+| --- | --- | --- |
+| A merge, a scan or a gathered list takes every block once and in order | promises 1 | kept. With swap rounds, only the drill's answer shows it |
+| Floating-point sums follow one fixed tree, and loops and conditions follow merged values | design | kept, without swap rounds |
+| A committed round survives one failure, is never taken back and is not run again, also after a loss of power | promises 2 | kept |
+| A machine with an old, empty or corrupt disk restores no wrong state, and its status takes nothing back | promises | kept |
+| Input that is not re-readable is saved before round 1, and other input is never shown as a commit | design | kept |
+| Two machines can give the result again, or the job says that only one can | promises | kept |
+| A block gets exactly the messages of its round, and a quiet loop calls only blocks that received some | promises 3 | kept |
+| A callback that is not deterministic causes a rollback, and no mixed answer | promises | kept. Replay noticed a difference in four jobs, all of that kind |
+| A job without some blocks pauses, names them, goes on by itself, and gives no partial answer | promises 4 | kept, in 33 pauses |
+| Once faults end the job finishes, no fault crashes a process, and status answers within 2 s | promises | kept |
+| Each window's cells come once, and a merge along axes takes its own group in order | windows | kept |
+| A CSV table has each row once and in order, whatever fails, the writer and the coordinator included | output | kept. Each of the three inputs of the census gave one catalog, which passed the reference |
+| A NetCDF field has each cell's value | output | kept: 156 files of labels had the same values, which passed the reference |
+| A file has its name only when it is whole and the job is done, and outlasts a loss of power | output | kept |
+| A job that ends well removes its temporary files | output | kept: a search of every machine after each of the two series found none |
+| Only a fault gets a machine evicted | implied | not checked by the checker. No machine was evicted for slowness, against 33 before, and no replay or rollback came over 20 s after a fault. But faults were seldom that far apart, and no series ran without them |
+
+### What it does not cover
+
+- Any later commit. aedf8a4, which came soon after, changes how the coordinator tells the output's replicas their ranks.
+- That a checkpoint taken *during a replay* is right is covered only as far as chance had one restored. Nothing counted those, or the takeovers that fell while output was being written.
+- From the design: that there is no barrier and nothing is all-to-all, the bounds on memory, the cost of `--commit auto`, that unchanged state is not sent again,
+  that replay runs only the lost blocks, that a pause names *exactly* the missing blocks, and that a slow machine sheds its blocks within a second.
+- From the promises: full links (none was capped this time), black holes, a partition from the ledger, full and slow disks, spilling and a lack of memory, callbacks that hang or crash,
+  the lengths of quarantines, SIGTERM, clocks that jump, damaged or changed input, refusals, shared file systems, the directory ledger, and everything about other accounts.
+- From the output: Zarr, NetCDF tables, fields along a loop, a folder that all machines see, no room for the file, and the replacing of an earlier file.
+- Python, Slurm, real models' files, more than two workers on a machine, more than 16 machines, and speed.
+
+[The audit's page](../../docs/audit.md#promised-but-left-to-other-tests) and [the promises](../../docs/promises.md) name the tests for most of these.
