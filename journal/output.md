@@ -82,7 +82,8 @@ writer timed plain TCP for as many bytes as it had fetched, and its disk for the
 The last machine exited at most 0.3 s after the catalog was written. Where the output can leave during the analysis, little is left: the full 3 TB on 64 machines had 3.4 s, and 8.4 GB in 22 windows 2.0 s.
 
 On an idle host at 2ec366e, 30 million rows took 0.78 s (worst 1.43) to a CSV and 0.16 s (0.17) to Zarr. But with 8 machines of two cores the CSV took 4.5 s (4.5), where it had taken 1.1 on another host.
-We suspect `O_DIRECT`, whose writes take turns, and now use it only on one core. That has not been timed again.
+We suspect `O_DIRECT`, whose writes take turns, and now use it only on one core. At ba168e6, on a third host, the 8 machines took 2.15 s (2.32), **which misses 2 s**,
+beside 1.05 s for the disk alone. That host was quicker in the analysis too, so this does not prove the suspicion.
 
 Sending numbers and printing them on the writer would not help. In a profile of 3 million rows, printing took 816 samples and decompressing 692, and we reckon that packed numbers are
 only a tenth smaller. Dropping pages from the cache gained less than we expected, since the store grows faster than the file is written.
