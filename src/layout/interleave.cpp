@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "layout/link_count.hpp"
+
 namespace bw {
 namespace {
 
@@ -27,8 +29,6 @@ constexpr std::size_t max_lengths = 12;
 constexpr double cost_between_machines = 6;
 // Spreading uneven work is worth letting this share of all links leave their worker too.
 constexpr double affordable_share_of_links = 0.15;
-
-using Owners = std::vector<WorkerId>;  // by block id
 
 // Which of `parts` equal parts of its cycle an item falls into. The last cycle may be short. If
 // the parts are not whole numbers of items, their bounds drift by one item from the first cycle to
@@ -66,14 +66,6 @@ Owners owners_for(std::uint32_t block_count, std::span<const Capacity> machines,
   return owners;
 }
 
-Owners owners_of(const Placement& placement) {
-  Owners owners;
-  for (const Placement::Range& range : placement.ranges) {
-    owners.resize(range.blocks.end.value, range.worker);
-  }
-  return owners;
-}
-
 double most_blocks(const Owners& owners) {
   std::map<WorkerId, double> counts;
   double most = 0;
@@ -81,27 +73,9 @@ double most_blocks(const Owners& owners) {
   return most;
 }
 
-struct LinkCost {
-  double links = 0;
-  double cost = 0;  // in links between the workers of one machine
-};
-
-LinkCost cost_of(const Owners& owners, std::span<const Links> exchanges) {
-  std::uint64_t links = 0;
-  std::uint64_t between_workers = 0;
-  std::uint64_t between_machines = 0;
-  for (const Links& exchange : exchanges) {
-    for (std::uint32_t block = 0; block < owners.size(); ++block) {
-      for (const BlockId partner : exchange.partners(BlockId(block))) {
-        ++links;
-        between_workers += owners[partner.value] != owners[block] ? 1 : 0;
-        between_machines += owners[partner.value].machine != owners[block].machine ? 1 : 0;
-      }
-    }
-  }
-  return {static_cast<double>(links),
-          static_cast<double>(between_workers) +
-              (cost_between_machines - 1) * static_cast<double>(between_machines)};
+// In links between the workers of one machine.
+double cost_of(const LinkCount& links) {
+  return links.between_workers + (cost_between_machines - 1) * links.between_machines;
 }
 
 // The lengths of the grid's rows and planes, since the first block's partners begin the second of
@@ -152,8 +126,8 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
   const double slots = machines.front().workers;
   const bool is_spread_already =
       static_cast<double>(plain.ranges.size()) >= workers * min_ranges_per_worker;
-  const auto [links, plain_cost] = cost_of(owners_of(plain), exchanges);
-  double to_beat = plain_cost + (is_spread_already ? 0 : affordable_share_of_links * links);
+  const LinkCount links = count_links(owners_of(plain), exchanges);
+  double to_beat = cost_of(links) + (is_spread_already ? 0 : affordable_share_of_links * links.all);
 
   Owners best;
   const std::set<double> strides = strides_of(exchanges, block_count);
@@ -166,7 +140,7 @@ Placement interleave(Placement plain, std::span<const Capacity> machines,
     for (const double worker_cycle :
          cycles_that_fit(own_strides, slots * shortest_range, slots * longest_range)) {
       Owners owners = owners_for(block_count, machines, machine_cycle, worker_cycle);
-      const double cost = cost_of(owners, exchanges).cost;
+      const double cost = cost_of(count_links(owners, exchanges));
       if (cost >= to_beat || most_blocks(owners) > max_imbalance * blocks_per_worker + 1) continue;
       to_beat = cost;
       best = std::move(owners);

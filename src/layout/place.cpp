@@ -12,6 +12,7 @@
 #include <queue>
 
 #include "core/require.hpp"
+#include "layout/link_count.hpp"
 #include "layout/placement.hpp"
 
 namespace bw {
@@ -157,27 +158,15 @@ Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t st
   return placement;
 }
 
-struct LinkCount {
+struct MeanLinks {
   double all = 0;
   double leaving = 0;  // their worker
 };
 
-LinkCount count_links(const Placement& placement, std::span<const Links> exchanges) {
-  std::vector<WorkerId> workers;
-  for (const Placement::Range& range : placement.ranges)
-    workers.resize(range.blocks.end.value, range.worker);
-  std::uint64_t all = 0;
-  std::uint64_t leaving = 0;
-  for (const Links& links : exchanges) {
-    for (std::uint32_t block = 0; block < workers.size(); ++block) {
-      for (const BlockId partner : links.partners(BlockId(block))) {
-        ++all;
-        leaving += workers[partner.value] != workers[block] ? 1 : 0;
-      }
-    }
-  }
+MeanLinks links_per_exchange(const Placement& placement, std::span<const Links> exchanges) {
+  const LinkCount links = count_links(owners_of(placement), exchanges);
   const auto count = static_cast<double>(exchanges.size());
-  return {static_cast<double>(all) / count, static_cast<double>(leaving) / count};
+  return {links.all / count, links.between_workers / count};
 }
 
 // Leaves in `kept` only the least loaded machines, as many as `count` lost blocks have use for.
@@ -249,7 +238,7 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
   double all = 0;
   double fewest = std::numeric_limits<double>::max();
   for (std::uint32_t cycles = 1; cycles <= max_ranges_per_worker; cycles *= 2) {
-    const LinkCount count = count_links(in_cycles(cycles), exchanges);
+    const MeanLinks count = links_per_exchange(in_cycles(cycles), exchanges);
     leaving[cycles] = count.leaving;
     all = count.all;
     fewest = std::min(fewest, count.leaving);
@@ -264,7 +253,7 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
   if (cycles < max_ranges_per_worker) return in_cycles(cycles);
 
   for (std::uint32_t more = 2 * cycles; more <= max_ranges_that_fit; more *= 2) {
-    leaving[more] = count_links(in_cycles(more), exchanges).leaving;
+    leaving[more] = links_per_exchange(in_cycles(more), exchanges).leaving;
     if (leaving[more] < leaving[cycles]) cycles = more;
   }
   return in_cycles(cycles);
