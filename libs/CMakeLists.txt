@@ -1,4 +1,4 @@
-# Libraries that are built on the public API alone, and installed beside the core.
+# Libraries that are built on base/ and the public API alone, and installed beside the core.
 
 # Makes a shared library from the objects of blockwork_NAME, linked with the other arguments.
 function(install_as_shared name)
@@ -15,6 +15,7 @@ function(install_as_shared name)
   install(TARGETS blockwork_${name}_shared EXPORT BlockworkTargets LIBRARY DESTINATION lib)
 endfunction()
 
+add_subdirectory(base)
 add_subdirectory(grids)
 add_subdirectory(io)
 add_subdirectory(algorithms)

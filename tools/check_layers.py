@@ -8,7 +8,10 @@ from pathlib import Path
 # Each may use only those before it.
 LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "launcher", "check", "api"]
 
-# The folders of libs/, and whose private headers each may include.
+# libs/base/ is open to the engine and to the libraries, and uses neither.
+BASE = "base"
+
+# The other folders of libs/, and whose private headers each may include.
 LIBRARIES = ["algorithms", "grids", "io"]
 PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io")]
 
@@ -16,6 +19,7 @@ PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io"
 PURE_LAYERS = ["layout", "protocol"]
 IMPURE = re.compile(
     r"asio.*|curl/.*|sys/.*|(unistd|fcntl|pthread)\.h"
+    r"|base/(fd|shared_memory|task_pool|threads)\.hpp"
     r"|filesystem|fstream|iostream|cstdio|ctime|thread|mutex|future|condition_variable"
 )
 
@@ -36,13 +40,15 @@ def objection(path, header):
         return f"{folder} comes before {used}"
     if top == "src" and folder in PURE_LAYERS and IMPURE.fullmatch(header):
         return f"{folder} does no I/O"
+    if top == "libs" and folder == BASE and used in ["blockwork"] + LIBRARIES:
+        return "the base library uses nothing else of Blockwork"
     if top == "libs" and used in LAYERS:
-        return "libraries use the public API alone"
+        return "libraries use the base library and the public API alone"
     if top == "libs" and used in LIBRARIES and (folder, used) not in PRIVATE_HEADERS_ALLOWED:
         return "a library uses another through its public headers"
     if top == "src" and header.removeprefix("blockwork/").split("/")[0] in LIBRARIES:
         return "the core does not depend on libs/"
-    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + LIBRARIES:
+    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + LIBRARIES + [BASE]:
         return "jobs use the public API alone"
     return None
 

@@ -1,17 +1,10 @@
 #pragma once
 
+#include <blockwork/kernel.hpp>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
-
-// Compiles a function for each width of vector, and picks one when the program starts. All give the
-// same bits. The picking happens too early for the thread sanitizer.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
-#define CENSUS_KERNEL __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
-#define CENSUS_KERNEL
-#endif
 
 namespace census {
 

@@ -8,7 +8,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "storage/io_thread.hpp"
 #include "storage/store/pack.hpp"

@@ -8,8 +8,8 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/require.hpp"
 #include "core/buffer_cache.hpp"
-#include "core/require.hpp"
 #include "transport/tls.hpp"
 
 namespace {

@@ -12,8 +12,8 @@ namespace {
 constexpr double max_latitude = 90.001;
 
 // Each step is a loop over all angles, so that the divisions of different ones overlap.
-GRIDS_KERNEL void sines(const double* degrees, double shift, std::int64_t count,
-                        double* __restrict radians, double* __restrict out) {
+BW_KERNEL void sines(const double* degrees, double shift, std::int64_t count,
+                     double* __restrict radians, double* __restrict out) {
   for (std::int64_t i = 0; i < count; ++i) {
     const double angle = degrees[i] + shift;
     radians[i] = (angle - 360 * std::floor(angle / 360 + 0.5)) * (std::numbers::pi / 180);

@@ -3,6 +3,7 @@
 #include <blockwork/grids/curvilinear.hpp>
 #include <numbers>
 
+#include "base/arithmetic.hpp"
 #include "grids/cell_positions.hpp"
 #include "grids/planes.hpp"
 #include "grids/shared_tiles.hpp"
@@ -19,16 +20,14 @@ constexpr double sin_of_89_degrees = 0.99985;  // nearer to a pole, east turns t
 constexpr std::int64_t tile_rows = 32;
 constexpr std::int64_t tile_columns = 512;
 
-std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
-
 bool is_usable(const Position& p) { return std::abs(p[2]) < sin_of_89_degrees; }
 
 // One row, from the positions of its cells and their neighbors. The planes of `turn` and
 // `gradient` are `plane` floats apart.
 template <bool Spherical>
-GRIDS_KERNEL void measure_row(const Position* south, const Position* center, const Position* north,
-                              std::int64_t count, std::int64_t plane, float* __restrict turn,
-                              float* __restrict gradient, double* __restrict area) {
+BW_KERNEL void measure_row(const Position* south, const Position* center, const Position* north,
+                           std::int64_t count, std::int64_t plane, float* __restrict turn,
+                           float* __restrict gradient, double* __restrict area) {
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < count; ++i) {
     Position to_east{1, 0, 0};
@@ -104,7 +103,7 @@ class TiledRows {
   // One process allocates each huge page, and the others only map it. If they raced, each would
   // spend the time to clear one.
   void use_huge_pages(std::int64_t begin, std::int64_t end) const {
-    constexpr std::int64_t page_bytes = grids::SharedMapping::huge_page_bytes;
+    constexpr std::int64_t page_bytes = huge_page_bytes;
     const auto prepare = [this](std::int64_t from, std::int64_t to) {
       huge_pages_.prepare({memory_.as<std::byte>() + from, memory_.as<std::byte>() + to}, 0);
     };
@@ -139,7 +138,7 @@ class TiledRows {
   grids::SharedTiles tiles_{divide_up(rows_, tile_rows) * tiles_across_};
   std::size_t bytes_ = rows_ * row_bytes_;
   grids::SharedMapping memory_{bytes_};
-  grids::SharedTiles pages_{divide_up(rows_ * row_bytes_, grids::SharedMapping::huge_page_bytes)};
+  grids::SharedTiles pages_{divide_up(rows_ * row_bytes_, huge_page_bytes)};
   // With small pages, a block would need a new one for every plane of every row.
   mutable io::HugePageMapper huge_pages_{{memory_.as<std::byte>(), bytes_}, 0};
 };

@@ -23,8 +23,8 @@ void for_each_row(const CurvilinearGrid& grid, const Box& box, std::int64_t marg
                             visit_rectangle);
 }
 
-GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std::int64_t count,
-                           float* __restrict east, float* __restrict north) {
+BW_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std::int64_t count,
+                        float* __restrict east, float* __restrict north) {
   const auto& t = metrics.turn;
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < count; ++i) {
@@ -33,8 +33,8 @@ GRIDS_KERNEL void turn_row(const float* u, const float* v, Metrics metrics, std:
   }
 }
 
-GRIDS_KERNEL void gradient_row(const float* center, std::int64_t stride, Metrics metrics,
-                               std::int64_t count, float* __restrict dx, float* __restrict dy) {
+BW_KERNEL void gradient_row(const float* center, std::int64_t stride, Metrics metrics,
+                            std::int64_t count, float* __restrict dx, float* __restrict dy) {
   const auto& d = metrics.gradient;
 #pragma GCC ivdep
   for (std::int64_t i = 0; i < count; ++i) {

@@ -2,15 +2,8 @@
 
 #include <blockwork/grid.hpp>
 #include <blockwork/grids/seam.hpp>
+#include <blockwork/kernel.hpp>
 #include <stdexcept>
-
-// Compiles a function for each width of vector. All give the same bits. The choice among them
-// happens too early for the thread sanitizer.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
-#define GRIDS_KERNEL __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
-#define GRIDS_KERNEL
-#endif
 
 namespace bw::grids {
 

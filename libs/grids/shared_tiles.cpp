@@ -1,10 +1,7 @@
 #include "grids/shared_tiles.hpp"
 
-#include <sys/mman.h>
-
 #include <cerrno>
 #include <chrono>
-#include <memory>
 #include <system_error>
 #include <thread>
 
@@ -18,21 +15,10 @@ constexpr auto poll_interval = std::chrono::microseconds(100);
 
 }  // namespace
 
-// A huge page needs an aligned address as well as an aligned offset, so the shared memory is put
-// inside a larger range that only reserves addresses.
-SharedMapping::SharedMapping(std::size_t bytes) : bytes_(bytes + huge_page_bytes) {
-  start_ = mapped_ = mmap(nullptr, bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  std::size_t room = bytes_;
-  if (mapped_ == MAP_FAILED ||
-      mmap(std::align(huge_page_bytes, bytes, start_, room), bytes, PROT_READ | PROT_WRITE,
-           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) == MAP_FAILED) {
-    const int error = errno;
-    if (mapped_ != MAP_FAILED) munmap(mapped_, bytes_);
-    throw std::system_error(error, std::generic_category(), "cannot map a grid's geometry");
-  }
+SharedMapping::SharedMapping(std::size_t bytes) : memory_(try_map_shared(bytes)) {
+  if (!memory_)
+    throw std::system_error(errno, std::generic_category(), "cannot map a grid's geometry");
 }
-
-SharedMapping::~SharedMapping() { munmap(mapped_, bytes_); }
 
 // Workers that need the same tiles at once share them out by claiming one at a time.
 void SharedTiles::compute_unclaimed(std::span<const std::int64_t> tiles,

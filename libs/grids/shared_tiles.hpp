@@ -6,28 +6,22 @@
 #include <functional>
 #include <span>
 
+#include "base/shared_memory.hpp"
+
 namespace bw::grids {
 
-// Zeroed memory that processes forked later share. Pages that nobody touches cost nothing. It
-// is aligned for huge pages.
+// Owns memory from try_map_shared.
 class SharedMapping {
  public:
-  static constexpr std::size_t huge_page_bytes = 2 << 20;
-
   explicit SharedMapping(std::size_t bytes);  // throws std::system_error
-  SharedMapping(const SharedMapping&) = delete;
-  SharedMapping& operator=(const SharedMapping&) = delete;
-  ~SharedMapping();
 
   template <class T>
   T* as() const {
-    return static_cast<T*>(start_);
+    return static_cast<T*>(memory_.get());
   }
 
  private:
-  void* mapped_;
-  void* start_;
-  std::size_t bytes_;
+  std::shared_ptr<void> memory_;
 };
 
 // Says which tiles of some shared memory have been computed, so that the processes of a machine

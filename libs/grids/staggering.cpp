@@ -5,8 +5,8 @@
 namespace bw {
 namespace {
 
-GRIDS_KERNEL void average_row(const float* west, const float* south, const float* north,
-                              std::int64_t count, float* __restrict u, float* __restrict v) {
+BW_KERNEL void average_row(const float* west, const float* south, const float* north,
+                           std::int64_t count, float* __restrict u, float* __restrict v) {
   for (std::int64_t i = 0; i < count; ++i) {
     const std::array<float, 2> cell = cell_velocity(west[i], west[i + 1], south[i], north[i]);
     u[i] = cell[0];

@@ -1,10 +1,9 @@
 #include <bit>
 #include <blockwork/io/encoding.hpp>
+#include <blockwork/kernel.hpp>
 #include <cmath>
 #include <cstring>
 #include <limits>
-
-#include "io/kernel.hpp"
 
 namespace bw {
 namespace {
@@ -25,9 +24,9 @@ template <class T, bool Swapped>
 }
 
 template <class T, bool Swapped, class Real>
-BW_IO_KERNEL void unpack_as(const std::vector<T>& missing, double scale, double offset,
-                            const std::byte* __restrict stored, std::int64_t count,
-                            Real* __restrict values) {
+BW_KERNEL void unpack_as(const std::vector<T>& missing, double scale, double offset,
+                         const std::byte* __restrict stored, std::int64_t count,
+                         Real* __restrict values) {
   if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
     for (std::int64_t i = 0; i < count; ++i) {
       values[i] = static_cast<Real>(load<T, Swapped>(stored, i));

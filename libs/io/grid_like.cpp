@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <blockwork/io/grid_like.hpp>
 
-#include "io/kernel.hpp"
+#include "base/arithmetic.hpp"
 
 namespace bw {
 namespace {
@@ -31,7 +31,7 @@ std::int64_t max_window_cells(const Resources& resources) {
 std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) {
   const std::int64_t workers = std::max(resources.workers, 1);
   const std::int64_t even =
-      io::divide_up(cells, blocks_for_each_worker * workers * std::max(resources.machines, 1));
+      divide_up(cells, blocks_for_each_worker * workers * std::max(resources.machines, 1));
   const auto affordable =
       static_cast<std::int64_t>(resources.memory_bytes / workers / memory_bytes_for_each_cell);
   return std::clamp(std::min(even, affordable), min_block_cells, max_block_cells);
@@ -65,13 +65,13 @@ class AxisBoundaries {
       }
       return next;
     }
-    const std::int64_t limit = io::divide_up(longest(), 2);
+    const std::int64_t limit = divide_up(longest(), 2);
     std::vector<std::int64_t> ends =
         chunk_boundaries_ != nullptr ? *chunk_boundaries_ : std::vector<std::int64_t>();
     ends.push_back(cells_);
     std::int64_t first = 0;
     for (const std::int64_t end : ends) {
-      const std::int64_t count = io::divide_up(end - first, limit);
+      const std::int64_t count = divide_up(end - first, limit);
       for (std::int64_t i = 1; i <= count; ++i)
         next.boundaries_.push_back(first + (end - first) * i / count);
       first = end;
@@ -147,11 +147,11 @@ std::int64_t window_length(const Grid& grid, const Boundaries& chunk_boundaries,
   const std::int64_t count = grid.blocks[axis];
   if (count < 1 || grid.blocks.product() < 1) return 1;  // Decomposition refuses it
   const std::int64_t slab_cells =
-      grid.cells.product() / grid.cells[axis] * io::divide_up(grid.cells[axis], count);
+      grid.cells.product() / grid.cells[axis] * divide_up(grid.cells[axis], count);
   const std::int64_t longest = std::max<std::int64_t>(max_window_cells(resources) / slab_cells, 1);
   const std::int64_t wanted =
-      io::divide_up(blocks_for_each_worker * resources.machines * resources.workers,
-                    grid.blocks.product() / count);
+      divide_up(blocks_for_each_worker * resources.machines * resources.workers,
+                grid.blocks.product() / count);
   const std::int64_t length = std::min({wanted, longest, count});
   if (chunk_boundaries.empty() || grid.boundaries.empty()) return length;
   // A chunk that reaches into two windows may be inflated twice.

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/shared_memory.hpp"
+
 namespace bw::io {
 namespace {
-
-constexpr std::size_t huge_page_bytes = 2 << 20;
 
 // An older Linux refuses these.
 constexpr int populate_read = 22;  // MADV_POPULATE_READ, from 5.14 on

@@ -148,14 +148,9 @@ std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
-InputFile::InputFile(std::string path, int descriptor)
-    : path_(std::move(path)), descriptor_(descriptor) {
+InputFile::InputFile(std::string path, int descriptor) : path_(std::move(path)), fd_(descriptor) {
   struct stat status {};
-  if (fstat(descriptor_, &status) != 0) {
-    const int error = errno;
-    close(descriptor_);
-    cannot_read(path_, error);
-  }
+  if (fstat(descriptor, &status) != 0) cannot_read(path_, errno);
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
   device_ = status.st_dev;
@@ -164,10 +159,8 @@ InputFile::InputFile(std::string path, int descriptor)
 }
 
 bool InputFile::is_on_shared_file_system() const {
-  return OpenFiles::of_process().is_shared(device_, descriptor_);
+  return OpenFiles::of_process().is_shared(device_, descriptor());
 }
-
-InputFile::~InputFile() { close(descriptor_); }
 
 void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
   if (offset < 0 || bytes < 0 || offset > size() || bytes > size() - offset) {
@@ -190,7 +183,7 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
   check_range(offset, bytes);
   for (std::span rest(buffers); !rest.empty();) {
     const ssize_t count =
-        preadv(descriptor_, rest.data(), std::min<int>(rest.size(), IOV_MAX), offset);
+        preadv(descriptor(), rest.data(), std::min<int>(rest.size(), IOV_MAX), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) cannot_read(path_, errno);
     if (count == 0) refuse_as_changed(path_);
@@ -212,17 +205,17 @@ std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
 bool InputFile::is_cached(std::int64_t offset) const {
   char byte = 0;
   const iovec buffer{&byte, 1};
-  return preadv2(descriptor_, &buffer, 1, offset, RWF_NOWAIT) == 1;
+  return preadv2(descriptor(), &buffer, 1, offset, RWF_NOWAIT) == 1;
 }
 
 bool InputFile::has_changed() const {
   struct stat status {};
-  return fstat(descriptor_, &status) == 0 && stamp_in(status) != stamp_;
+  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp_;
 }
 
 void InputFile::check_unchanged() const {
   struct stat status {};
-  if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);
+  if (fstat(descriptor(), &status) != 0) cannot_read(path_, errno);
   if (stamp_in(status) != stamp_) refuse_as_changed(path_);
 }
 

@@ -9,6 +9,8 @@
 #include <span>
 #include <string>
 
+#include "base/fd.hpp"
+
 namespace bw::io {
 
 // Throws BadInput with the line "PATH: REASON".
@@ -31,9 +33,6 @@ class InputFile {
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
 
   InputFile(std::string path, int descriptor);
-  InputFile(const InputFile&) = delete;
-  InputFile& operator=(const InputFile&) = delete;
-  ~InputFile();
 
   const std::string& path() const { return path_; }
   FileStamp stamp() const { return stamp_; }
@@ -53,7 +52,7 @@ class InputFile {
   bool is_cached(std::int64_t offset) const;
 
   // For FileMapping. The second is safe in a signal handler.
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return fd_.get(); }
   bool has_changed() const;
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
@@ -63,7 +62,7 @@ class InputFile {
 
  private:
   std::string path_;
-  int descriptor_;
+  Fd fd_;
   FileStamp stamp_;
   dev_t device_ = 0;
   bool is_directory_ = false;

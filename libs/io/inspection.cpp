@@ -1,6 +1,5 @@
 #include "io/inspection.hpp"
 
-#include <sched.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -9,9 +8,10 @@
 #include <filesystem>
 #include <unordered_map>
 
+#include "base/arithmetic.hpp"
+#include "base/threads.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
-#include "io/kernel.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
@@ -23,10 +23,8 @@ constexpr std::int64_t max_coordinate_bytes = 4 << 20;
 // census. On remote storage most of that is waiting, so even a few cores get several processes.
 std::size_t count_processes(std::size_t files) {
   constexpr std::int64_t min_files_for_a_process = 2;
-  cpu_set_t allowed;
-  const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
   return std::min<std::int64_t>(divide_up(files, min_files_for_a_process),
-                                std::clamp(cores, 8, 32));
+                                std::clamp(usable_cores(), 8, 32));
 }
 
 FileIndex inspect_header(const std::string& path) {

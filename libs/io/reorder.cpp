@@ -1,21 +1,20 @@
 #include "io/reorder.hpp"
 
 #include <algorithm>
+#include <blockwork/kernel.hpp>
 #include <cstring>
 #include <memory>
 #include <queue>
 #include <utility>
 #include <vector>
 
-#include "io/kernel.hpp"
-
 namespace bw::io {
 namespace {
 
 // The compiler turns these interleaved stores into byte shuffles of whole vectors.
 template <int Width>
-BW_IO_KERNEL void interleave(const std::byte* __restrict in, std::size_t count,
-                             std::byte* __restrict out) {
+BW_KERNEL void interleave(const std::byte* __restrict in, std::size_t count,
+                          std::byte* __restrict out) {
   for (std::size_t i = 0; i < count; ++i) {
     for (int byte = 0; byte < Width; ++byte) out[i * Width + byte] = in[byte * count + i];
   }

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
 
+#include "base/arithmetic.hpp"
 #include "io/file_index.hpp"
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/zarr_chunks.hpp"
-#include "io/kernel.hpp"
 #include "io/reorder.hpp"
 
 namespace bw::io {

@@ -6,7 +6,7 @@
 #include <system_error>
 #include <thread>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

@@ -4,7 +4,7 @@
 #include <blockwork/ghosts.hpp>
 #include <cstring>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "layout/axis.hpp"
 
 namespace bw::detail {

@@ -11,7 +11,7 @@
 #include <numeric>
 #include <queue>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "layout/link_count.hpp"
 #include "layout/placement.hpp"
 

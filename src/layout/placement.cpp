@@ -4,7 +4,7 @@
 #include <blockwork/varint.hpp>
 #include <utility>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

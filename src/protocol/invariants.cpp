@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

@@ -1,6 +1,6 @@
 #include "protocol/output_log.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

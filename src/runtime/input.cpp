@@ -4,11 +4,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <atomic>
 #include <filesystem>
 #include <map>
-#include <thread>
 
+#include "base/threads.hpp"
 #include "core/hash.hpp"
 
 namespace bw {
@@ -42,21 +41,8 @@ std::vector<Status> stat_all(std::span<const std::string> paths) {
   constexpr std::size_t max_threads = 32;
   constexpr std::size_t min_files_for_a_thread = 16;
   std::vector<Status> all(paths.size());
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t i = next++; i < paths.size(); i = next++) {
-      all[i] = status_of(paths[i]);
-    }
-  };
-  std::vector<std::jthread> helpers;
-  try {
-    while (helpers.size() < std::min(paths.size() / min_files_for_a_thread, max_threads)) {
-      helpers.emplace_back(work);
-    }
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads will do
-  }
-  work();
-  helpers.clear();
+  in_parallel(paths.size(), 1 + std::min(paths.size() / min_files_for_a_thread, max_threads),
+              [&](std::size_t i) { all[i] = status_of(paths[i]); });
   return all;
 }
 

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -11,7 +9,6 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
-#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -63,10 +60,9 @@ std::pair<Fd, Fd> socket_pair(int type) {
 }
 
 std::shared_ptr<void> map_shared(std::size_t bytes) {
-  bytes = std::max<std::size_t>(bytes, 1);
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw_errno("map shared memory");
-  return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
+  std::shared_ptr<void> memory = try_map_shared(bytes);
+  if (!memory) throw_errno("map shared memory");
+  return memory;
 }
 
 void occupy_standard_files() {
@@ -185,18 +181,6 @@ std::chrono::nanoseconds thread_processor_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-int usable_cores() {
-  cpu_set_t allowed;
-  const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
-  const int cores = known ? CPU_COUNT(&allowed) : static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
-  double quota_us = 0;
-  double period_us = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us) {
-    return std::clamp(static_cast<int>(std::lround(quota_us / period_us)), 1, cores);
-  }
-  return cores;
 }
 
 double seconds_since_process_start() {

@@ -14,6 +14,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/shared_memory.hpp"
+#include "base/threads.hpp"
 #include "core/system_error.hpp"
 #include "storage/file.hpp"
 
@@ -23,12 +25,11 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 using storage::Durable;
-using storage::Fd;
 using storage::Readers;
 
 std::pair<Fd, Fd> socket_pair(int type);
 
-// Zeroed memory that stays shared with every process forked later.
+// As try_map_shared, but it throws JobFailed.
 std::shared_ptr<void> map_shared(std::size_t bytes);
 
 template <class T>
@@ -74,7 +75,6 @@ void replace_file(const fs::path& path, std::string_view text, Durable durable,
                   Readers readers = Readers::owner);
 
 std::string host_name();
-int usable_cores();
 double seconds_since_process_start();
 std::chrono::nanoseconds thread_processor_time();
 // Of all its threads. Nothing if the process has gone.

@@ -8,7 +8,7 @@
 
 #include <charconv>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw::storage {
@@ -54,12 +54,6 @@ std::optional<bool> is_name_taken(const Path& path) {
 void refresh_directory(const Path& dir) {
   const Path scratch = scratch_name(dir / "refresh");
   if (File(scratch, O_WRONLY | O_CREAT | O_EXCL)) ::unlink(scratch.c_str());
-}
-
-Fd::~Fd() {
-  const int reason = errno;
-  if (number_ >= 0) ::close(number_);
-  errno = reason;
 }
 
 // O_NONBLOCK means nothing to a regular file, but keeps a stray FIFO from hanging the open.

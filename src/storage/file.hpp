@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/fd.hpp"
+
 namespace bw::storage {
 
 using Path = std::filesystem::path;
@@ -35,25 +37,6 @@ std::optional<bool> is_name_taken(const Path& path);
 
 // Makes an NFS client forget what it remembers of `dir`, if it may write there.
 void refresh_directory(const Path& dir);
-
-// Owns a file descriptor. Closing it leaves errno as it was.
-class Fd {
- public:
-  explicit Fd(int number = -1) : number_(number) {}
-  Fd(Fd&& other) noexcept : number_(other.release()) {}
-  Fd& operator=(Fd other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Fd();
-
-  int get() const { return number_; }
-  int release() { return std::exchange(number_, -1); }
-  explicit operator bool() const { return number_ >= 0; }
-
- private:
-  int number_;
-};
 
 // Who may read a file that is made. See permissions.hpp.
 enum class Readers : std::uint8_t {

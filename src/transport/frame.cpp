@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

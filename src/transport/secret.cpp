@@ -8,7 +8,7 @@
 
 #include <blockwork/errors.hpp>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "core/system_error.hpp"
 #include "storage/file.hpp"
 

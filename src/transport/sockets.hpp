@@ -9,8 +9,6 @@
 
 namespace bw {
 
-using storage::Fd;
-
 // TCP between machines, and Unix sockets between a node and its workers.
 using Socket = asio::generic::stream_protocol::socket;
 using Endpoint = asio::generic::stream_protocol::endpoint;

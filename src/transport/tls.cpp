@@ -6,7 +6,7 @@
 
 #include <blockwork/errors.hpp>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

@@ -5,7 +5,7 @@
 #include <blockwork/serialize.hpp>
 #include <vector>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw::fuzz {
 

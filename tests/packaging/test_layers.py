@@ -20,6 +20,11 @@ CHECK = Path(__file__).parents[2] / "tools/check_layers.py"
     ("apps/drill/a.cpp", '"core/hash.hpp"', False),
     ("apps/drill/a.cpp", '"io/stored_array.hpp"', False),
     ("libs/io/a.cpp", '"core/hash.hpp"', False),
+    ("libs/io/a.cpp", '"base/require.hpp"', True),
+    ("libs/base/a.cpp", "<blockwork/errors.hpp>", False),
+    ("src/protocol/a.cpp", '"base/require.hpp"', True),
+    ("src/protocol/a.cpp", '"base/threads.hpp"', False),
+    ("apps/drill/a.cpp", '"base/require.hpp"', False),
     ("src/runtime/a.cpp", "<blockwork/io/dataset.hpp>", False),
 ])
 def test_what_a_file_may_include(tmp_path, file, header, allowed):

@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw::sim {
 namespace {

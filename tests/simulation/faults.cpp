@@ -1,6 +1,6 @@
 #include "faults.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "fault_kinds.hpp"
 
 namespace bw::sim {

@@ -15,7 +15,7 @@
 #include <random>
 #include <thread>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "storage/storage.hpp"
 
 namespace bw::storage_rig {

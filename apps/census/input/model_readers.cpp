@@ -58,7 +58,7 @@ class Mask {
   }
 
  private:
-  CENSUS_KERNEL static void mark(const double* mask, std::int64_t count, float* __restrict cells) {
+  BW_KERNEL static void mark(const double* mask, std::int64_t count, float* __restrict cells) {
     for (std::int64_t i = 0; i < count; ++i) cells[i] = mask[i] >= 0.01 ? cells[i] : undefined;
   }
 
@@ -67,8 +67,8 @@ class Mask {
   std::vector<double> values_;
 };
 
-CENSUS_KERNEL void mark_unusable(const std::uint8_t* usable, std::int64_t count,
-                                 float* __restrict cells) {
+BW_KERNEL void mark_unusable(const std::uint8_t* usable, std::int64_t count,
+                             float* __restrict cells) {
   for (std::int64_t i = 0; i < count; ++i) cells[i] = usable[i] != 0 ? cells[i] : undefined;
 }
 

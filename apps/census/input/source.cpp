@@ -7,8 +7,8 @@
 namespace census {
 namespace {
 
-CENSUS_KERNEL void mark_land(float* __restrict u, float* __restrict v, std::int64_t count,
-                             bool zero_is_land) {
+BW_KERNEL void mark_land(float* __restrict u, float* __restrict v, std::int64_t count,
+                         bool zero_is_land) {
   for (std::int64_t i = 0; i < count; ++i) {
     const bool sea = is_sea(u[i], v[i], zero_is_land);
     u[i] = sea ? u[i] : undefined;

@@ -51,8 +51,8 @@ std::int64_t wrapped(std::int64_t index, std::int64_t count) {
   return (index % count + count) % count;
 }
 
-CENSUS_KERNEL void add_blend(const float* south, const float* north, float share,
-                             std::int64_t count, float* __restrict sums) {
+BW_KERNEL void add_blend(const float* south, const float* north, float share, std::int64_t count,
+                         float* __restrict sums) {
   for (std::int64_t i = 0; i < count; ++i) sums[i] += south[i] + (north[i] - south[i]) * share;
 }
 

@@ -1,10 +1,9 @@
 // Joins the blocks' sorted lists of pairs. There may be tens of millions, so the ids are divided
 // into ranges that threads sort by themselves.
 
-#include <atomic>
 #include <blockwork/algorithms/persistence.hpp>
-#include <future>
-#include <thread>
+
+#include "base/threads.hpp"
 
 namespace bw {
 namespace {
@@ -12,21 +11,7 @@ namespace {
 using Pairs = std::span<const PersistencePair>;
 
 constexpr std::size_t pairs_per_range = 1 << 15;
-constexpr std::size_t max_threads = 16;
-
-// Calls `work` with each number below `count`. Rethrows what it throws.
-void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
-  std::atomic<std::size_t> next = 0;
-  const auto take_turns = [&] {
-    for (std::size_t task = next++; task < count; task = next++) work(task);
-  };
-  std::vector<std::future<void>> others;
-  const std::size_t threads =
-      std::min<std::size_t>({count, max_threads, std::thread::hardware_concurrency()});
-  while (others.size() + 1 < threads) others.push_back(std::async(std::launch::async, take_turns));
-  take_turns();
-  for (std::future<void>& other : others) other.get();
-}
+constexpr int max_threads = 16;
 
 // The first id of each range, and one beyond the last, from an even sample of the pairs.
 std::vector<std::int64_t> choose_ranges(std::span<const Pairs> lists) {
@@ -60,10 +45,11 @@ PersistenceTable sort_pairs(std::span<const Bytes> gathered) {
       [&] { table.id.resize(count); }, [&] { table.birth.resize(count); },
       [&] { table.death.resize(count); }, [&] { table.saddle.resize(count); },
       [&] { table.parent.resize(count); }};
-  in_parallel(allocations.size(), [&](std::size_t column) { allocations[column](); });
+  in_parallel(allocations.size(), std::min(max_threads, usable_cores()),
+              [&](std::size_t column) { allocations[column](); });
 
   const std::vector<std::int64_t> firsts = choose_ranges(lists);
-  in_parallel(firsts.size() - 1, [&](std::size_t range) {
+  in_parallel(firsts.size() - 1, std::min(max_threads, usable_cores()), [&](std::size_t range) {
     std::vector<PersistencePair> pairs;
     std::size_t row = 0;
     for (const Pairs list : lists) {

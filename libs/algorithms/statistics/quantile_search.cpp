@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <blockwork/algorithms/quantile_search.hpp>
+#include <blockwork/kernel.hpp>
 #include <cmath>
 #include <set>
-
-#include "algorithms/kernel.hpp"
 
 namespace bw {
 namespace {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/reduce.hpp>
+#include <blockwork/kernel.hpp>
 
-#include "algorithms/kernel.hpp"
 #include "algorithms/statistics/accumulators.hpp"
 
 namespace bw {

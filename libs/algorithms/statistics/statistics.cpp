@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <blockwork/algorithms/statistics.hpp>
+#include <blockwork/kernel.hpp>
 #include <cmath>
-
-#include "algorithms/kernel.hpp"
 
 namespace bw {
 namespace {

@@ -6,8 +6,8 @@
 #include <bit>
 #include <map>
 
+#include "base/arithmetic.hpp"
 #include "io/formats/hdf5_index.hpp"
-#include "io/kernel.hpp"
 #include "io/reorder.hpp"
 
 namespace bw::io {

@@ -1,7 +1,7 @@
 #include "io/output/array_table_writer.hpp"
 
+#include "base/task_pool.hpp"
 #include "io/output/table_chunks.hpp"
-#include "io/output/task_pool.hpp"
 
 namespace bw::io {
 namespace {

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <set>
 
-#include "io/kernel.hpp"
+#include "base/arithmetic.hpp"
 
 namespace bw::io {
 namespace {

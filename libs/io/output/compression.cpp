@@ -5,10 +5,9 @@
 #include <zstd.h>
 
 #include <blockwork/errors.hpp>
+#include <blockwork/kernel.hpp>
 #include <memory>
 #include <vector>
-
-#include "io/kernel.hpp"
 
 namespace bw::io {
 namespace {
@@ -37,8 +36,8 @@ template <std::size_t ValueBytes>
   }
 }
 
-BW_IO_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_t value_bytes,
-                          std::byte* out) {
+BW_KERNEL void shuffle(const std::byte* values, std::size_t count, std::size_t value_bytes,
+                       std::byte* out) {
   if (value_bytes == 8) return shuffle<8>(values, count, out);
   if (value_bytes == 4) return shuffle<4>(values, count, out);
   if (value_bytes == 2) return shuffle<2>(values, count, out);

@@ -3,11 +3,12 @@
 
 #include <fcntl.h>
 
+#include "base/task_pool.hpp"
+#include "base/threads.hpp"
 #include "io/output/compression.hpp"
 #include "io/output/csv_printer.hpp"
 #include "io/output/direct_file.hpp"
 #include "io/output/table_base.hpp"
-#include "io/output/task_pool.hpp"
 
 namespace bw::io {
 namespace {
@@ -38,7 +39,7 @@ class CsvWriter final : public OutputWriter {
     file_.write(0, header);
     // The page cache would take a third of a single core. With more cores, it lets the threads
     // write side by side.
-    if (TaskPool::cores() == 1) direct_.emplace(file_, temporary_.name());
+    if (usable_cores() == 1) direct_.emplace(file_, temporary_.name());
   }
 
   void write(const Bytes& bytes) override {

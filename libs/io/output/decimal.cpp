@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <blockwork/kernel.hpp>
 #include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
-
-#include "io/kernel.hpp"
 
 namespace bw::io {
 namespace {
@@ -50,9 +49,9 @@ void store(std::uint64_t eight, char* out) {
   std::memcpy(out, &eight, sizeof eight);
 }
 
-BW_IO_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __restrict exponents,
-                            std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
-                            std::uint32_t* __restrict last) {
+BW_KERNEL void round_all(const double* __restrict numbers, std::int32_t* __restrict exponents,
+                         std::uint32_t* __restrict first, std::uint32_t* __restrict middle,
+                         std::uint32_t* __restrict last) {
   for (std::size_t i = 0; i < Decimals::count; ++i) {
     // The exponent is clamped without a branch. print() leaves numbers beyond it to std::to_chars.
     const auto bits = std::bit_cast<std::int64_t>(std::abs(numbers[i]));

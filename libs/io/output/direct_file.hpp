@@ -14,9 +14,6 @@ std::span<char> align_for_direct(std::span<char> room, std::uint64_t offset, std
 class DirectFile {
  public:
   DirectFile(const OpenFile& file, const fs::path& path);  // `file` must outlive this
-  DirectFile(const DirectFile&) = delete;
-  DirectFile& operator=(const DirectFile&) = delete;
-  ~DirectFile();
 
   // `data` should come from align_for_direct. Threads may call it at once. The file still needs its
   // sync().
@@ -24,7 +21,7 @@ class DirectFile {
 
  private:
   const OpenFile& file_;
-  int fd_;  // negative if the file system has no O_DIRECT
+  Fd fd_;  // false if the file system has no O_DIRECT
 };
 
 }  // namespace bw::io

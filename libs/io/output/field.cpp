@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "io/kernel.hpp"
+#include "base/arithmetic.hpp"
 #include "io/output/compression.hpp"
 #include "io/output/field_file.hpp"
 #include "io/output/sparse_chunk.hpp"
@@ -181,7 +181,7 @@ void FieldOutput::along_loop(const std::string& dimension, std::int64_t iteratio
   if (iterations < 1 || period < 1) {
     throw BadInput(fmt::format("{} would have no positions along {}", file_->path(), dimension));
   }
-  file_->set_records({dimension, io::divide_up(iterations, period), period});
+  file_->set_records({dimension, divide_up(iterations, period), period});
 }
 
 void FieldOutput::variable(const std::string& name, std::optional<ElementType> type,

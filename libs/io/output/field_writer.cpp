@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "base/task_pool.hpp"
 #include "io/output/field_file.hpp"
-#include "io/output/task_pool.hpp"
 
 namespace bw::io {
 namespace {

@@ -61,26 +61,19 @@ void Destination::check(bool succeeded) const {
 
 OpenFile::OpenFile(const Destination& destination, const fs::path& path, int flags)
     : destination_(destination), fd_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
-  destination.check(fd_ >= 0);
-}
-
-OpenFile::OpenFile(OpenFile&& other) noexcept
-    : destination_(other.destination_), fd_(std::exchange(other.fd_, -1)) {}
-
-OpenFile::~OpenFile() {
-  if (fd_ >= 0) ::close(fd_);
+  destination.check(fd() >= 0);
 }
 
 void OpenFile::write(std::uint64_t offset, std::string_view data) const {
   for (std::size_t done = 0; done < data.size();) {
     const ssize_t count =
-        ::pwrite(fd_, data.data() + done, data.size() - done, static_cast<off_t>(offset + done));
+        ::pwrite(fd(), data.data() + done, data.size() - done, static_cast<off_t>(offset + done));
     destination_.check(count > 0 || (count < 0 && errno == EINTR));
     done += std::max<ssize_t>(count, 0);
   }
   destination_.count_progress();
   if (data.empty()) return;
-  ::sync_file_range(fd_, static_cast<off_t>(offset), static_cast<off_t>(data.size()),
+  ::sync_file_range(fd(), static_cast<off_t>(offset), static_cast<off_t>(data.size()),
                     SYNC_FILE_RANGE_WRITE);
 }
 
@@ -90,13 +83,13 @@ void OpenFile::keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_
   destination_.count_progress();
   if (offset <= max_unwritten_bytes) return;
   const auto behind = static_cast<off_t>(offset - max_unwritten_bytes);
-  const int result = ::sync_file_range(fd_, 0, behind, SYNC_FILE_RANGE_WAIT_BEFORE);
+  const int result = ::sync_file_range(fd(), 0, behind, SYNC_FILE_RANGE_WAIT_BEFORE);
   destination_.check(result == 0 || errno == ENOSYS || errno == EINVAL || errno == ESPIPE);
-  ::posix_fadvise(fd_, 0, behind, POSIX_FADV_DONTNEED);
+  ::posix_fadvise(fd(), 0, behind, POSIX_FADV_DONTNEED);
 }
 
 void OpenFile::sync() const {
-  destination_.check(::fsync(fd_) == 0);
+  destination_.check(::fsync(fd()) == 0);
   destination_.count_progress();
 }
 

@@ -6,6 +6,8 @@
 #include <blockwork/output.hpp>
 #include <filesystem>
 
+#include "base/fd.hpp"
+
 namespace bw::io {
 
 namespace fs = std::filesystem;
@@ -47,11 +49,8 @@ class Destination {
 class OpenFile {
  public:
   OpenFile(const Destination& destination, const fs::path& path, int flags);  // those of open(2)
-  OpenFile(OpenFile&& other) noexcept;
-  OpenFile& operator=(OpenFile&&) = delete;
-  ~OpenFile();
 
-  int fd() const { return fd_; }
+  int fd() const { return fd_.get(); }
 
   // Writes the data and starts its writeback, so that little is left for sync(). Threads may call
   // it at once.
@@ -65,7 +64,7 @@ class OpenFile {
 
  private:
   const Destination& destination_;
-  int fd_;
+  Fd fd_;
 };
 
 void sync_directory(const Destination& destination, const fs::path& dir);

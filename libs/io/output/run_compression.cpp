@@ -8,7 +8,7 @@
 #include <cstring>
 #include <vector>
 
-#include "io/kernel.hpp"
+#include "base/arithmetic.hpp"
 
 namespace bw::io {
 namespace {

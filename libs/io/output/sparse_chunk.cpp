@@ -1,15 +1,14 @@
 #include "io/output/sparse_chunk.hpp"
 
 #include <algorithm>
+#include <blockwork/kernel.hpp>
 #include <cstring>
-
-#include "io/kernel.hpp"
 
 namespace bw::io {
 namespace {
 
 template <class Word>
-BW_IO_KERNEL void fill_words(std::byte* cells, std::int64_t count, const void* value) {
+BW_KERNEL void fill_words(std::byte* cells, std::int64_t count, const void* value) {
   Word word = 0;
   std::memcpy(&word, value, sizeof word);
   for (std::int64_t i = 0; i < count; ++i) std::memcpy(cells + i * sizeof word, &word, sizeof word);

@@ -14,8 +14,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/task_pool.hpp"
 #include "io/output/compression.hpp"
-#include "io/output/task_pool.hpp"
 #include "io/output/zarr_metadata.hpp"
 
 namespace bw::io {

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw::storage {
 namespace {

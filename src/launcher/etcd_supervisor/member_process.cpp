@@ -13,8 +13,8 @@
 #include <random>
 #include <sstream>
 
+#include "base/require.hpp"
 #include "core/linux.hpp"
-#include "core/require.hpp"
 
 namespace bw::storage {
 namespace {

@@ -1,6 +1,6 @@
 #include "protocol/coordinator/checkpoint_driver.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

@@ -1,6 +1,6 @@
 #include "protocol/coordinator/quarantine.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

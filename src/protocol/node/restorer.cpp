@@ -1,6 +1,6 @@
 #include "protocol/node/restorer.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "protocol/plan_state.hpp"
 
 namespace bw {

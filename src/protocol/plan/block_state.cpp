@@ -1,6 +1,6 @@
 #include "protocol/plan/block_state.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

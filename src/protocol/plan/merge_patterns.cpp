@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <blockwork/detail/callbacks.hpp>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "protocol/plan/pattern.hpp"
 #include "protocol/plan/radix_round.hpp"
 #include "protocol/plan/swap_round.hpp"

@@ -1,6 +1,6 @@
 #include "protocol/plan/round_sequence.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

@@ -1,7 +1,7 @@
 #include "protocol/worker/block_table.hpp"
 
+#include "base/require.hpp"
 #include "core/prefetch.hpp"
-#include "core/require.hpp"
 
 namespace bw {
 

@@ -4,7 +4,7 @@
 // the output log. The worker keeps no copy: if a piece is lost, its block is restored and emits it
 // again.
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "protocol/block_order.hpp"
 #include "protocol/host.hpp"
 

@@ -1,6 +1,6 @@
 #include "protocol/worker/execution.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

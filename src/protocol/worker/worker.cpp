@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 namespace {

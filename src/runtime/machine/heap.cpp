@@ -18,7 +18,6 @@ constexpr int min_mapped_bytes = 32 << 20;  // the most that glibc allows
 constexpr Round min_rounds(16);
 constexpr Clock::duration min_age = std::chrono::milliseconds(100);
 constexpr std::ptrdiff_t max_moved_bytes = 48 << 20;
-constexpr std::ptrdiff_t huge_page_bytes = 2 << 20;
 constexpr int collapse = 25;  // MADV_COLLAPSE, which Linux has from 6.1 on
 
 constexpr Clock::duration max_spare_age = std::chrono::milliseconds(20);
@@ -44,7 +43,7 @@ void Heap::on_round(Round finished) {
   if (pages_ == Pages::undecided) {
     if (finished < min_rounds || Clock::now() < began_at_ + min_age) return;
     const char* end = end_of_use();
-    const bool suits = end - begin_ >= 2 * huge_page_bytes && end - begin_ <= max_moved_bytes;
+    const bool suits = end >= begin_ + 2 * huge_page_bytes && end - begin_ <= max_moved_bytes;
     pages_ = suits ? Pages::huge : Pages::small;
     for (char* page = begin_; suits && page < end; page += huge_page_bytes) {
       madvise(page, huge_page_bytes, collapse);

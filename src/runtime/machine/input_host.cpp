@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/statvfs.h>
 
 namespace bw {
@@ -39,18 +38,8 @@ std::map<std::string, std::int64_t> total_input_counts(const detail::InputCounte
 
 InputMemory InputMemory::make(std::uint64_t budget_bytes, const fs::path& store) {
   const std::size_t bytes = budget_bytes + detail::WorkerContext::index_bytes;
-  constexpr std::size_t huge_page_bytes = 2 << 20;
-  const std::size_t reserved_bytes = bytes + huge_page_bytes;
-  void* reserved = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (reserved == MAP_FAILED) return {};
-  const std::shared_ptr<void> owner(reserved, [=](void* all) { munmap(all, reserved_bytes); });
-  std::size_t room = reserved_bytes;
-  void* memory =
-      mmap(std::align(huge_page_bytes, bytes, reserved, room), bytes, PROT_READ | PROT_WRITE,
-           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
-  if (memory == MAP_FAILED) return {};
-  madvise(memory, bytes, MADV_DONTDUMP);  // a core dump would touch every page
-  InputMemory made{{owner, memory}, bytes};
+  InputMemory made{try_map_shared(bytes), bytes};
+  if (!made.mapping) return {};
   made.spill_file = std::make_shared<Fd>(open(store.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   struct statvfs disk {};
   // The rest of the disk is left to checkpoints, which cannot be made again.

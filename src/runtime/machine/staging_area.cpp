@@ -5,6 +5,8 @@
 
 #include <atomic>
 
+#include "base/shared_memory.hpp"
+
 namespace bw {
 namespace {
 
@@ -37,14 +39,9 @@ void free_pages(std::byte* memory, StagingArea::Extent extent) {
 
 }  // namespace
 
-StagingArea::StagingArea(std::size_t capacity_bytes) {
-  void* mapped = mmap(nullptr, capacity_bytes, PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapped == MAP_FAILED) return;
-  madvise(mapped, capacity_bytes, MADV_DONTDUMP);  // a core dump would allocate every page
-  capacity_bytes_ = capacity_bytes;
-  memory_ = {static_cast<std::byte*>(mapped),
-             [capacity_bytes](std::byte* memory) { munmap(memory, capacity_bytes); }};
+StagingArea::StagingArea(std::size_t capacity_bytes)
+    : memory_(std::static_pointer_cast<std::byte>(try_map_shared(capacity_bytes))) {
+  if (memory_) capacity_bytes_ = capacity_bytes;
 }
 
 std::optional<Bytes> StagingArea::reserve(std::size_t bytes) {

@@ -1,7 +1,6 @@
 #include <fcntl.h>
 
-#include <future>
-
+#include "base/threads.hpp"
 #include "storage/io_thread.hpp"
 #include "storage/storage.hpp"
 #include "storage/store/pack_set.hpp"
@@ -100,19 +99,12 @@ std::vector<std::optional<Bytes>> read_side_by_side(const File& pack,
   constexpr std::uint64_t bytes_for_a_thread = 4 << 20;
   std::uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.bytes;
-  const auto threads = std::min<std::uint64_t>(
-      {bytes / bytes_for_a_thread, extents.size(), std::thread::hardware_concurrency()});
+  std::uint64_t threads = bytes / bytes_for_a_thread;
+  if (threads > 1) threads = std::min<std::uint64_t>(threads, usable_cores());
 
   std::vector<std::optional<Bytes>> blobs(extents.size());
-  std::atomic<std::size_t> next = 0;
-  const auto read = [&] {
-    for (std::size_t i = next++; i < extents.size(); i = next++)
-      blobs[i] = read_extent(pack, extents[i]);
-  };
-  std::vector<std::future<void>> others;
-  while (others.size() + 1 < threads) others.push_back(std::async(read));
-  read();
-  for (std::future<void>& other : others) other.get();
+  in_parallel(extents.size(), threads,
+              [&](std::size_t i) { blobs[i] = read_extent(pack, extents[i]); });
   return blobs;
 }
 

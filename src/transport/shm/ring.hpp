@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <span>
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw {
 

@@ -1,10 +1,10 @@
 #include "transport/shm/ring_mesh.hpp"
 
 #include <sys/eventfd.h>
-#include <sys/mman.h>
 
 #include <bit>
 
+#include "base/shared_memory.hpp"
 #include "core/system_error.hpp"
 
 namespace bw {
@@ -33,12 +33,9 @@ RingMesh::RingMesh(std::uint16_t slots, std::uint64_t budget_bytes)
 bool RingMesh::try_to_map() {
   const std::size_t rings = wakeups_.size() * wakeups_.size();
   const std::size_t bytes = rings * (ring_bytes_ + sizeof(RingHeader)) + slots() * sizeof(Sleeper);
-  void* mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapped == MAP_FAILED) return false;
-  madvise(mapped, bytes, MADV_DONTDUMP);  // a core dump would allocate every page
-  memory_ = {mapped, [bytes](void* memory) { munmap(memory, bytes); }};
-  buffers_ = static_cast<std::byte*>(mapped);
+  memory_ = try_map_shared(bytes);
+  if (!memory_) return false;
+  buffers_ = static_cast<std::byte*>(memory_.get());
   headers_ = reinterpret_cast<RingHeader*>(buffers_ + rings * ring_bytes_);
   sleepers_ = reinterpret_cast<Sleeper*>(headers_ + rings);
   return true;
@@ -54,7 +51,7 @@ Ring RingMesh::ring(std::uint16_t from, std::uint16_t to) const {
 std::vector<int> RingMesh::descriptors() const {
   std::vector<int> numbers;
   numbers.reserve(wakeups_.size());
-  for (const storage::Fd& wakeup : wakeups_) numbers.push_back(wakeup.get());
+  for (const Fd& wakeup : wakeups_) numbers.push_back(wakeup.get());
   return numbers;
 }
 

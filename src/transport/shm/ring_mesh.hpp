@@ -37,7 +37,7 @@ class RingMesh {
 
   bool try_to_map();
 
-  std::vector<storage::Fd> wakeups_;
+  std::vector<Fd> wakeups_;
   std::size_t ring_bytes_;
   std::shared_ptr<void> memory_;  // holds the three arrays below
   std::byte* buffers_ = nullptr;

@@ -1,6 +1,6 @@
 #include "world/disk.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "world/world.hpp"
 
 namespace bw::sim {

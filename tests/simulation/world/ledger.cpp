@@ -1,6 +1,6 @@
 #include "world/ledger.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "world/describe.hpp"
 #include "world/world.hpp"
 

@@ -1,6 +1,6 @@
 #include "world/node_process.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "world/describe.hpp"
 #include "world/wire.hpp"
 

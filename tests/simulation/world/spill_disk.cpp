@@ -1,6 +1,6 @@
 #include "world/spill_disk.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 #include "world/world.hpp"
 
 namespace bw::sim {

@@ -1,6 +1,6 @@
 #include "world/timeline.hpp"
 
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 namespace bw::sim {
 

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/require.hpp"
 #include "core/fork_guard.hpp"
-#include "core/require.hpp"
 #include "protocol/timeouts.hpp"
 
 namespace bw::storage {

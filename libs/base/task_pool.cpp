@@ -1,19 +1,14 @@
-#include "io/output/task_pool.hpp"
-
-#include <sched.h>
+#include "base/task_pool.hpp"
 
 #include <algorithm>
 #include <utility>
 
-namespace bw::io {
+#include "base/threads.hpp"
 
-std::size_t TaskPool::cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
+namespace bw {
 
 // Even on one core a second thread pays, since tasks wait for the disk.
-TaskPool::TaskPool() : max_threads_(std::clamp<std::size_t>(cores(), 2, 16)) {}
+TaskPool::TaskPool() : max_threads_(std::clamp<std::size_t>(usable_cores(), 2, 16)) {}
 
 void TaskPool::add(Task task) {
   std::unique_lock lock(mutex_);
@@ -51,4 +46,4 @@ void TaskPool::work(const std::stop_token& stop) {
   }
 }
 
-}  // namespace bw::io
+}  // namespace bw

@@ -7,17 +7,15 @@
 #include <thread>
 #include <vector>
 
-namespace bw::io {
+namespace bw {
 
-// Runs the tasks of one writer on a few threads, in no particular order. One thread at a time may
+// Runs tasks on a few threads, in no particular order. One thread at a time may
 // call it. Destroying it drops the tasks that have not begun, and waits for the others.
 class TaskPool {
  public:
   using Task = std::function<void()>;
 
   TaskPool();
-
-  static std::size_t cores();  // that this process may use
 
   // Waits while enough tasks are queued. Both throw what an earlier task has thrown.
   void add(Task task);
@@ -36,4 +34,4 @@ class TaskPool {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace bw::io
+}  // namespace bw

@@ -1,4 +1,4 @@
-#include "core/require.hpp"
+#include "base/require.hpp"
 
 #include <cstdio>
 #include <cstdlib>

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+namespace bw {
+
+// The cores that this process may use, given its affinity and the quota of its cgroup.
+int usable_cores();
+
+// Calls `work` with each number below `count`, on the caller's thread and on others, `max_threads`
+// in all. It makes do with fewer if the system refuses a thread, and rethrows what `work` throws.
+void in_parallel(std::size_t count, std::size_t max_threads,
+                 const std::function<void(std::size_t)>& work);
+
+}  // namespace bw
