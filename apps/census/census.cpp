@@ -59,7 +59,7 @@ void add_seed(CLI::App& app, std::uint64_t& seed) {
 }
 
 // Adds the options of docs/spec/grids.md.
-void add_input_options(CLI::App& app, InputOptions& input) {
+void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   app.add_option("--u", input.u,
                  "the velocity along the last axis; by default u, uo, UVEL or such");
   app.add_option("--v", input.v, "the velocity along the axis before it");
@@ -86,7 +86,7 @@ void add_input_options(CLI::App& app, InputOptions& input) {
 
 struct Request {
   std::vector<std::string> files;
-  InputOptions input;
+  bw::ModelOptions input;
   std::optional<std::string> synthetic;
   std::uint64_t seed = 1;
   std::optional<std::string> blocks;

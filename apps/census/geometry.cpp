@@ -42,17 +42,6 @@ std::vector<double> widths(const Coordinate& axis, bool periodic) {
 
 }  // namespace
 
-bw::Coords Axes::shape() const {
-  return {snapshots, std::ssize(depth.values), std::ssize(y.values), std::ssize(x.values)};
-}
-
-bool Axes::periodic() const {
-  if (curvilinear) return curvilinear->periodic();
-  const auto count = static_cast<double>(x.values.size());
-  const double step = std::abs(x.values.back() - x.values.front()) / std::max(count - 1, 1.0);
-  return spherical && std::abs(step * count - 360) <= step / 10;
-}
-
 Geometry::Geometry(Axes coordinates)
     : axes(std::move(coordinates)),
       ax(inverse_spans(axes.x, axes.periodic())),

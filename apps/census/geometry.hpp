@@ -2,16 +2,21 @@
 
 #include <array>
 #include <blockwork/grid.hpp>
-#include <blockwork/grids/curvilinear.hpp>
-#include <numbers>
-#include <optional>
-#include <string>
+#include <blockwork/grids/model_grid.hpp>
 #include <vector>
 
 namespace census {
 
+using Axes = bw::ModelAxes;
+using Coordinate = bw::Coordinate1D;
+using bw::metres_per_degree;
+using bw::ModelField;
+using bw::ModelGrid;
+using bw::Orientation;
+
 // The census always has all four axes. One that the input lacks has a single cell.
-enum Axis : int { time_axis, depth_axis, y_axis, x_axis };
+using Axis = bw::ModelAxes::Axis;
+using enum bw::ModelAxes::Axis;
 
 // Of cells or of blocks: how many there are for each one along time.
 inline std::int64_t per_snapshot(const bw::Coords& counts) {
@@ -22,34 +27,8 @@ inline std::int64_t per_snapshot(const bw::Coords& counts) {
 template <class T>
 using Components = std::array<T, 2>;
 
-struct Coordinate {
-  std::vector<double> values;
-  std::string units;
-  double metres = 1;  // in one unit of x or y; of a degree, along the equator
-};
-
-// The coordinates of the input.
-struct Axes {
-  std::int64_t snapshots = 0;
-  Coordinate time;  // has no values unless every snapshot has one, in the same units
-  Coordinate depth{.values = {0}};
-  Coordinate y;
-  Coordinate x;
-  std::string calendar;
-  // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
-  std::vector<std::string> dates;
-  bool spherical = false;
-  // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
-  std::optional<bw::CurvilinearGrid> curvilinear;
-
-  bw::Coords shape() const;
-  bool periodic() const;  // in x
-};
-
 // The `source` attribute of the files that `blockwork synth` writes.
 inline constexpr const char* synth_source = "blockwork synth";
-
-inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
 
 // What the coordinates imply for each column, row and level, in the words of census.md.
 struct Geometry {

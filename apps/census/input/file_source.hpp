@@ -1,6 +1,5 @@
 #pragma once
 
-#include "census/input/model_grid.hpp"
 #include "census/input/source.hpp"
 
 namespace census {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "census/input/input_options.hpp"
 #include "census/input/source.hpp"
 
 namespace census {
@@ -16,6 +15,6 @@ struct Input {
 
 // NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.
 // Throws bw::BadInput, with the reason and the remedy.
-Input open_input(const std::vector<std::string>& paths, const InputOptions& options);
+Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options);
 
 }  // namespace census

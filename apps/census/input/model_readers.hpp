@@ -4,7 +4,6 @@
 // velocities as plain floats, with at least one of them not finite on land. It may read one row or
 // column beyond its box, and so needs no ghosts of its own.
 
-#include "census/input/model_grid.hpp"
 #include "census/input/source.hpp"
 
 namespace census {

@@ -6,18 +6,18 @@
 #include <blockwork/io/dataset.hpp>
 #include <optional>
 
-namespace census {
+namespace bw::grids {
 
-// A variable and the file that has it. Both belong to a bw::Dataset, which outlives this.
+// A variable and the file that has it. Both belong to a Dataset, which outlives this.
 struct FileVariable {
-  const bw::DataFile* file;
-  const bw::VariableInfo* info;
+  const DataFile* file;
+  const VariableInfo* info;
 
   const std::string& name() const { return info->name; }
   int rank() const { return static_cast<int>(info->shape.size()); }
   std::int64_t rows() const { return info->shape.end()[-2]; }
   std::int64_t columns() const { return info->shape.back(); }
-  bw::Variable values() const { return file->variable(name()); }
+  Variable values() const { return file->variable(name()); }
 
   std::string written_units() const;
   std::string units() const;  // in lower case
@@ -33,14 +33,14 @@ struct FileVariable {
 
   // As in 'uo'(time: 12, y: 300, x: 400).
   std::string describe() const;
-  // Throws bw::BadInput, naming the file.
+  // Throws BadInput, naming the file.
   [[noreturn]] void refuse(const std::string& why) const;
 };
 
 // In the order of the files.
-std::vector<FileVariable> variables_named(const bw::Dataset& dataset, const std::string& name);
-// The same, but throws bw::BadInput if there is none, with `option` as the remedy.
-std::vector<FileVariable> required_variables(const bw::Dataset& dataset, const std::string& name,
+std::vector<FileVariable> variables_named(const Dataset& dataset, const std::string& name);
+// The same, but throws BadInput if there is none, with `option` as the remedy.
+std::vector<FileVariable> required_variables(const Dataset& dataset, const std::string& name,
                                              const std::string& option);
 
 // Two variables that hold coordinates, both 1-D or both on the last two axes of a field.
@@ -49,17 +49,16 @@ struct CoordinatePair {
   FileVariable y;
 
   bool is_1d() const { return x.rank() == 1; }
-  bw::Coordinates2D points() const;
+  Coordinates2D points() const;
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 
 // The field's last two axes, if they have coordinates in degrees or lengths.
 std::optional<CoordinatePair> own_axes(const FileVariable& field);
 // The longitude and latitude that belong to the field, or else its own axes.
-std::optional<CoordinatePair> own_coordinates(const FileVariable& field,
-                                              const bw::Dataset& dataset);
+std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset);
 // Whether the field names a 2-D latitude that varies along a row, so that its 1-D axes in degrees
 // are only nominal.
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes);
 
-}  // namespace census
+}  // namespace bw::grids

@@ -1,4 +1,4 @@
-#include "census/input/file_axes.hpp"
+#include "grids/file_axes.hpp"
 
 #include <fmt/format.h>
 
@@ -8,16 +8,16 @@
 #include <cmath>
 #include <numeric>
 
-namespace census {
+namespace bw::grids {
 namespace {
 
 // As in CF, packed coordinates are unpacked in the type of their scale. Fill values are not marked.
-std::vector<double> read_values(const bw::Variable& variable) {
-  using enum bw::DataType;
-  const bw::VariableInfo& info = variable.info();
+std::vector<double> read_values(const Variable& variable) {
+  using enum DataType;
+  const VariableInfo& info = variable.info();
   std::vector<double> values(variable.shape()[0]);
-  for (const bw::ChunkView& view : variable.view(variable.box())) {
-    bw::Encoding stored{.missing = view.encoding->missing, .swapped = view.encoding->swapped};
+  for (const ChunkView& view : variable.view(variable.box())) {
+    Encoding stored{.missing = view.encoding->missing, .swapped = view.encoding->swapped};
     std::visit([](auto& missing) { missing.clear(); }, stored.missing);
     stored.unpack(view.first, view.box.cells(), &values[view.box.lower[0]]);
   }
@@ -31,14 +31,14 @@ std::vector<double> read_values(const bw::Variable& variable) {
   return values;
 }
 
-Coordinate read_coordinate(const FileVariable& variable) {
-  Coordinate coordinate{.units = variable.written_units()};
-  if (bw::is_number(variable.info->type)) coordinate.values = read_values(variable.values());
+Coordinate1D read_coordinate(const FileVariable& variable) {
+  Coordinate1D coordinate{.units = variable.written_units()};
+  if (is_number(variable.info->type)) coordinate.values = read_values(variable.values());
   return coordinate;
 }
 
-Coordinate read_spatial(const FileVariable& variable) {
-  Coordinate coordinate = read_coordinate(variable);
+Coordinate1D read_spatial(const FileVariable& variable) {
+  Coordinate1D coordinate = read_coordinate(variable);
   constexpr float default_fill = 9.9692099683868690e+36F;  // NetCDF's
   const auto present = [](double value) { return std::abs(value) < default_fill; };
   if (coordinate.values.empty() || !std::ranges::all_of(coordinate.values, present)) {
@@ -48,8 +48,8 @@ Coordinate read_spatial(const FileVariable& variable) {
   return coordinate;
 }
 
-Coordinate read_horizontal(const FileVariable& variable) {
-  Coordinate coordinate = read_spatial(variable);
+Coordinate1D read_horizontal(const FileVariable& variable) {
+  Coordinate1D coordinate = read_spatial(variable);
   const std::optional<double> metres =
       variable.in_degrees() ? metres_per_degree : variable.metres();
   if (!metres) {
@@ -75,13 +75,10 @@ bool same_values(const FileVariable& a, const FileVariable& b) {
 }
 
 // The dates of one file's snapshots, as far as they have any.
-void append_dates(const FileVariable& time, const Coordinate& values,
+void append_dates(const FileVariable& time, const Coordinate1D& values,
                   std::vector<std::string>& dates) {
-  // A made-up ocean has no real dates, and so gives the same catalog as --synthetic.
-  const auto source = time.file->attributes().find("source");
-  if (source != time.file->attributes().end() && source->second.text == synth_source) return;
   for (const double value : values.values) {
-    if (auto date = bw::format_date(value, values.units, time.info->text("calendar"))) {
+    if (auto date = format_date(value, values.units, time.info->text("calendar"))) {
       dates.push_back(std::move(*date));
     }
   }
@@ -89,7 +86,7 @@ void append_dates(const FileVariable& time, const Coordinate& values,
 
 }  // namespace
 
-void set_rectilinear_axes(const CoordinatePair& pair, Axes& axes) {
+void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
   axes.y = read_horizontal(pair.y);
   axes.x = read_horizontal(pair.x);
   axes.spherical = pair.x.in_degrees();
@@ -103,20 +100,20 @@ void set_rectilinear_axes(const CoordinatePair& pair, Axes& axes) {
   }
 }
 
-Coordinate read_depth(const FileVariable& field) {
+Coordinate1D read_depth(const FileVariable& field) {
   if (!field.has_depth()) return {.values = {0}};
   const std::optional<FileVariable> depth = field.coordinate(-3);
-  if (depth && bw::is_number(depth->info->type)) return read_spatial(*depth);
-  Coordinate levels{std::vector<double>(field.info->shape.end()[-3])};
+  if (depth && is_number(depth->info->type)) return read_spatial(*depth);
+  Coordinate1D levels{std::vector<double>(field.info->shape.end()[-3])};
   std::iota(levels.values.begin(), levels.values.end(), 0);
   return levels;
 }
 
-void set_times(std::span<const FileVariable> parts, Axes& axes) {
+void set_times(std::span<const FileVariable> parts, ModelAxes& axes) {
   for (const FileVariable& part : parts) {
     const std::optional<FileVariable> time = part.has_time() ? part.coordinate(0) : std::nullopt;
     if (!time) continue;
-    const Coordinate values = read_coordinate(*time);
+    const Coordinate1D values = read_coordinate(*time);
     if (&part == parts.data()) {
       axes.time.units = values.units;
       axes.calendar = time->info->text("calendar");
@@ -142,11 +139,11 @@ void check_same_axes(const FileVariable& first, const FileVariable& later) {
     const bool values_differ =
         a && b && (!same_values(*a, *b) || (axis != -3 && a->metres() != b->metres()));
     if (found == expected && !values_differ) continue;
-    throw bw::BadInput(
+    throw BadInput(
         fmt::format("{} does not match {}: its {} coordinate differs ({} points against {}); give "
                     "files on the same grid",
                     later.file->path(), first.file->path(), name, found, expected));
   }
 }
 
-}  // namespace census
+}  // namespace bw::grids

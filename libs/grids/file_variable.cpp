@@ -1,4 +1,4 @@
-#include "census/input/file_variable.hpp"
+#include "grids/file_variable.hpp"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 #include <iterator>
 #include <sstream>
 
-namespace census {
+namespace bw::grids {
 namespace {
 
 std::string lowered(std::string text) {
@@ -24,7 +24,7 @@ std::vector<std::string> named_coordinates(const FileVariable& field) {
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
 bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
   const std::vector<std::int64_t>& shape = candidate.info->shape;
-  return candidate.rank() >= 2 && bw::is_number(candidate.info->type) &&
+  return candidate.rank() >= 2 && is_number(candidate.info->type) &&
          std::equal(field.info->dimensions.end() - 2, field.info->dimensions.end(),
                     candidate.info->dimensions.end() - 2) &&
          candidate.rows() == field.rows() && candidate.columns() == field.columns() &&
@@ -38,45 +38,45 @@ bool is_angle(const FileVariable& candidate, char direction, const char* word) {
           lowered(candidate.name()).find(word) != std::string::npos);
 }
 
-bw::Variable as_map(const FileVariable& variable) {
+Variable as_map(const FileVariable& variable) {
   return variable.values().with_axes({variable.rank() - 2, variable.rank() - 1});
 }
 
 // A few rows are read by themselves, and a tile through the machine's cache. Other tiles overlap
 // it, so it is not released.
-void read_part(const bw::Variable& map, const bw::Box& box, double* out) {
+void read_part(const Variable& map, const Box& box, double* out) {
   constexpr std::int64_t few_rows = 4;
   if (box.shape()[0] <= few_rows) {
     std::ranges::copy(map.sample<double>(box).values(), out);
     return;
   }
   const std::int64_t columns = box.shape()[1];
-  for (const bw::ChunkView& view : map.view(box)) {
-    for (bw::Coords cell = view.box.lower; cell[0] < view.box.upper[0]; ++cell[0]) {
+  for (const ChunkView& view : map.view(box)) {
+    for (Coords cell = view.box.lower; cell[0] < view.box.upper[0]; ++cell[0]) {
       view.encoding->unpack(view.at(cell), view.box.shape()[1],
                             out + (cell[0] - box.lower[0]) * columns + cell[1] - box.lower[1]);
     }
   }
 }
 
-std::vector<double> read_whole(const bw::Variable& variable) {
-  const bw::Box box = variable.box();
+std::vector<double> read_whole(const Variable& variable) {
+  const Box box = variable.box();
   std::vector<double> values(box.cells());
   variable.read_unpacked({box, sizeof(double), reinterpret_cast<std::byte*>(values.data())}, box);
   return values;
 }
 
 // The greatest value less the least, among those up to `limit` in magnitude.
-double range_of(const bw::Variable& variable, const bw::Box& box, double limit) {
-  const bw::Array<double> read = variable.sample<double>(box);
+double range_of(const Variable& variable, const Box& box, double limit) {
+  const Array<double> read = variable.sample<double>(box);
   std::vector<double> values(read.values().begin(), read.values().end());
   std::erase_if(values, [&](double value) { return !(std::abs(value) <= limit); });
   return values.empty() ? 0 : std::ranges::max(values) - std::ranges::min(values);
 }
 
-bw::Coordinates2D points_of_axes(const CoordinatePair& axes) {
+Coordinates2D points_of_axes(const CoordinatePair& axes) {
   const auto read = [xs = read_whole(axes.x.values()), ys = read_whole(axes.y.values())](
-                        const bw::Box& box, double* x, double* y) {
+                        const Box& box, double* x, double* y) {
     for (std::int64_t j = box.lower[0]; j < box.upper[0]; ++j) {
       x = std::copy_n(&xs[box.lower[1]], box.shape()[1], x);
       y = std::fill_n(y, box.shape()[1], ys[j]);
@@ -87,13 +87,13 @@ bw::Coordinates2D points_of_axes(const CoordinatePair& axes) {
 
 // Compressed coordinates mostly are one chunk each, which finding the seam inflates anyway. So they
 // are kept, and the workers inherit them.
-bw::Coordinates2D points_of_maps(const bw::Variable& xs, const bw::Variable& ys) {
+Coordinates2D points_of_maps(const Variable& xs, const Variable& ys) {
   const std::int64_t rows = xs.shape()[0];
   const std::int64_t columns = xs.shape()[1];
   if (xs.is_compressed() || ys.is_compressed()) {
-    return bw::Coordinates2D::in_memory(rows, columns, read_whole(xs), read_whole(ys));
+    return Coordinates2D::in_memory(rows, columns, read_whole(xs), read_whole(ys));
   }
-  const auto read = [xs, ys](const bw::Box& box, double* x, double* y) {
+  const auto read = [xs, ys](const Box& box, double* x, double* y) {
     read_part(xs, box, x);
     read_part(ys, box, y);
   };
@@ -126,7 +126,7 @@ std::optional<double> FileVariable::metres() const {
 
 std::optional<FileVariable> FileVariable::coordinate(int axis) const {
   const std::string& dimension = info->dimensions[axis < 0 ? rank() + axis : axis];
-  const bw::VariableInfo* found = file->find(dimension);
+  const VariableInfo* found = file->find(dimension);
   if (found == nullptr || found->dimensions != std::vector{dimension}) return std::nullopt;
   return FileVariable{file, found};
 }
@@ -145,28 +145,28 @@ std::string FileVariable::describe() const {
 }
 
 void FileVariable::refuse(const std::string& why) const {
-  throw bw::BadInput(fmt::format("{}: {}", file->path(), why));
+  throw BadInput(fmt::format("{}: {}", file->path(), why));
 }
 
-std::vector<FileVariable> variables_named(const bw::Dataset& dataset, const std::string& name) {
+std::vector<FileVariable> variables_named(const Dataset& dataset, const std::string& name) {
   std::vector<FileVariable> found;
-  for (const bw::DataFile& file : dataset.files()) {
-    if (const bw::VariableInfo* info = file.find(name)) found.push_back({&file, info});
+  for (const DataFile& file : dataset.files()) {
+    if (const VariableInfo* info = file.find(name)) found.push_back({&file, info});
   }
   return found;
 }
 
-std::vector<FileVariable> required_variables(const bw::Dataset& dataset, const std::string& name,
+std::vector<FileVariable> required_variables(const Dataset& dataset, const std::string& name,
                                              const std::string& option) {
   std::vector<FileVariable> found = variables_named(dataset, name);
   if (!found.empty()) return found;
-  throw bw::BadInput(fmt::format(
+  throw BadInput(fmt::format(
       "no file has a variable '{}'; add the file that has it, or give {} with one of: {}", name,
       option, fmt::join(dataset.variable_names(), ", ")));
 }
 
-bw::Coordinates2D CoordinatePair::points() const {
-  bw::Coordinates2D points = is_1d() ? points_of_axes(*this) : points_of_maps(as_map(x), as_map(y));
+Coordinates2D CoordinatePair::points() const {
+  Coordinates2D points = is_1d() ? points_of_axes(*this) : points_of_maps(as_map(x), as_map(y));
   const std::optional<double> along_x = x.metres();
   const std::optional<double> along_y = y.metres();
   if (along_x.has_value() != along_y.has_value()) refuse_units();
@@ -188,15 +188,13 @@ std::optional<CoordinatePair> own_axes(const FileVariable& field) {
   return CoordinatePair{*x, *y};
 }
 
-std::optional<CoordinatePair> own_coordinates(const FileVariable& field,
-                                              const bw::Dataset& dataset) {
+std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset) {
   std::vector<FileVariable> candidates;
   for (const std::string& name : named_coordinates(field)) {
-    if (const bw::VariableInfo* own = field.file->find(name))
-      candidates.push_back({field.file, own});
+    if (const VariableInfo* own = field.file->find(name)) candidates.push_back({field.file, own});
     std::ranges::copy(variables_named(dataset, name), std::back_inserter(candidates));
   }
-  for (const bw::VariableInfo& info : field.file->variables()) {
+  for (const VariableInfo& info : field.file->variables()) {
     candidates.push_back({field.file, &info});
   }
   const auto first = [&](char direction, const char* word) {
@@ -218,14 +216,14 @@ bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
         !latitude.in_degrees_toward('n')) {
       continue;
     }
-    const bw::Variable y = axes.y.values();
+    const Variable y = axes.y.values();
     const double mean_step = range_of(y, y.box(), INFINITY) / static_cast<double>(field.rows());
     for (const std::int64_t row : {std::int64_t{0}, field.rows() - 1}) {
-      const bw::Box line{{row, 0}, {row + 1, field.columns()}};
+      const Box line{{row, 0}, {row + 1, field.columns()}};
       if (range_of(latitude.values(), line, 90) > mean_step) return true;
     }
   }
   return false;
 }
 
-}  // namespace census
+}  // namespace bw::grids

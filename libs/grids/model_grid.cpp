@@ -1,18 +1,62 @@
-#include "census/input/model_grid.hpp"
-
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <blockwork/grids/model_grid.hpp>
+#include <cmath>
 #include <numeric>
 
-#include "census/input/file_axes.hpp"
-#include "census/input/stagger.hpp"
+#include "grids/file_axes.hpp"
+#include "grids/stagger.hpp"
 
-namespace census {
+namespace bw::grids {
 namespace {
 
-using bw::Stagger;
+using enum ModelAxes::Axis;
+using Names = std::array<std::string, 2>;
+
+// What the summary says, beside what the ModelGrid does.
+struct Remarks {
+  std::string coordinate_names;
+  bool in_centimetres = false;
+  std::int64_t repeated_columns = 0;
+};
+
+Names field_names(const Dataset& dataset, const ModelOptions& options) {
+  if (options.ssh) return {*options.ssh, *options.ssh};
+  if (options.u || options.v) return {options.u.value_or("u"), options.v.value_or("v")};
+  for (const Names& pair : {Names{"u", "v"},
+                            {"uo", "vo"},
+                            {"uoce", "voce"},
+                            {"vozocrtx", "vomecrty"},
+                            {"UVEL", "VVEL"},
+                            {"U", "V"}}) {
+    if (!dataset.files_with(pair[0]).empty() && !dataset.files_with(pair[1]).empty()) return pair;
+  }
+  return {"u", "v"};
+}
+
+std::string summarize(const ModelGrid& model, const Remarks& remarks) {
+  const ModelAxes& axes = model.axes;
+  std::string seam = axes.periodic() ? ", periodic in x" : "";
+  const std::int64_t repeated = remarks.repeated_columns;
+  if (repeated > 0) {
+    seam += fmt::format(" with {} repeated column{} left out", repeated, repeated > 1 ? "s" : "");
+  }
+  const std::string velocities =
+      model.has_heights()
+          ? fmt::format("geostrophic velocities from {}", model.fields[0].name)
+          : fmt::format("{} and {} with --stagger {} --components {}", model.fields[0].name,
+                        model.fields[1].name, name_of(model.stagger),
+                        model.components == Orientation::grid ? "grid" : "east");
+  const char* units = !remarks.in_centimetres ? ""
+                      : model.is_plain        ? ", left in centimetres"
+                                              : ", converted from centimetres";
+  return fmt::format("{} cells on a {} grid {} ({}){}; {}{}", fmt::join(axes.shape(), " x "),
+                     axes.curvilinear ? "curvilinear" : "rectilinear",
+                     axes.spherical ? "in degrees" : "on a plane", remarks.coordinate_names, seam,
+                     velocities, units);
+}
 
 void refuse_tiles(const FileVariable& field) {
   for (const std::string& axis : field.info->dimensions) {
@@ -50,8 +94,8 @@ void check_shapes(const FileVariable& u, const FileVariable& v) {
   if (u.rows() == 0 || v.columns() == 0) u.refuse(fmt::format("{} has no cells", u.describe()));
 }
 
-Stagger choose_stagger(const bw::Dataset& dataset, const FileVariable& u, const FileVariable& v,
-                       const InputOptions& options) {
+Stagger choose_stagger(const Dataset& dataset, const FileVariable& u, const FileVariable& v,
+                       const ModelOptions& options) {
   if (options.ssh) return Stagger::none;
   if (!options.stagger) return find_stagger(u, v, dataset);
   if (u.columns() != v.columns() && *options.stagger != find_stagger(u, v, dataset)) {
@@ -61,8 +105,8 @@ Stagger choose_stagger(const bw::Dataset& dataset, const FileVariable& u, const 
   return *options.stagger;
 }
 
-bool is_plain(const bw::Dataset& dataset, std::span<const FileVariable> us,
-              std::span<const FileVariable> vs, const InputOptions& options) {
+bool is_plain(const Dataset& dataset, std::span<const FileVariable> us,
+              std::span<const FileVariable> vs, const ModelOptions& options) {
   if (options.describes_grid() || us.size() != dataset.files().size() || vs.size() != us.size() ||
       us[0].info->dimensions != vs[0].info->dimensions) {
     return false;
@@ -79,12 +123,12 @@ bool in_centimetres(const FileVariable& field) {
 }
 
 ModelField join_along_time(std::span<const FileVariable> parts) {
-  std::vector<bw::Variable> variables;
+  std::vector<Variable> variables;
   std::vector<float> scales;
   for (const FileVariable& part : parts) {
     check_axes(part);
     if (!variables.empty()) check_same_axes(parts[0], part);
-    constexpr int absent = bw::Variable::new_axis;
+    constexpr int absent = Variable::new_axis;
     const int rank = part.rank();
     variables.push_back(part.values().with_axes(
         {part.has_time() ? 0 : absent, part.has_depth() ? rank - 3 : absent, rank - 2, rank - 1}));
@@ -92,15 +136,15 @@ ModelField join_along_time(std::span<const FileVariable> parts) {
                   in_centimetres(part) ? 0.01F : 1);
   }
   if (scales.empty()) parts[0].refuse("holds no snapshots, as its time axis is empty");
-  return {bw::Variable::join(variables, time_axis), std::move(scales)};
+  return {parts[0].name(), Variable::join(variables, time_axis), std::move(scales)};
 }
 
 void set_fields(std::span<const FileVariable> us, std::span<const FileVariable> vs,
                 bool are_heights, ModelGrid& model) {
   model.fields.push_back(join_along_time(us));
   if (!are_heights) model.fields.push_back(join_along_time(vs));
-  const bw::Coords& u = model.fields.front().values.shape();
-  const bw::Coords& v = model.fields.back().values.shape();
+  const Coords& u = model.fields.front().values.shape();
+  const Coords& v = model.fields.back().values.shape();
   if (u[time_axis] != v[time_axis] || u[depth_axis] != v[depth_axis]) {
     us[0].refuse(fmt::format(
         "'{}' has {} snapshots of {} levels, but '{}' has {} snapshots of {} levels; give the same "
@@ -110,7 +154,6 @@ void set_fields(std::span<const FileVariable> us, std::span<const FileVariable> 
   for (const ModelField& field : model.fields) {
     model.rereadable = std::move(model.rereadable) + field.values.rereadable();
   }
-  model.in_centimetres = in_centimetres(us[0]);
   model.axes.snapshots = u[time_axis];
   model.axes.depth = read_depth(us[0]);
   set_times(us, model.axes);
@@ -143,9 +186,9 @@ struct CellCoordinates {
   Stagger stagger = Stagger::none;
 };
 
-CellCoordinates find_coordinates(const bw::Dataset& dataset, const FileVariable& u,
+CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
                                  const FileVariable& v, Stagger stagger,
-                                 const InputOptions& options) {
+                                 const ModelOptions& options) {
   std::optional<CoordinatePair> named;
   if (options.x && options.y) {
     named = {required_variables(dataset, *options.x, "--x")[0],
@@ -173,18 +216,18 @@ CellCoordinates find_coordinates(const bw::Dataset& dataset, const FileVariable&
 }
 
 // The rest of a large grid is checked as its geometry is computed.
-void check_latitudes(const CoordinatePair& pair, const bw::Coordinates2D& points) {
+void check_latitudes(const CoordinatePair& pair, const Coordinates2D& points) {
   try {
-    for (const bw::Box& rows : sample_rows(points)) points.positions(rows);
-  } catch (const bw::BadInput& error) {
+    for (const Box& rows : sample_rows(points)) points.positions(rows);
+  } catch (const BadInput& error) {
     pair.y.refuse(fmt::format("in '{}', {}", pair.y.name(), error.what()));
   }
 }
 
-void set_curvilinear_axes(const CellCoordinates& cells, std::int64_t columns, Axes& axes) {
-  const bw::Coordinates2D points = cells.pair.points();
+void set_curvilinear_axes(const CellCoordinates& cells, std::int64_t columns, ModelAxes& axes) {
+  const Coordinates2D points = cells.pair.points();
   if (!points.metres) check_latitudes(cells.pair, points);
-  const bw::CurvilinearGrid& grid = axes.curvilinear.emplace(points, cells.stagger, columns);
+  const CurvilinearGrid& grid = axes.curvilinear.emplace(points, cells.stagger, columns);
   if (grid.first_column() + grid.columns() > columns) {
     cells.pair.x.refuse("u has more columns around the globe than v; give --x and --y");
   }
@@ -197,17 +240,16 @@ void set_curvilinear_axes(const CellCoordinates& cells, std::int64_t columns, Ax
   std::iota(axes.y.values.begin(), axes.y.values.end(), 0);
 }
 
-bw::Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t rows,
-                       std::int64_t columns, bool at_surface) {
+Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t rows,
+                   std::int64_t columns, bool at_surface) {
   const int rank = mask.rank();
   if (rank >= 2 && mask.rows() == rows && mask.columns() == columns &&
       has_few_leading_axes(mask, 1)) {
-    int level_axis = bw::Variable::new_axis;
+    int level_axis = Variable::new_axis;
     for (int axis = 0; axis < rank - 2; ++axis) {
       if (mask.info->shape[axis] != 1) level_axis = axis;
     }
-    bw::Variable values =
-        mask.values().with_axes({bw::Variable::new_axis, level_axis, rank - 2, rank - 1});
+    Variable values = mask.values().with_axes({Variable::new_axis, level_axis, rank - 2, rank - 1});
     const std::int64_t found = values.shape()[depth_axis];
     if (found == 1 || found == levels || (at_surface && levels == 1)) return values;
   }
@@ -215,41 +257,29 @@ bw::Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64
                           mask.describe(), levels, rows, columns));
 }
 
-void drop_repeated_columns(ModelGrid& model) {
-  if (!model.axes.curvilinear || !model.axes.periodic()) return;
-  const bw::CurvilinearGrid& grid = *model.axes.curvilinear;
-  model.repeated_columns = model.fields.back().values.shape()[x_axis] - grid.columns();
-  const auto drop = [&](bw::Variable& variable) {
-    bw::Box kept = variable.box();
+// Returns how many there were.
+std::int64_t drop_repeated_columns(ModelGrid& model) {
+  if (!model.axes.curvilinear || !model.axes.periodic()) return 0;
+  const CurvilinearGrid& grid = *model.axes.curvilinear;
+  const std::int64_t repeated = model.fields.back().values.shape()[x_axis] - grid.columns();
+  const auto drop = [&](Variable& variable) {
+    Box kept = variable.box();
     kept.lower[x_axis] = grid.first_column();
     kept.upper[x_axis] = std::min(kept.upper[x_axis], grid.first_column() + grid.columns());
     variable = variable.slice(kept);
   };
   for (ModelField& field : model.fields) drop(field.values);
   if (model.mask) drop(*model.mask);
+  return repeated;
 }
 
-}  // namespace
-
-bw::Box ModelGrid::cells_read(std::size_t field, bw::Box box) const {
-  for (const Axis axis : {y_axis, x_axis}) {
-    if (has_heights()) {
-      --box.lower[axis];
-      ++box.upper[axis];
-    } else if (stagger != Stagger::none && axis == (field == 0 ? x_axis : y_axis)) {
-      box.lower[axis] += bw::first_face(stagger);
-      box.upper[axis] += bw::first_face(stagger) + 1;
-    }
-  }
-  return box;
-}
-
-ModelGrid find_model_grid(const bw::Dataset& dataset, std::span<const FileVariable> us,
-                          std::span<const FileVariable> vs, const InputOptions& options) {
+ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
+                      std::span<const FileVariable> vs, const ModelOptions& options) {
   const FileVariable& u = us[0];
   const FileVariable& v = vs[0];
   check_shapes(u, v);
   ModelGrid model;
+  Remarks remarks{.in_centimetres = in_centimetres(u)};
   model.is_plain = is_plain(dataset, us, vs, options);
   model.zero_is_land = options.zero_is_land;
   if (!model.is_plain) {
@@ -262,11 +292,11 @@ ModelGrid find_model_grid(const bw::Dataset& dataset, std::span<const FileVariab
                                     ? CellCoordinates{*plain_axes}
                                     : find_coordinates(dataset, u, v, model.stagger, options);
   model.rereadable = cells.pair.x.values().rereadable() + cells.pair.y.values().rereadable();
-  model.coordinate_names = fmt::format("{} and {}", cells.pair.x.name(), cells.pair.y.name());
+  remarks.coordinate_names = fmt::format("{} and {}", cells.pair.x.name(), cells.pair.y.name());
   if (cells.pair.is_1d()) {
     set_rectilinear_axes(cells.pair, model.axes);
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
-      model.coordinate_names += ", which are ONLY NOMINAL: give the true ones with --x and --y";
+      remarks.coordinate_names += ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
   } else {
     set_curvilinear_axes(cells, v.columns(), model.axes);
@@ -288,8 +318,47 @@ ModelGrid find_model_grid(const bw::Dataset& dataset, std::span<const FileVariab
                            options.ssh.has_value());
     model.rereadable = std::move(model.rereadable) + model.mask->rereadable();
   }
-  drop_repeated_columns(model);
+  remarks.repeated_columns = drop_repeated_columns(model);
+  model.summary = summarize(model, remarks);
   return model;
 }
 
-}  // namespace census
+}  // namespace
+}  // namespace bw::grids
+
+namespace bw {
+
+Coords ModelAxes::shape() const {
+  return {snapshots, std::ssize(depth.values), std::ssize(y.values), std::ssize(x.values)};
+}
+
+bool ModelAxes::periodic() const {
+  if (curvilinear) return curvilinear->periodic();
+  const auto count = static_cast<double>(x.values.size());
+  const double step = std::abs(x.values.back() - x.values.front()) / std::max(count - 1, 1.0);
+  return spherical && std::abs(step * count - 360) <= step / 10;
+}
+
+Box ModelGrid::cells_read(std::size_t field, Box box) const {
+  using enum ModelAxes::Axis;
+  for (const auto axis : {y_axis, x_axis}) {
+    if (has_heights()) {
+      --box.lower[axis];
+      ++box.upper[axis];
+    } else if (stagger != Stagger::none && axis == (field == 0 ? x_axis : y_axis)) {
+      box.lower[axis] += first_face(stagger);
+      box.upper[axis] += first_face(stagger) + 1;
+    }
+  }
+  return box;
+}
+
+ModelGrid find_model_grid(const Dataset& dataset, const ModelOptions& options) {
+  const auto [u, v] = grids::field_names(dataset, options);
+  const std::string option = options.ssh ? "--ssh" : "--u and --v";
+  const std::vector<grids::FileVariable> us = grids::required_variables(dataset, u, option);
+  const std::vector<grids::FileVariable> vs = grids::required_variables(dataset, v, option);
+  return grids::apply_rules(dataset, us, vs, options);
+}
+
+}  // namespace bw

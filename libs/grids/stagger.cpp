@@ -1,18 +1,16 @@
-#include "census/input/stagger.hpp"
+#include "grids/stagger.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-namespace census {
+namespace bw::grids {
 namespace {
-
-using bw::Stagger;
 
 constexpr std::int64_t max_sampled_points = 1 << 17;
 
 // How far `to` lies beyond `from`, in steps from `from` to `next`.
-double steps_between(const bw::Position& from, const bw::Position& to, const bw::Position& next) {
+double steps_between(const Position& from, const Position& to, const Position& next) {
   double along = 0;
   double step = 0;
   for (int k = 0; k < 3; ++k) {
@@ -30,13 +28,13 @@ Stagger from_median(std::vector<double> shifts) {
 
 // Rule 2: where v's points lie among u's along a row, and u's among v's along a column.
 std::optional<Stagger> from_positions(const CoordinatePair& at_u, const CoordinatePair& at_v) {
-  const bw::Coordinates2D u_points = at_u.points();
-  const bw::Coordinates2D v_points = at_v.points();
+  const Coordinates2D u_points = at_u.points();
+  const Coordinates2D v_points = at_v.points();
   std::vector<double> along_rows;
   std::vector<double> along_columns;
-  for (const bw::Box& rows : sample_rows(u_points)) {
-    const std::vector<bw::Position> u = u_points.positions(rows);
-    const std::vector<bw::Position> v = v_points.positions(rows);
+  for (const Box& rows : sample_rows(u_points)) {
+    const std::vector<Position> u = u_points.positions(rows);
+    const std::vector<Position> v = v_points.positions(rows);
     const std::int64_t columns = u_points.columns;
     for (std::int64_t at = 0; at + columns < std::ssize(u); ++at) {
       if ((at + 1) % columns == 0) continue;
@@ -61,7 +59,7 @@ std::optional<Stagger> from_positions(const CoordinatePair& at_u, const Coordina
 
 }  // namespace
 
-std::optional<KnownGrid> find_known_grid(const bw::Dataset& dataset) {
+std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
   struct Names {
     const char* x;
     const char* y;
@@ -79,7 +77,7 @@ std::optional<KnownGrid> find_known_grid(const bw::Dataset& dataset) {
   return std::nullopt;
 }
 
-Stagger find_stagger(const FileVariable& u, const FileVariable& v, const bw::Dataset& dataset) {
+Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset) {
   if (u.columns() != v.columns())
     return u.columns() > v.columns() ? Stagger::before : Stagger::after;
   const std::optional<CoordinatePair> at_u = own_coordinates(u, dataset);
@@ -95,12 +93,12 @@ Stagger find_stagger(const FileVariable& u, const FileVariable& v, const bw::Dat
       u.describe(), v.describe()));
 }
 
-std::vector<bw::Box> sample_rows(const bw::Coordinates2D& points) {
+std::vector<Box> sample_rows(const Coordinates2D& points) {
   if (points.rows * points.columns <= max_sampled_points || points.rows < 2) {
     return {{{0, 0}, {points.rows, points.columns}}};
   }
   constexpr std::int64_t pairs = 16;
-  std::vector<bw::Box> boxes;
+  std::vector<Box> boxes;
   for (std::int64_t i = 0; i < pairs; ++i) {
     const std::int64_t row = (2 * i + 1) * (points.rows - 1) / (2 * pairs);
     boxes.push_back({{row, 0}, {row + 2, points.columns}});
@@ -112,4 +110,4 @@ const char* name_of(Stagger stagger) {
   return stagger == Stagger::none ? "none" : stagger == Stagger::after ? "after" : "before";
 }
 
-}  // namespace census
+}  // namespace bw::grids

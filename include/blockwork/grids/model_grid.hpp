@@ -1,0 +1,106 @@
+#pragma once
+
+// Recognises the grid of an ocean model from its files, by the rules of docs/spec/grids.md: which
+// variables are the velocities, where they lie on the cells, where they point, and where the cells
+// are. Link with Blockwork::grids.
+//
+//   const bw::ModelGrid model = bw::find_model_grid(bw::Dataset(files));
+//   std::puts(model.summary.c_str());
+//
+// The messages of refusals name each option as the census's command does, such as --stagger.
+
+#include <blockwork/grids/curvilinear.hpp>
+#include <blockwork/grids/staggering.hpp>
+#include <blockwork/io/dataset.hpp>
+#include <numbers>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace bw {
+
+// Where u and v point.
+enum class Orientation : std::uint8_t {
+  grid,  // toward rising columns and rows
+  east,  // and north; on a plane, along x and y
+};
+
+// What is known about a model's files. What is left out is found from them.
+struct ModelOptions {
+  std::optional<std::string> u;  // the velocity along the last axis
+  std::optional<std::string> v;
+  std::optional<std::string> x;  // the cells' coordinates, both 1-D or both 2-D
+  std::optional<std::string> y;
+  std::optional<std::string> mask;  // land is where this is missing or below 0.01
+  std::optional<std::string> ssh;   // a height of the sea, in place of u and v
+  std::optional<Stagger> stagger;
+  std::optional<Orientation> components;
+  bool zero_is_land = false;
+
+  // With any of these, even a plain grid is read as a model's.
+  bool describes_grid() const { return ssh || x || stagger || components || mask; }
+};
+
+// Along the equator.
+inline constexpr double metres_per_degree = 6'371'000.0 * std::numbers::pi / 180;
+
+// The values along one axis.
+struct Coordinate1D {
+  std::vector<double> values;
+  std::string units;
+  double metres = 1;  // in one unit of x or y; of a degree, along the equator
+};
+
+// Where a model's cells are. There are always four axes: one that the files lack has a single cell.
+struct ModelAxes {
+  enum Axis : int { time_axis, depth_axis, y_axis, x_axis };
+
+  std::int64_t snapshots = 0;
+  Coordinate1D time;  // has no values unless every snapshot has one, in the same units
+  Coordinate1D depth{.values = {0}};
+  Coordinate1D y;
+  Coordinate1D x;
+  std::string calendar;
+  // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
+  std::vector<std::string> dates;
+  bool spherical = false;
+  // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
+  std::optional<CurvilinearGrid> curvilinear;
+
+  Coords shape() const;
+  bool periodic() const;  // in x
+};
+
+// A model's variable on the axes (time, depth, y, x), joined over the files that have it, and
+// without any columns that repeat others at the seam.
+struct ModelField {
+  std::string name;
+  Variable values;
+  std::vector<float> scales;  // from each snapshot's units to metres, or to metres per second
+};
+
+// What the files were taken to hold: all that is needed to make east and north velocities on cells.
+// It outlives its Dataset.
+struct ModelGrid {
+  // u and v share their 1-D coordinates, as in docs/spec/census.md, and the options say nothing of
+  // the grid. Their values are then taken as they are, whatever their units.
+  bool is_plain = false;
+  ModelAxes axes;
+  std::vector<ModelField> fields;  // u and v; or the height of the sea alone
+  std::optional<Variable> mask;    // on (1, depth or 1, y, x)
+  Stagger stagger = Stagger::none;
+  Orientation components = Orientation::east;
+  bool zero_is_land = false;
+  Rereadable rereadable;  // for Job::load
+  std::string summary;    // one line for the user, on what was chosen
+
+  bool has_heights() const { return fields.size() == 1; }
+  // The cells or faces of a field that a box of cells is made from. They may lie outside the grid.
+  Box cells_read(std::size_t field, Box box) const;
+};
+
+// Reads headers and a sample of the coordinates, and no velocities. Call it before the job runs.
+// Throws BadInput, with the file, the reason and the remedy.
+ModelGrid find_model_grid(const Dataset& dataset, const ModelOptions& options = {});
+
+}  // namespace bw

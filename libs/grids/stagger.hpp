@@ -1,0 +1,24 @@
+#pragma once
+
+#include "grids/file_variable.hpp"
+
+namespace bw::grids {
+
+// The coordinates that a known model gives its cells, and how that model staggers u and v.
+struct KnownGrid {
+  CoordinatePair cells;
+  Stagger stagger;
+};
+std::optional<KnownGrid> find_known_grid(const Dataset& dataset);
+
+// By the four rules of grids.md. Throws BadInput if none applies, or an axis seems reversed.
+Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset);
+
+// Pairs of adjacent rows, evenly spread. They cover a small grid. Of a large one they are a sample,
+// since every machine looks at them before its workers start.
+std::vector<Box> sample_rows(const Coordinates2D& points);
+
+// As --stagger spells it.
+const char* name_of(Stagger stagger);
+
+}  // namespace bw::grids
