@@ -39,28 +39,37 @@ Duration LedgerClient::one_way() {
 
 Duration LedgerClient::timeout() { return world_.random.between(100ms, 2s); }
 
+void LedgerClient::call(Duration cost, Action serve, Action give_up) {
+  ++node_.traffic.ledger_calls;
+  if (!std::exchange(is_connected_, true)) cost += world_.hardware.costs.ledger_handshake;
+  const Duration wait = world_.ledger.processor.charge(world_.now(), cost);
+  if (wait < Timeouts::ledger_call)
+    return world_.timeline.after(one_way() + wait, std::move(serve));
+  is_connected_ = false;
+  world_.timeline.after(Timeouts::ledger_call, node_, std::move(give_up));
+}
+
 void LedgerClient::read(std::uint64_t known_version,
                         std::function<void(std::optional<Entry>)> done) {
-  ++node_.traffic.ledger_calls;
-  world_.timeline.after(one_way(), [=, this] {
+  const auto serve = [=, this] {
     if (!gets_through()) return world_.timeline.after(timeout(), node_, [=] { done({}); });
     Entry entry = world_.ledger.entry();
     if (entry.version == known_version) entry.record = {};
     world_.timeline.after(one_way(), node_, [=] { done(entry); });
-  });
+  };
+  call(world_.hardware.costs.ledger_read, serve, [=] { done({}); });
 }
 
 void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record,
                                     std::function<void(CasResult)> done) {
   world_.tell(&Observer::on_proposal, from_bytes<Record>(record));
-  ++node_.traffic.ledger_calls;
   world_.event("ledger:cas-sent", &node_.machine);
   const auto land = [=, this, sent_at = world_.now()](std::string_view event) {
     const bool won = world_.ledger.compare_and_swap(expected_version, record, sent_at);
     world_.event(won ? event : "ledger:cas-lost", &node_.machine);
     return won ? CasResult::won : CasResult::lost;
   };
-  world_.timeline.after(one_way(), [=, this] {
+  const auto serve = [=, this] {
     if (!gets_through()) {
       if (world_.random.one_in(2)) {
         world_.timeline.after(world_.random.between(0s, 6s), [=] { land("ledger:landed-late"); });
@@ -72,14 +81,15 @@ void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record
       land("ledger:landed-unanswered");
     }
     world_.timeline.after(timeout(), node_, [=] { done(CasResult::unknown); });
-  });
+  };
+  call(world_.hardware.costs.ledger_write, serve, [=] { done(CasResult::unknown); });
 }
 
 void LedgerClient::write_status(Bytes coordinator_status) {
-  ++node_.traffic.ledger_calls;
-  world_.timeline.after(one_way(), [=, this] {
+  const auto serve = [=, this] {
     if (gets_through()) world_.ledger.write_status(coordinator_status);
-  });
+  };
+  call(world_.hardware.costs.ledger_write, serve, [] {});
 }
 
 }  // namespace bw::sim

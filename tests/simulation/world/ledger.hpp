@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/host.hpp"
-#include "world/timeline.hpp"
+#include "world/processor.hpp"
 
 namespace bw::sim {
 
@@ -12,6 +12,8 @@ class World;
 class LedgerService {
  public:
   explicit LedgerService(World& world) : world_(world) {}
+
+  Processor processor;
 
   // ---- Faults
   int down = 0;
@@ -48,12 +50,16 @@ class LedgerClient : public Ledger {
   void write_status(Bytes coordinator_status) override;
 
  private:
+  // Runs `serve` when the call has reached the ledger and has had its turn there. If that would be
+  // too late, the caller gives up, though the ledger does the work.
+  void call(Duration cost, Action serve, Action give_up);
   bool gets_through();
   Duration one_way();
   Duration timeout();
 
   World& world_;
   Process& node_;
+  bool is_connected_ = false;
 };
 
 }  // namespace bw::sim

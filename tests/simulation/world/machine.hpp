@@ -2,6 +2,7 @@
 
 #include "world/disk.hpp"
 #include "world/node_process.hpp"
+#include "world/processor.hpp"
 
 namespace bw::sim {
 
@@ -22,7 +23,9 @@ class Machine {
   const std::size_t index;
   const std::string name;
   Disk disk;
+  Processor processor;  // for its node's messages; the workers yield to that
   int partition_from_ledger = 0;
+  int blocks_datagrams = 0;
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
   Defect defect = Defect::none;
   std::uint32_t defect_one_in = 1;  // of its callbacks

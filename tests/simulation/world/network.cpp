@@ -14,7 +14,9 @@ Connection::Connection(World& world, Process& from, Machine& to, Dial dial, Acti
 void Connection::send(std::size_t bytes, Delivery delivery) {
   from_.traffic.count(bytes);
   if (state_ == State::broken) return;
+  Duration cost = world_.hardware.costs.of_message(bytes);
   if (state_ == State::closed) {
+    cost += world_.hardware.costs.handshake;
     state_ = State::open;
     receiver_ = dial_();
     if (receiver_ != nullptr) {
@@ -26,7 +28,9 @@ void Connection::send(std::size_t bytes, Delivery delivery) {
   const Duration delay =
       &from_.machine == &to_ ? world_.random.between(1us, 100us) : world_.network.delay();
   const Duration queued = &from_.machine == &to_ ? 0s : to_.queue;
-  packets_.push_back({world_.now() + delay + queued, bytes, std::move(delivery), queued});
+  if (from_.is_worker) cost = 0s;
+  const Time leaves = world_.now() + from_.machine.processor.charge(world_.now(), cost);
+  packets_.push_back({leaves + delay + queued, bytes, std::move(delivery), queued, cost});
   if (!pumping_) pump_at(packets_.front().due);
 }
 
@@ -47,7 +51,13 @@ void Connection::pump() {
     packets_.pop_front();
     from_.machine.measured_rtt = std::max(from_.machine.measured_rtt, packet.queued);
     receiver_->traffic.count(packet.bytes);
-    receiver_->run([to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); });
+    Action deliver = [to = receiver_, deliver = std::move(packet.delivery)] { deliver(*to); };
+    if (packet.cost == 0s) {
+      receiver_->run(std::move(deliver));
+    } else {
+      world_.timeline.after(to_.processor.charge(world_.now(), packet.cost), *receiver_,
+                            std::move(deliver));
+    }
   }
   pumping_ = false;
   if (!packets_.empty()) pump_at(packets_.front().due);
@@ -94,6 +104,22 @@ Connection& Network::connect(Process& from, Machine& to, Connection::Dial dial, 
   return connections_.emplace_back(world_, from, to, std::move(dial), std::move(on_broken));
 }
 
+// Unlike a message, it does not wait for the processor, since a thread of its own handles it.
+void Network::send_datagram(Process& from, Machine& to, Action arrive) {
+  const Hardware& hardware = world_.hardware;
+  ++from.traffic.datagrams;
+  from.machine.processor.charge(world_.now(), hardware.costs.packet);
+  if (datagram_random_.below(100) < hardware.datagrams_lost_percent) return;
+  world_.timeline.after(delay(datagram_random_) + to.queue,
+                        [this, &from, &to, arrive = std::move(arrive)] {
+                          if (from.machine.blocks_datagrams > 0 || to.blocks_datagrams > 0) return;
+                          if (!to.up() || !passes(from, to, nullptr)) return;
+                          ++to.node()->traffic.datagrams;
+                          to.processor.charge(world_.now(), world_.hardware.costs.packet);
+                          to.node()->run(arrive);
+                        });
+}
+
 Action Network::partition(Partition drops) {
   partitions_[++partitions_made_] = std::move(drops);
   return [this, number = partitions_made_] { partitions_.erase(number); };
@@ -104,8 +130,9 @@ bool Network::passes(const Process& from, const Machine& to, const Process* rece
   return to.powered() && std::ranges::none_of(partitions_, drops);
 }
 
-Duration Network::delay() {
-  Random& random = world_.random;
+Duration Network::delay() { return delay(world_.random); }
+
+Duration Network::delay(Random& random) const {
   if (congested > 0 && random.one_in(3)) return random.between(10ms, 2s);
   const Duration usual = world_.hardware.latency;
   return random.between(usual / 10, random.one_in(30) ? usual * 8 : usual);

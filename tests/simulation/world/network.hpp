@@ -33,6 +33,7 @@ class Connection {
     std::size_t bytes;
     Delivery delivery;
     Duration queued{};
+    Duration cost{};  // to the processor at each end
   };
 
   void pump_at(Time time);
@@ -59,10 +60,13 @@ class Network {
   using Partition =
       std::function<bool(const Process& from, const Machine& to, const Process* receiver)>;
 
-  explicit Network(World& world) : world_(world) {}
+  Network(World& world, std::uint64_t seed) : world_(world), datagram_random_(~seed) {}
 
   Connection& connect(Process& from, Machine& to, Connection::Dial dial, Action on_broken);
   std::deque<Connection>& connections() { return connections_; }
+
+  // `arrive` runs on the node that is then up on that machine, unless the datagram is lost.
+  void send_datagram(Process& from, Machine& to, Action arrive);
 
   // Returns what heals it.
   Action partition(Partition drops);
@@ -76,7 +80,10 @@ class Network {
   void close_sockets_of(const Process& process);
 
  private:
+  Duration delay(Random& random) const;
+
   World& world_;
+  Random datagram_random_;  // so that the number of probes changes no other draw
   std::deque<Connection> connections_;
   std::map<std::uint64_t, Partition> partitions_;
   std::uint64_t partitions_made_ = 0;

@@ -14,6 +14,7 @@ class World;
 struct Traffic {
   std::uint64_t messages = 0;
   std::uint64_t bytes = 0;  // only with Hardware::weigh
+  std::uint64_t datagrams = 0;
   std::uint64_t ledger_calls = 0;
   std::set<const Process*> peers;
 

@@ -9,6 +9,7 @@ World::World(std::uint64_t seed, Hardware hardware, Settings settings, bool trac
     : hardware(std::move(hardware)),
       settings(std::move(settings)),
       random(seed),
+      network(*this, seed),
       tracing_(tracing) {
   for (std::size_t index = 0; index < this->hardware.workers_by_machine.size(); ++index) {
     machines.emplace_back(*this, index);

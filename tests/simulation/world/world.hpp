@@ -20,6 +20,8 @@ struct Hardware {
   bool weigh = false;                     // count the bytes of every message
   bool fixed_ports = true;                // a restarted node has its old address
   std::uint32_t memory_short_one_in = 0;  // of the times that a worker asks; 0 for never
+  Costs costs{};
+  std::uint32_t datagrams_lost_percent = 0;  // 100 for a network that blocks them
 };
 
 struct Violation {
@@ -45,7 +47,7 @@ class World {
   const detail::Plan* plan = nullptr;  // set before any machine boots
   Random random;
   Timeline timeline;
-  Network network{*this};
+  Network network;
   LedgerService ledger{*this};
   std::deque<Machine> machines;
   WorkerProcess* running = nullptr;     // the worker whose callbacks may be called just now
