@@ -18,6 +18,19 @@ void close_descriptors(unsigned first, unsigned last) {
 
 pid_t thread_id() { return static_cast<pid_t>(syscall(SYS_gettid)); }
 
+void ask_for_short_time_slices() {
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t niceness;
+    std::uint32_t priority;
+    std::uint64_t slice_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.slice_ns = 100'000;  // the shortest that the kernel allows
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 std::size_t free_bytes_at_end_of_heap() {
 #if __GLIBC_PREREQ(2, 33)
   return mallinfo2().keepcost;

@@ -15,6 +15,10 @@ void close_descriptors(unsigned first, unsigned last = ~0U);
 // The kernel's id for the calling thread, as it appears under /proc.
 pid_t thread_id();
 
+// From Linux 6.12 on, the calling thread then runs as soon as it wakes, even on a crowded core. It
+// gets no larger share of the core, so this needs no privilege.
+void ask_for_short_time_slices();
+
 // The free bytes at the top of malloc's main heap.
 std::size_t free_bytes_at_end_of_heap();
 

@@ -163,6 +163,11 @@ class NodeHost : public Host {
   // The destination may be the node itself.
   virtual void send(const Address& node, Lane lane, NodeMessage message) = 0;
 
+  // Sends a datagram, which may be lost. Some networks lose them all, and so does the default.
+  virtual void send_probe(const Address& /*node*/, const Probe& /*probe*/) {}
+  // What the host is to say from now on when it answers probes.
+  virtual void set_idle(bool /*is_idle*/) {}
+
   // The worst congestion that this machine's connections have met since the last call.
   virtual Congestion take_measured_congestion() = 0;
   // Lengthens the connections' timeouts to suit this much congestion.

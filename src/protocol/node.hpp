@@ -25,6 +25,7 @@ class Node {
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
+  void on_probe(const Probe& /*probe*/) {}
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);

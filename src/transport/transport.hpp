@@ -5,10 +5,11 @@
 // processes.
 //
 //   tcp/     between machines: TLS 1.3, under keys that come from the job's secret
+//   udp/     between nodes, for probes alone: datagrams that are authenticated by the same secret
 //   shm/     between the workers of one machine: ring buffers in shared memory
 //
-// Everything here belongs to one thread, that of the process's io_context. No call blocks, and none
-// runs a handler before it returns.
+// Everything in this file belongs to one thread, that of the process's io_context. No call blocks,
+// and none runs a handler before it returns.
 
 #include <memory>
 #include <string>

@@ -13,6 +13,7 @@
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/workers.hpp"
 #include "transport/tcp/tcp_transport.hpp"
+#include "transport/udp/probe_socket.hpp"
 
 namespace bw {
 namespace {
@@ -47,6 +48,10 @@ class NodeProcess final : public NodeHost {
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
         ledger_(open_ledger(job.ledger, post())),
+        probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
+                [this](const Probe& probe) {
+                  asio::post(io_, [this, probe] { node_.on_probe(probe); });
+                }),
         transport_(
             io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
             [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
@@ -72,6 +77,10 @@ class NodeProcess final : public NodeHost {
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   Ledger& ledger() override { return *ledger_; }
+  void send_probe(const Address& node, const Probe& probe) override {
+    probes_.send(tcp_endpoint(node.host, node.port), probe);
+  }
+  void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
   WorkerGroup start_workers(IncarnationId incarnation) override {
@@ -190,6 +199,7 @@ class NodeProcess final : public NodeHost {
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;
   std::unique_ptr<Ledger> ledger_;
+  ProbeSocket probes_;
   TcpTransport transport_;
   std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;
   Workers workers_;

@@ -71,6 +71,16 @@ void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
   });
 }
 
+void NodeProcess::send_probe(const Address& node, const Probe& probe) {
+  Machine& to = world_.machine_named(node.host);
+  world_.network.send_datagram(*this, to, [this, &to, probe] {
+    NodeProcess& peer = *to.node();
+    if (peer.info.instance != probe.to) return;
+    if (!probe.is_answer) peer.send_probe(info.address, probe.answer(peer.is_idle_));
+    peer.node_->on_probe(probe);
+  });
+}
+
 WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
   for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
   world_.trace("{} starts incarnation {}", name, describe(incarnation));

@@ -35,6 +35,8 @@ class NodeProcess final : public Process, private NodeHost {
   Store& store() override;
   Ledger& ledger() override { return ledger_; }
   void send(const Address& node, Lane lane, NodeMessage message) override;
+  void send_probe(const Address& node, const Probe& probe) override;
+  void set_idle(bool is_idle) override { is_idle_ = is_idle; }
   Congestion take_measured_congestion() override;
   void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
   WorkerGroup start_workers(IncarnationId incarnation) override;
@@ -59,6 +61,7 @@ class NodeProcess final : public Process, private NodeHost {
   std::deque<WorkerProcess> workers_;
   std::vector<WorkerProcess*> worker_group_;
   bool ended_ = false;
+  bool is_idle_ = false;
   std::optional<Node> node_;
 };
 
