@@ -27,6 +27,23 @@ struct Hdf5BTree {
   std::int64_t max_children = 0;
 };
 
+// Chunks that are found through one of the indexes that came with HDF5 1.10.
+struct Hdf5NewIndex {
+  enum class Kind : std::uint8_t {
+    single_chunk = 1,
+    implicit,
+    fixed_array,
+    extensible_array,
+    btree
+  };
+  Kind kind{};
+  std::int64_t base = 0;
+  std::uint64_t address = 0;
+  std::uint64_t chunk_bytes = 0;     // where the index does not say
+  std::uint32_t skipped_codecs = 0;  // of a single chunk
+  Coords strides;                    // between the numbers of adjacent chunks, along each axis
+};
+
 // The chunks that were written, by rising number.
 struct ChunkList {
   struct Entry {
@@ -62,7 +79,7 @@ struct Storage {
   Coords extent;  // what the file holds of the shape; less if other variables have more records
   Coords chunk_shape;
   std::vector<Codec> codecs;  // in the order in which the writer applied them
-  std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, ZarrChunks> chunks;
+  std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, Hdf5NewIndex, ZarrChunks> chunks;
 };
 
 // All that inspecting a file finds. Its size does not depend on the number of chunks, whose index

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,6 +11,9 @@
 #include <blockwork/errors.hpp>
 #include <cerrno>
 #include <csignal>
+#include <thread>
+
+#include "io/deadline.hpp"
 
 namespace bw::io {
 namespace {
@@ -31,6 +35,7 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
   if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
     dup2(null, STDERR_FILENO);
   }
+  leave_deadline_to_parent();
   try {
     work([&](const Bytes& result) {
       std::size_t size = result.size();
@@ -73,19 +78,30 @@ Forked::Forked(const std::function<void(const Send&)>& work) {
 }
 
 Forked::~Forked() {
-  // The pid is still the child's as long as it can be waited for.
-  if (waitpid(child_, nullptr, WNOHANG) == 0) {
+  // The pid is still the child's as long as it can be waited for. A child that waits for storage
+  // may not die before that answers, and is then left behind.
+  for (auto pause = std::chrono::microseconds(20);
+       pause < std::chrono::seconds(1) && waitpid(child_, nullptr, WNOHANG) == 0; pause *= 2) {
     kill(child_, SIGKILL);
-    waitpid(child_, nullptr, 0);
+    std::this_thread::sleep_for(pause);
   }
   close(from_child_);
 }
 
-std::optional<Bytes> Forked::receive() const {
+std::variant<Bytes, Forked::Failure> Forked::receive() const {
+  const auto is_readable = [&](std::chrono::milliseconds time) {
+    const auto until = std::chrono::steady_clock::now() + time;
+    pollfd pipe{from_child_, POLLIN, 0};
+    while (poll(&pipe, 1, static_cast<int>(time.count())) < 0 && errno == EINTR) {
+      if (std::chrono::steady_clock::now() > until) break;
+    }
+    return pipe.revents != 0;
+  };
+  if (!wait_for_input(is_readable)) return Failure::timed_out;
   std::size_t size = 0;
-  if (!transfer(read, from_child_, &size, sizeof size)) return std::nullopt;
+  if (!transfer(read, from_child_, &size, sizeof size)) return Failure::ended;
   Bytes bytes(size);
-  if (!transfer(read, from_child_, bytes.data(), size)) return std::nullopt;
+  if (!transfer(read, from_child_, bytes.data(), size)) return Failure::ended;
   return bytes;
 }
 

@@ -4,7 +4,7 @@
 
 #include <blockwork/bytes.hpp>
 #include <functional>
-#include <optional>
+#include <variant>
 
 namespace bw::io {
 
@@ -19,8 +19,9 @@ class Forked {
   Forked& operator=(const Forked&) = delete;
   ~Forked();  // ends the child
 
-  // Waits for the next result. Nothing if the child has ended, in whatever way.
-  std::optional<Bytes> receive() const;
+  // Waits for the next result, but only for input_timeout() without a sign of the child.
+  enum class Failure : std::uint8_t { ended, timed_out };
+  std::variant<Bytes, Failure> receive() const;
 
  private:
   pid_t child_ = -1;

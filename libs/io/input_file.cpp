@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -14,9 +15,11 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/sharing.hpp>
 #include <climits>
+#include <csignal>
 #include <cstring>
 #include <mutex>
 
+#include "io/deadline.hpp"
 #include "io/lru_map.hpp"
 
 namespace bw::io {
@@ -75,6 +78,14 @@ struct OpenFiles {
   LruMap<std::string, std::shared_ptr<Entry>> entries;
   std::map<dev_t, bool> shared_devices;
 
+  // A local disk reports its own failures, so a process that has met no other kind is spared the
+  // cost of a deadline.
+  bool may_wait_for_ever() {
+    const std::lock_guard lock(mutex);
+    return shared_devices.empty() ||
+           std::ranges::any_of(shared_devices, [](const auto& device) { return device.second; });
+  }
+
   static OpenFiles& of_process() {
     static OpenFiles& files = *[] {
       pthread_atfork([] { of_process().mutex.lock(); }, [] { of_process().mutex.unlock(); },
@@ -124,8 +135,13 @@ void refuse_as_changed(const std::string& path) {
 }
 
 std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
-  const int descriptor = open_descriptor(path);
-  return descriptor < 0 ? nullptr : std::make_shared<InputFile>(path, descriptor);
+  const auto file = std::make_shared<std::shared_ptr<const InputFile>>();
+  const auto open = [file, path] {
+    const int descriptor = open_descriptor(path);
+    if (descriptor >= 0) *file = std::make_shared<InputFile>(path, descriptor);
+  };
+  OpenFiles::of_process().may_wait_for_ever() ? call_with_deadline(path, open) : open();
+  return *file;
 }
 
 std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
@@ -158,13 +174,9 @@ InputFile::InputFile(std::string path, int descriptor)
   }
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
-  device_ = status.st_dev;
+  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor_);
   static const bool is_spread = has_several_hosts();
-  may_be_a_copy_ = is_spread && !is_on_shared_file_system();
-}
-
-bool InputFile::is_on_shared_file_system() const {
-  return OpenFiles::of_process().is_shared(device_, descriptor_);
+  may_be_a_copy_ = is_spread && !is_shared_;
 }
 
 InputFile::~InputFile() { close(descriptor_); }
@@ -189,10 +201,8 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
   }
   check_range(offset, bytes);
   for (std::span rest(buffers); !rest.empty();) {
-    const ssize_t count =
-        preadv(descriptor_, rest.data(), std::min<int>(rest.size(), IOV_MAX), offset);
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) cannot_read(path_, errno);
+    const std::int64_t count =
+        read_some(offset, rest.first(std::min<std::size_t>(rest.size(), IOV_MAX)));
     if (count == 0) refuse_as_changed(path_);
     ++detail::input_counters().reads;
     detail::input_counters().bytes_read += count;
@@ -200,6 +210,39 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
     rest = after(rest, count);
   }
   if (may_be_a_copy_) check_unchanged();
+}
+
+// A read that misses its deadline may still write to its buffer, so it gets one of its own.
+std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> buffers) const {
+  const auto read_into = [offset](const InputFile& file, std::span<const iovec> into) {
+    while (true) {
+      const ssize_t count = preadv(file.descriptor_, into.data(), int(into.size()), offset);
+      if (count >= 0) return count;
+      if (errno != EINTR) cannot_read(file.path_, errno);
+    }
+  };
+  if (!is_shared_) return read_into(*this, buffers);
+  struct Request {
+    std::array<std::byte, 4 << 20> bytes;
+    std::size_t count;
+  };
+  thread_local std::shared_ptr<Request> spare;
+  std::shared_ptr<Request> request = std::exchange(spare, nullptr);
+  if (!request) request.reset(new Request);  // whose pages stay untouched
+  request->count = 0;
+  for (const iovec& buffer : buffers) request->count += buffer.iov_len;
+  call_with_deadline(path_, [request, read_into, file = shared_from_this()] {
+    const iovec all{request->bytes.data(), std::min(request->count, request->bytes.size())};
+    request->count = read_into(*file, {&all, 1});
+  });
+  std::span rest(request->bytes.data(), request->count);
+  for (const iovec& buffer : buffers) {
+    const std::size_t bytes = std::min(buffer.iov_len, rest.size());
+    std::memcpy(buffer.iov_base, rest.data(), bytes);
+    rest = rest.subspan(bytes);
+  }
+  spare = std::move(request);
+  return static_cast<std::int64_t>(spare->count);
 }
 
 std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
@@ -220,14 +263,36 @@ bool InputFile::has_changed() const {
   return fstat(descriptor_, &status) == 0 && stamp_in(status) != stamp_;
 }
 
+FileStamp InputFile::present_stamp() const {
+  const auto status = std::make_shared<struct stat>();
+  const auto look = [status, file = shared_from_this()] {
+    if (fstat(file->descriptor_, status.get()) != 0) cannot_read(file->path_, errno);
+  };
+  is_shared_ ? call_with_deadline(path_, look) : look();
+  return stamp_in(*status);
+}
+
 void InputFile::check_unchanged() const {
-  struct stat status {};
-  if (fstat(descriptor_, &status) != 0) cannot_read(path_, errno);
-  if (stamp_in(status) != stamp_) refuse_as_changed(path_);
+  if (present_stamp() != stamp_) refuse_as_changed(path_);
+}
+
+// HDF5 locks a file that it writes. Any other writer on this host shows by the refusal of a lease,
+// which only the file's owner may ask for.
+void InputFile::check_not_being_written() const {
+  const bool is_locked = flock(descriptor_, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  flock(descriptor_, LOCK_UN);
+  fcntl(descriptor_, F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
+  const bool has_writer =
+      !is_shared_ && fcntl(descriptor_, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  fcntl(descriptor_, F_SETLEASE, F_UNLCK);
+  if (is_locked || has_writer) {
+    refuse(path_, "cannot be read while a program has it open for writing; close it there first");
+  }
 }
 
 void InputFile::damaged(const std::string& what) const {
   check_unchanged();
+  check_not_being_written();
   refuse(path_, fmt::format("cannot be read: {}; copy it again", what));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <blockwork/input.hpp>
 #include <cstddef>
@@ -15,12 +16,13 @@ namespace bw::io {
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
 [[noreturn]] void refuse_as_changed(const std::string& path);
 
-// A file that is open for reading. Any thread may use it. Failures throw BadInput.
+// A file that is open for reading. Any thread may use it. Failures throw BadInput, or JobFailed
+// if its storage does not answer (see deadline.hpp).
 //
 // No cell of a file that has changed may reach an answer. If all machines see the same file, it is
 // enough that one of them checks it before the output is written. If each may have its own copy,
 // every read is checked, which on a local disk costs next to nothing.
-class InputFile {
+class InputFile : public std::enable_shared_from_this<InputFile> {
  public:
   static std::shared_ptr<const InputFile> open(const std::string& path);
   static std::shared_ptr<const InputFile> open_if_present(const std::string& path);  // or null
@@ -39,7 +41,7 @@ class InputFile {
   FileStamp stamp() const { return stamp_; }
   std::int64_t size() const { return stamp_.bytes; }
   bool is_directory() const { return is_directory_; }
-  bool is_on_shared_file_system() const;  // of a kind that is known to be
+  bool is_on_shared_file_system() const { return is_shared_; }  // of a kind that is known to be
   // Whether the job has several hosts, and this is not on a file system that is known to be shared.
   bool may_be_a_copy() const { return may_be_a_copy_; }
 
@@ -58,14 +60,19 @@ class InputFile {
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
-  // Reports damage, unless the file has changed, which is then the better explanation.
+  // Throws if a program has it open for writing, as far as the system can tell.
+  void check_not_being_written() const;
+  // Reports damage, unless one of those two is the better explanation.
   [[noreturn]] void damaged(const std::string& what) const;
 
  private:
+  std::int64_t read_some(std::int64_t offset, std::span<const iovec> buffers) const;
+  FileStamp present_stamp() const;
+
   std::string path_;
   int descriptor_;
   FileStamp stamp_;
-  dev_t device_ = 0;
+  bool is_shared_ = false;
   bool is_directory_ = false;
   bool may_be_a_copy_ = false;
 };

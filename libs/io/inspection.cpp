@@ -1,5 +1,6 @@
 #include "io/inspection.hpp"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <zstd.h>
 
@@ -9,6 +10,7 @@
 #include <filesystem>
 #include <unordered_map>
 
+#include "io/deadline.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/kernel.hpp"
@@ -33,8 +35,13 @@ FileIndex inspect_header(const std::string& path) {
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
   if (file->is_directory()) return inspect_zarr(path);
-  if (file->size() < 4) refuse(path, "is empty or truncated; copy it again");
-  return file->read(0, 3) == "CDF" ? inspect_netcdf_classic(*file) : inspect_netcdf4(*file);
+  try {
+    if (file->size() < 4) refuse(path, "is empty or truncated; copy it again");
+    return file->read(0, 3) == "CDF" ? inspect_netcdf_classic(*file) : inspect_netcdf4(*file);
+  } catch (const BadInput&) {
+    file->check_not_being_written();
+    throw;
+  }
 }
 
 // Nothing if it is too large, or cannot be read. That is an error only if someone goes on to use
@@ -77,8 +84,32 @@ class CoordinatePool {
   std::unordered_map<std::string_view, Bytes> known_;
 };
 
+struct Failure {
+  std::string message;
+  bool is_bad_input = false;
+};
+using Outcome = std::variant<FileIndex, Failure>;
+
+FileIndex receive_index(const Forked& child, const std::string& path) {
+  const auto received = child.receive();
+  if (const auto* failure = std::get_if<Forked::Failure>(&received)) {
+    if (*failure == Forked::Failure::ended) {
+      refuse(path, "is so damaged that reading its header crashed; copy it again");
+    }
+    refuse(path,
+           fmt::format(
+               "reading its header made {}; copy it again if it is damaged, or see to its storage",
+               describe_timeout()));
+  }
+  auto outcome = from_bytes<Outcome>(std::get<Bytes>(received));
+  if (const auto* failure = std::get_if<Failure>(&outcome)) {
+    if (failure->is_bad_input) throw BadInput(failure->message);
+    throw JobFailed(failure->message);
+  }
+  return std::get<FileIndex>(std::move(outcome));
+}
+
 std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
-  using Outcome = std::variant<FileIndex, std::string>;  // or the error
   const std::size_t processes = count_processes(paths.size());
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
@@ -87,7 +118,9 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
         try {
           send(to_bytes(Outcome(inspect_file(paths[i]))));
         } catch (const BadInput& error) {
-          return send(to_bytes(Outcome(std::string(error.what()))));
+          return send(to_bytes(Outcome(Failure{error.what(), true})));
+        } catch (const JobFailed& error) {
+          return send(to_bytes(Outcome(Failure{error.what(), false})));
         }
       }
     });
@@ -95,11 +128,7 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
   CoordinatePool pool;
   std::vector<FileIndex> indexes;
   for (std::size_t i = 0; i < paths.size(); ++i) {
-    const std::optional<Bytes> bytes = children[i % processes].receive();
-    if (!bytes) refuse(paths[i], "is so damaged that reading its header crashed; copy it again");
-    auto outcome = from_bytes<Outcome>(*bytes);
-    if (const auto* error = std::get_if<std::string>(&outcome)) throw BadInput(*error);
-    pool.share(indexes.emplace_back(std::get<FileIndex>(std::move(outcome))));
+    pool.share(indexes.emplace_back(receive_index(children[i % processes], paths[i])));
   }
   return indexes;
 }

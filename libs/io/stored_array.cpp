@@ -8,6 +8,7 @@
 
 #include "io/file_index.hpp"
 #include "io/formats/hdf5_index.hpp"
+#include "io/formats/hdf5_new_indexes.hpp"
 #include "io/formats/zarr_chunks.hpp"
 #include "io/kernel.hpp"
 #include "io/reorder.hpp"
@@ -139,6 +140,9 @@ ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   }
   if (const auto* tree = std::get_if<Hdf5BTree>(&storage_.chunks)) {
     return locate_hdf5_chunk(open(), *tree, storage_.chunk_shape, position, id_);
+  }
+  if (const auto* index = std::get_if<Hdf5NewIndex>(&storage_.chunks)) {
+    return locate_hdf5_chunk(open(), *index, position, id_);
   }
   const auto& entries = std::get<ChunkList>(storage_.chunks).entries;
   const auto found = std::ranges::lower_bound(entries, number, {}, &ChunkList::Entry::chunk);

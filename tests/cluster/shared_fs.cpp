@@ -7,10 +7,14 @@
 //             tries to make that name. FUSE does so with a `negative_timeout`.
 //   nocto     The same, but until this process makes any file in the ledger, as on NFS with
 //   `nocto`.
+//   nfs       Every file system says that it is NFS.
+//   stalls    A read of over 64 KB never returns, as on a hard mount whose server has gone.
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -83,6 +87,17 @@ int open(const char* path, int flags, ...) {
     for (std::atomic<bool>& absent : seen_absent) absent.store(false, std::memory_order_relaxed);
   }
   return look_up(path, [&] { return openat(AT_FDCWD, path, flags, mode); });
+}
+
+int fstatfs(int file, struct statfs* about) noexcept {
+  const int result = original(fstatfs, "fstatfs")(file, about);
+  if (has("nfs")) about->f_type = 0x6969;
+  return result;
+}
+
+ssize_t preadv(int file, const iovec* buffers, int count, off_t offset) {
+  while (has("stalls") && buffers[0].iov_len > 64 << 10) pause();
+  return original(preadv, "preadv")(file, buffers, count, offset);
 }
 
 int link(const char* from, const char* to) noexcept {

@@ -110,6 +110,14 @@ def test_a_cache_that_is_too_small_only_costs_time(jobs, chunks, megabytes, how,
     assert outcome["input"]["chunks_inflated"] > file.chunks or (can_spill and outcome["input"]["bytes_spilled"] > 0)
 
 
+@pytest.mark.parametrize("megabytes, warnings", [(1, 1), (100, 0)])
+def test_a_cache_that_thrashes_says_so_once(jobs, megabytes, warnings):
+    file = write(jobs, (1, 1, 1000, 1000), shape=(1, 2, 1000, 1000))
+    job = start(jobs, file, "1,1,8,8 own --processes 2 --read-cache", megabytes)
+    assert job.outcome()["sum"] == file.weighted.sum()
+    assert sum("input.nc" in line and "--read-cache" in line for line in job.stderr.splitlines()) == warnings
+
+
 def test_a_reader_that_has_no_room_to_read_ahead_still_inflates_for_the_others(jobs):
     file = write(jobs, (1, 1, 200, 400), shape=(8, 4, 200, 400))
     outcome = start(jobs, file, "1,1,3,4 own --machines 3 --processes 2 --read-cache 2 --failure-timeout 60").outcome()

@@ -2,6 +2,7 @@
 
 import pytest
 from harness import BLOCKWORK, wait_until
+from oceans import check, swirls
 from probe import Probe
 
 NAMES = ["ash", "birch", "cedar", "dogwood"]
@@ -53,3 +54,16 @@ def test_without_locks_status_knows_whether_a_job_runs(jobs, mount):
     wait_until(lambda: not job.status()["running"], "status to say that nothing runs")
     probe.clear("slow")
     assert jobs.resume(job).outcome()["answer"] == probe.answer()
+
+
+@pytest.mark.parametrize("layout", ["--processes 2", "--machines 3 --processes 1"])
+def test_a_read_that_never_returns_names_its_file_and_leaves_the_job_resumable(jobs, mount, monkeypatch, layout):
+    ocean = swirls((3, 2, 200, 300), storage=dict(zlib=True)).write(jobs.folder / "ocean.nc")
+    mount("nfs stalls")
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "2")
+    job = jobs.start("census", ocean, "-o c.csv", layout)
+    assert job.wait() == 1 and f"{ocean}: its storage does not answer" in job.stderr, job.stderr
+    mount("nfs")
+    monkeypatch.delenv("BLOCKWORK_INPUT_TIMEOUT")
+    jobs.resume(job).outcome()
+    assert check(jobs.folder / "c.csv", ocean)

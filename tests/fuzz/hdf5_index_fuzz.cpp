@@ -2,6 +2,7 @@
 
 #include "input_target.hpp"
 #include "io/formats/hdf5_index.hpp"
+#include "io/formats/hdf5_new_indexes.hpp"
 
 namespace bw::fuzz {
 namespace {
@@ -51,9 +52,15 @@ bool parse(const Bytes& input) {
   const auto file = io::InputFile::open(file_with(input.text()));
   int found = 0;
   const auto look_up_chunks = [&] {
-    const std::optional<std::uint64_t> root = io::find_btree_root(*file, 0, 0);
-    for (std::int64_t row = 0; root && row < 4; ++row) {
-      found += io::locate_hdf5_chunk(file, {0, *root, 4}, {2, 3}, {row, 0}, array).file ? 1 : 0;
+    io::Hdf5Index index = io::find_hdf5_index(*file, 0, 0);
+    for (std::int64_t row = 0; row < 4; ++row) {
+      if (auto* tree = std::get_if<io::Hdf5BTree>(&index)) {
+        tree->max_children = 4;
+        found += io::locate_hdf5_chunk(file, *tree, {2, 3}, {row, 0}, array).file ? 1 : 0;
+      } else if (auto* newer = std::get_if<io::Hdf5NewIndex>(&index)) {
+        newer->strides = {100, 1};
+        io::locate_hdf5_chunk(file, *newer, {row, 0}, array);
+      }
     }
   };
   return is_taken(look_up_chunks) && found == 3;

@@ -1,5 +1,6 @@
 #include "io/cache/chunk_cache.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 #include <ranges>
 #include <thread>
 #include <vector>
+
+#include "io/file_index.hpp"
 
 namespace bw::io {
 namespace {
@@ -67,6 +70,9 @@ struct ChunkCache::Shared {
   ChunkTable table;
   std::atomic<std::uint64_t> read_steps = 0;
   std::atomic<std::uint32_t> trims = 0;
+  std::int64_t first_bytes = 0;  // that were decoded
+  std::int64_t repeated_bytes = 0;
+  bool has_warned = false;
 };
 
 // A claimed chunk on its way from storage.
@@ -157,6 +163,7 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
       shared_.monitor.await_any_change(topic_of(key_of(chunk)));
       return {};
     }
+    count_decoding(*entry, chunk);
   }
   lock.unlock();
   return load_privately(chunk, range);
@@ -221,6 +228,7 @@ bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   if (!is_stored) entry.cells = allocate(lock, chunk.decoded_bytes(), Priority::now);
   if (entry.cells.empty()) return false;
   entry.is_compressed = chunk.array->is_compressed();
+  count_decoding(entry, chunk);
   lock.unlock();
   const Clock::time_point start = Clock::now();
   huge_pages_.prepare(entry.cells, shared_.trims);
@@ -235,6 +243,23 @@ bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   entry.cost = Clock::now() - (is_stored ? start - entry.cost : start);
   settle(entry, State::ready);
   return true;
+}
+
+// Tells the user, once for each machine, if most of the decoding is of chunks that had to be given
+// up before their blocks had read them. Needs the lock.
+void ChunkCache::count_decoding(Entry& entry, const Chunk& chunk) {
+  constexpr std::int64_t harmless_bytes = 128 << 20;
+  if (!chunk.array->is_compressed()) return;
+  const bool is_repeated = std::exchange(entry.was_decoded, true);
+  (is_repeated ? shared_.repeated_bytes : shared_.first_bytes) += chunk.decoded_bytes();
+  if (shared_.repeated_bytes < 2 * shared_.first_bytes + harmless_bytes) return;
+  if (std::exchange(shared_.has_warned, true)) return;
+  const std::string line = fmt::format(
+      "blockwork: {}: its chunks of {:.1f} MB are being inflated again and again, since the read "
+      "cache of {} MB cannot keep them; raise --read-cache, or choose blocks of whole chunks\n",
+      chunk.array->file().path, static_cast<double>(chunk.decoded_bytes()) / (1 << 20),
+      budget_bytes() >> 20);
+  std::fputs(line.c_str(), stderr);
 }
 
 // For a claimed chunk. It lets go of the lock while it spills others.
@@ -412,9 +437,12 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   const Clock::time_point start = Clock::now();
   try {
     read_in_steps(*first.file, first.offset, buffers);
-  } catch (...) {
+  } catch (const BadInput&) {
     if (reads.size() == 1) return fail(*reads.front().entry, std::current_exception());
     for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
+    return;
+  } catch (...) {
+    for (const Read& read : reads) fail(*read.entry, std::current_exception());
     return;
   }
   const Lock lock(shared_.monitor);

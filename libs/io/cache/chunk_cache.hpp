@@ -100,6 +100,7 @@ class ChunkCache {
   Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
   Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
   bool fill(Lock& lock, Entry& entry, const Chunk& chunk);
+  void count_decoding(Entry& entry, const Chunk& chunk);
   Entry* next_stored(Chunk& chunk) const;
   bool is_room_coming(std::size_t bytes) const;
   Entry& claimed(const Chunk& chunk);

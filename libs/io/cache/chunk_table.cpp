@@ -162,6 +162,7 @@ void ChunkTable::release(Entry& entry, std::int64_t cells, Demand demand) {
   entry.released_cells_ += cells;
   if (entry.released_cells_ < demand.cells) return;
   entry.released_cells_ = 0;  // for a later pass over the same chunk
+  entry.was_decoded = false;
   entry.finished_in_epoch_ = epoch_;
   entry.is_finished_ = !(demand.is_guess && entry.is_reused_);
   requeue(entry);

@@ -74,6 +74,7 @@ class ChunkTable {
     std::uint64_t failed_at = 0;  // the cache's version then
     bool is_bad_input = false;
     bool is_compressed = false;  // otherwise it is not worth spilling
+    bool was_decoded = false;    // since its demand was last met
 
    private:
     friend class ChunkTable;

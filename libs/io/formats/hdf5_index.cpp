@@ -3,41 +3,12 @@
 #include <algorithm>
 #include <deque>
 
-#include "io/data_type.hpp"
 #include "io/index_cache.hpp"
 
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t address_bytes = 8;
-
-[[noreturn]] void damaged(const InputFile& file) { file.damaged("its index of chunks is damaged"); }
-
-// Reads little-endian fields from a stretch of the file.
-class Fields {
- public:
-  // Stops early at the end of the file.
-  Fields(const InputFile& file, std::int64_t base, std::uint64_t address, std::uint64_t bytes)
-      : file_(file) {
-    const auto size = static_cast<std::uint64_t>(std::max<std::int64_t>(file.size() - base, 0));
-    if (address >= size) damaged(file);
-    text_ = file.read(base + address, std::min(bytes, size - address));
-  }
-
-  std::size_t position() const { return position_; }
-  std::size_t left() const { return text_.size() - position_; }
-  std::string_view take(std::size_t bytes) {
-    if (bytes > left()) damaged(file_);
-    position_ += bytes;
-    return std::string_view(text_).substr(position_ - bytes, bytes);
-  }
-  std::uint64_t number(std::size_t bytes) { return little_endian(take(bytes)); }
-
- private:
-  const InputFile& file_;
-  std::string text_;
-  std::size_t position_ = 0;
-};
+constexpr std::int64_t address_bytes = hdf5_address_bytes;
 
 // Where an object header's messages are, and how they are framed.
 struct ObjectHeader {
@@ -53,7 +24,8 @@ struct ObjectHeader {
 
 ObjectHeader read_prefix(const InputFile& file, std::int64_t base, std::uint64_t address) {
   constexpr std::size_t max_prefix_bytes = 34;
-  Fields fields(file, base, address, max_prefix_bytes);
+  const std::string prefix = read_hdf5_bytes(file, base, address, max_prefix_bytes);
+  Hdf5Fields fields(file, prefix);
   if (fields.take(4) != "OHDR") {  // version 1
     fields.take(4);
     return {.blocks = {{address + 16, fields.number(4)}}};
@@ -64,7 +36,7 @@ ObjectHeader read_prefix(const InputFile& file, std::int64_t base, std::uint64_t
   if ((flags & 0x10) != 0) fields.take(4);   // limits on attributes
   const std::uint64_t bytes = fields.number(std::size_t{1} << (flags & 3));
   const bool has_creation_order = (flags & 4) != 0;
-  return {1, has_creation_order ? 3U : 1U, 4, {{address + fields.position(), bytes}}};
+  return {1, has_creation_order ? 3U : 1U, 4, {{address + prefix.size() - fields.left(), bytes}}};
 }
 
 // A node of the tree. Child i holds the chunks from key i on.
@@ -83,10 +55,12 @@ struct Node {
 Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk_shape,
                std::uint64_t address) {
   const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + 1);
-  Fields fields(file, tree.base, address,
-                8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
+  const std::string bytes =
+      read_hdf5_bytes(file, tree.base, address,
+                      8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
+  Hdf5Fields fields(file, bytes);
   constexpr std::uint64_t node_of_chunks = 1;
-  if (fields.take(4) != "TREE" || fields.number(1) != node_of_chunks) damaged(file);
+  if (fields.take(4) != "TREE" || fields.number(1) != node_of_chunks) damaged_index(file);
   Node node{.level = fields.number(1)};
   const std::uint64_t count = fields.number(2);
   fields.take(2 * address_bytes);  // its siblings
@@ -96,46 +70,79 @@ Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk
     child.skipped_codecs = fields.number(4);
     for (int axis = 0; axis < chunk_shape.size(); ++axis) {
       child.first[axis] = fields.number(8);
-      if (child.first[axis] % chunk_shape[axis] != 0) damaged(file);
+      if (child.first[axis] % chunk_shape[axis] != 0) damaged_index(file);
     }
     fields.take(8);  // an offset within a cell
     child.address = fields.number(address_bytes);
-    if (child.address > static_cast<std::uint64_t>(file.size())) damaged(file);
-    if (!node.children.empty() && node.children.back().first >= child.first) damaged(file);
+    if (child.address > static_cast<std::uint64_t>(file.size())) damaged_index(file);
+    if (!node.children.empty() && node.children.back().first >= child.first) damaged_index(file);
     node.children.push_back(child);
   }
-  if (count == 0 && address != tree.root) damaged(file);
+  if (count == 0 && address != tree.root) damaged_index(file);
   return node;
 }
 
-}  // namespace
-
-std::optional<std::uint64_t> find_btree_root(const InputFile& file, std::int64_t base,
-                                             std::uint64_t header_address) {
+// Empty if the header has none.
+std::string read_layout_message(const InputFile& file, std::int64_t base,
+                                std::uint64_t header_address) {
   constexpr std::uint64_t layout_message = 0x08;
   constexpr std::uint64_t continuation_message = 0x10;
-  constexpr std::uint64_t chunked_class = 2;
   constexpr int max_blocks = 4096;  // damage could make a cycle
   ObjectHeader header = read_prefix(file, base, header_address);
   for (int i = 0; i < max_blocks && !header.blocks.empty(); ++i) {
-    Fields fields(file, base, header.blocks.front().address, header.blocks.front().bytes);
+    const std::string bytes =
+        read_hdf5_bytes(file, base, header.blocks.front().address, header.blocks.front().bytes);
+    Hdf5Fields fields(file, bytes);
     header.blocks.pop_front();
     while (fields.left() >= header.type_bytes + 2 + header.flag_bytes) {
       const std::uint64_t type = fields.number(header.type_bytes);
       const std::uint64_t size = fields.number(2);
       fields.take(header.flag_bytes);
       const std::string_view body = fields.take(size);
-      if (type == layout_message) {
-        if (size < 3 + address_bytes || body[0] != 3 || body[1] != chunked_class) break;
-        return little_endian(body.substr(3, address_bytes));
-      }
+      if (type == layout_message) return std::string(body);
       if (type == continuation_message && size >= 2 * address_bytes) {
         header.blocks.push_back({little_endian(body.substr(0, 8)) + header.signature_bytes,
                                  little_endian(body.substr(8, 8)) - 2 * header.signature_bytes});
       }
     }
   }
-  return std::nullopt;
+  return "";
+}
+
+// From the rest of a layout message of version 4 or 5.
+Hdf5Index read_new_index(Hdf5Fields& fields, std::int64_t base) {
+  using enum Hdf5NewIndex::Kind;
+  constexpr std::uint64_t single_chunk_is_filtered = 2;
+  const std::uint64_t flags = fields.number(1);
+  const std::uint64_t sizes = fields.number(1);  // of a chunk along each axis, and of a cell
+  const std::uint64_t size_bytes = fields.number(1);
+  Hdf5NewIndex index{.base = base, .chunk_bytes = 1};
+  for (std::uint64_t i = 0; i < sizes; ++i) index.chunk_bytes *= fields.number(size_bytes);
+  index.kind = static_cast<Hdf5NewIndex::Kind>(fields.number(1));
+  if (index.kind < single_chunk || index.kind > btree) return {};
+  if ((flags & single_chunk_is_filtered) != 0) {
+    index.chunk_bytes = fields.number(8);
+    index.skipped_codecs = fields.number(4);
+  }
+  // The index's own header repeats these parameters.
+  if (index.kind == fixed_array) fields.take(1);
+  if (index.kind == extensible_array) fields.take(5);
+  if (index.kind == btree) fields.take(6);
+  index.address = fields.address();
+  return index;
+}
+
+}  // namespace
+
+Hdf5Index find_hdf5_index(const InputFile& file, std::int64_t base, std::uint64_t header) {
+  constexpr std::uint64_t chunked_class = 2;
+  const std::string message = read_layout_message(file, base, header);
+  if (message.size() < 2 || message[1] != chunked_class) return {};
+  Hdf5Fields fields(file, std::string_view(message).substr(2));
+  if (message[0] == 4 || message[0] == 5) return read_new_index(fields, base);
+  if (message[0] != 3) return {};
+  fields.take(1);  // the number of axes
+  return Hdf5BTree{base, fields.address()};
 }
 
 ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf5BTree& tree,
@@ -150,7 +157,7 @@ ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf
   for (std::uint64_t address = tree.root;;) {
     const std::shared_ptr<const Node> node =
         nodes.get(array, address, [&] { return read_node(*file, tree, chunk_shape, address); });
-    if (expected_level && node->level != *expected_level) damaged(*file);
+    if (expected_level && node->level != *expected_level) damaged_index(*file);
     const auto after = std::ranges::upper_bound(node->children, first, {}, &Node::Child::first);
     if (after == node->children.begin()) return {};
     const Node::Child& child = *std::prev(after);

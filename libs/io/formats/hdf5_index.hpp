@@ -4,19 +4,20 @@
 // has them. The library's own call for this visits every chunk to find one, cannot be used from
 // threads, and would have every worker open the file again. Addresses must have eight bytes.
 
-#include <optional>
+#include <variant>
 
 #include "io/file_index.hpp"
+#include "io/formats/hdf5_fields.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
 
-inline constexpr std::uint64_t hdf5_no_address = UINT64_MAX;
+using Hdf5Index = std::variant<std::monostate, Hdf5BTree, Hdf5NewIndex>;
 
-// The root of the B-tree of the dataset whose object header has this address: hdf5_no_address if no
-// chunk was written, and nothing if its chunks are indexed in another way. Throws BadInput.
-std::optional<std::uint64_t> find_btree_root(const InputFile& file, std::int64_t base,
-                                             std::uint64_t header);
+// The index of the dataset whose object header has this address, or the first alternative if it is
+// of a kind that we do not know. The caller must fill in `max_children` or `strides`, which the
+// header's layout message does not tell. Throws BadInput.
+Hdf5Index find_hdf5_index(const InputFile& file, std::int64_t base, std::uint64_t header);
 
 // `position` counts chunks. `array` identifies the variable. Throws BadInput.
 ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf5BTree& tree,

@@ -171,16 +171,50 @@ class Hdf5Dataset {
     read_filters(storage);
     check_chunk_shape(storage);
     if (!storage.unreadable.empty()) return;
+    unsigned options = 0;
+    check(H5Pget_chunk_opts(properties_, &options));
+    if (options != 0) return refuse_index(storage);  // chunks at the edges are not filtered
     const auto base = static_cast<std::int64_t>(file_.user_block_bytes);
-    const std::optional<std::uint64_t> root =
-        file_.address_bytes == 8 && file_.length_bytes == 8
-            ? find_btree_root(file_.input, base, header_address())
-            : std::nullopt;
-    if (!root) {
+    Hdf5Index index = file_.address_bytes == 8 && file_.length_bytes == 8
+                          ? find_hdf5_index(file_.input, base, header_address())
+                          : Hdf5Index();
+    if (auto* tree = std::get_if<Hdf5BTree>(&index)) {
+      tree->max_children = 2 * std::int64_t{file_.min_btree_children};
+      if (tree->root != hdf5_no_address) storage.chunks = *tree;
+    } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
+      newer->strides = strides_of_numbers(storage.chunk_shape);
+      storage.chunks = *newer;
+    } else {
       list_chunks(storage);
-    } else if (*root != hdf5_no_address) {
-      storage.chunks = Hdf5BTree{base, *root, 2 * std::int64_t{file_.min_btree_children}};
     }
+  }
+
+  static void refuse_index(Storage& storage) {
+    storage.unreadable = "has an unusual index of chunks; rewrite the file with nccopy";
+  }
+
+  std::array<hsize_t, H5S_MAX_RANK> max_shape() const {
+    const Handle space(check(H5Dget_space(id_)));
+    std::array<hsize_t, H5S_MAX_RANK> limits{};
+    check(H5Sget_simple_extent_dims(space, nullptr, limits.data()));
+    return limits;
+  }
+
+  // An array of chunks numbers them in C order, as if the dataset had its largest shape, and with
+  // an unlimited axis moved to the front.
+  Coords strides_of_numbers(const Coords& chunk_shape) const {
+    const auto limits = max_shape();
+    Coords strides = chunk_shape;
+    std::uint64_t stride = 1;
+    for (int axis = strides.size() - 1; axis >= 0; --axis) {
+      strides[axis] = static_cast<std::int64_t>(stride);
+      if (limits[axis] == H5S_UNLIMITED) continue;
+      stride *= (limits[axis] + chunk_shape[axis] - 1) / chunk_shape[axis];
+    }
+    for (int axis = 0; axis < strides.size(); ++axis) {
+      if (limits[axis] == H5S_UNLIMITED) strides[axis] = static_cast<std::int64_t>(stride);
+    }
+    return strides;
   }
 
   std::uint64_t header_address() const {
@@ -197,21 +231,15 @@ class Hdf5Dataset {
 #endif
   }
 
-  // For the newer kinds of index, which NetCDF does not write. The library finds each chunk by a
-  // search through all of them.
+  // For the rare files that are older than HDF5 1.6.3, or have short addresses. The library finds
+  // each chunk by a search through all of them.
   void list_chunks(Storage& storage) const {
-    unsigned options = 0;
-    check(H5Pget_chunk_opts(properties_, &options));
-    const Handle space(check(H5Dget_space(id_)));
-    std::array<hsize_t, H5S_MAX_RANK> limits{};
-    check(H5Sget_simple_extent_dims(space, nullptr, limits.data()));
+    const auto limits = max_shape();
     // Versions of HDF5 differ on whether these offsets count a user block, and some mix up the axes
     // if only an inner one is unlimited.
     const auto unlimited = std::ranges::count(limits, H5S_UNLIMITED);
-    if (options != 0 || file_.user_block_bytes != 0 ||
-        (unlimited == 1 && limits[0] != H5S_UNLIMITED)) {
-      storage.unreadable = "has an unusual index of chunks; rewrite the file with nccopy";
-      return;
+    if (file_.user_block_bytes != 0 || (unlimited == 1 && limits[0] != H5S_UNLIMITED)) {
+      return refuse_index(storage);
     }
     Coords counts = storage.shape;
     for (int axis = 0; axis < counts.size(); ++axis) {

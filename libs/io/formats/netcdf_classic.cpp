@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "io/data_type.hpp"
 #include "io/formats/formats.hpp"
@@ -79,7 +80,11 @@ class Parser {
     if (tag != expected && length != 0) damaged();
     return length;
   }
-  std::string text() { return std::string(take_padded(count())); }
+  // A name ends at its first NUL, as it does for the NetCDF library.
+  std::string text() {
+    const std::string_view stored = take_padded(count());
+    return std::string(stored.substr(0, stored.find('\0')));
+  }
   std::int64_t product(std::int64_t a, std::int64_t b) const {
     if (b != 0 && a > max_bytes / b) damaged();
     return a * b;
@@ -95,7 +100,9 @@ class Parser {
   Attributes attributes() {
     Attributes all;
     for (std::int64_t left = list(attribute_tag); left > 0; --left) {
-      Attribute& attribute = all[text()];
+      const auto [entry, is_new] = all.try_emplace(text());
+      if (!is_new) damaged();  // other programs would take either
+      Attribute& attribute = entry->second;
       const DataType its_type = type();
       const std::string_view stored = take_padded(product(count(), bytes_of(its_type)));
       attribute = is_number(its_type) ? numeric_attribute(its_type, stored, swapped)
@@ -109,6 +116,7 @@ class Parser {
     VariableInfo& variable = index_.variables.emplace_back();
     Place& place = places_.emplace_back();
     variable.name = text();
+    if (!variable_names_.insert(variable.name).second) damaged();
     for (std::int64_t left = count(); left > 0; --left) {
       const std::int64_t id = count();
       if (id >= std::ssize(dimensions_)) damaged();
@@ -136,8 +144,24 @@ class Parser {
     return bytes;
   }
 
+  // The fixed variables must lie apart, and so must the variables of one record, after them.
+  void check_no_overlap(std::int64_t stride) const {
+    std::vector<Place> places = places_;
+    if (records_ == 0) std::erase_if(places, [](const Place& place) { return place.has_records; });
+    std::ranges::sort(places, {}, &Place::offset);
+    std::int64_t end = position_;
+    std::optional<std::int64_t> record_end;
+    for (const Place& place : places) {
+      if (place.offset < end || (record_end && !place.has_records)) damaged();
+      end = place.offset + place.bytes;
+      if (place.has_records && !record_end) record_end = place.offset + stride;
+      if (record_end && end > *record_end) damaged();
+    }
+  }
+
   void place_variables() {
     const std::int64_t stride = record_bytes();
+    check_no_overlap(stride);
     std::int64_t needed = 0;
     for (std::size_t i = 0; i < places_.size(); ++i) {
       const Place& place = places_[i];
@@ -145,7 +169,6 @@ class Parser {
       storage.chunks = Contiguous{place.offset, stride};
       if (place.has_records && place.bytes != stride) storage.chunk_shape[0] = 1;
       if (place.has_records && records_ == 0) continue;
-      if (place.offset < position_) damaged();
       const std::int64_t last = place.has_records ? product(records_ - 1, stride) : 0;
       needed = std::max(needed, place.offset + last + place.bytes);
     }
@@ -163,6 +186,7 @@ class Parser {
   std::int64_t records_ = 0;
   std::vector<Dimension> dimensions_;
   std::vector<Place> places_;
+  std::set<std::string> variable_names_;
   FileIndex index_{file_.path(), file_.stamp()};
 };
 
