@@ -28,8 +28,10 @@ class OutputFiles {
   // the nodes have been forked. If writing fails, it is left for publish() to try again.
   void follow(Hash head);
 
-  // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.
-  bool publish(Hash head);
+  // Completes every temporary file. False if the stores lack some of the log. Throws JobFailed.
+  bool complete(Hash head);
+  // Gives the completed files their names. Throws JobFailed.
+  void publish();
 
   // Says that the job will not be resumed, so the temporary files of all its processes may be
   // removed.

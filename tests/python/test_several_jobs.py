@@ -165,6 +165,52 @@ def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 0, 1]
 
 
+# Each job waits for the file that it is named after. The second reads what the first has written.
+TWO_JOBS = """
+import os, pathlib, time, numpy as np, xarray as xr, blockwork as bw
+
+def hold(job, until):
+    def is_held(now):
+        pathlib.Path(until + "-awaited").touch()
+        time.sleep(0.05)
+        return not os.path.exists(until)
+
+    with job.repeat_while(is_held):
+        job.merge(lambda cells: 1, max)
+
+job = bw.Job({"x": 4000}, blocks=8)
+job.load(lambda block: np.ones(block.shape), rereadable=True)
+hold(job, "first")
+job.write_field("ones.nc", ones=lambda cells: cells)
+job.run()
+
+job = bw.Job({"x": 4000}, blocks=8)
+job.load(xr.open_dataset("ones.nc").ones)
+hold(job, "second")
+total = job.merge(np.sum, np.add)
+print(job.run().get(total), file=open("told", "a"), flush=True)
+"""
+
+
+def test_a_writer_that_wakes_during_the_next_job_does_not_publish_again(jobs):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(TWO_JOBS)
+    nodes = dict(zip("abc", start_nodes(jobs, "abc")))
+    wait_until((folder / "first-awaited").exists, "the first job")
+    writer = wait_until(lambda: next((name for name in nodes if any(
+        '"output-writer"' in log.read_text() for log in (folder / name).glob(f"logs/{name}.jsonl"))), None), "a writer")
+    os.kill(nodes[writer].process.pid, signal.SIGSTOP)
+    (folder / "first").touch()
+    wait_until((folder / "second-awaited").exists, "the second job")
+    published = (folder / "ones.nc").stat()
+    os.kill(nodes[writer].process.pid, signal.SIGCONT)
+    wait_until((folder / writer / "job-2").exists, "the stalled writer to leave the first job")
+    assert (folder / "ones.nc").stat().st_ino == published.st_ino
+    (folder / "second").touch()
+    assert [node.wait() for node in nodes.values()] == [0, 0, 0], [node.stderr for node in nodes.values()]
+    assert (folder / "told").read_text() == "4000.0\n"
+
+
 # The script's field depends on a settings file. While there is a file named "stop", it dies after its first job.
 CHANGING = """
 import os, numpy as np, xarray as xr, blockwork as bw

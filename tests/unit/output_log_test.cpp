@@ -82,6 +82,12 @@ class OutputFilesTest : public testing::Test {
     return text_log.log.head();
   }
 
+  bool publish(Hash head) {
+    if (!files_.complete(head)) return false;
+    files_.publish();
+    return true;
+  }
+
   const storage_rig::Scratch scratch_;
   storage::PackSet packs_{scratch_ / "store", 200};
   std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>();
@@ -93,7 +99,7 @@ TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
   store("abc");
   recorder_->wait_for_writes(3);
   files_.follow(store("a"));  // as during a replay
-  ASSERT_TRUE(files_.publish(store("abcde")));
+  ASSERT_TRUE(publish(store("abcde")));
   EXPECT_EQ(recorder_->published, "abcde");
   EXPECT_EQ(recorder_->writes, 5);
 }
@@ -101,14 +107,14 @@ TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
 TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutDifferently) {
   files_.follow(store("abc"));
   recorder_->wait_for_writes(3);
-  ASSERT_TRUE(files_.publish(store("axcd")));
+  ASSERT_TRUE(publish(store("axcd")));
   EXPECT_EQ(recorder_->published, "axcd");
 }
 
 TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {
   files_.follow(store("abc"));
   recorder_->wait_for_writes(3);
-  ASSERT_TRUE(files_.publish(store("ab")));
+  ASSERT_TRUE(publish(store("ab")));
   EXPECT_EQ(recorder_->published, "ab");
 }
 
@@ -116,7 +122,7 @@ TEST_F(OutputFilesTest, PublishesNothingIfAPieceIsMissing) {
   TextLog text_log("abc");
   text_log.blobs.erase(text_log.log.pieces()[1].hash);
   for (const auto& [hash, blob] : text_log.blobs) ASSERT_TRUE(packs_.put({{hash, blob}}));
-  EXPECT_FALSE(files_.publish(text_log.log.head()));
+  EXPECT_FALSE(publish(text_log.log.head()));
   EXPECT_EQ(recorder_->published, "nothing");
 }
 

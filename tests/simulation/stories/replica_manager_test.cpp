@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "protocol/coordinator/replica_planner.hpp"
+#include "protocol/node/output_replica.hpp"
 
 namespace bw {
 namespace {
@@ -229,6 +230,42 @@ TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasD
   replica_manager.on_record({.generation = Generation(3), .view = std::make_shared<View>(next)});
   EXPECT_FALSE(replica_manager.holds().contains(manifest))
       << "so a commit would have had one replica";
+}
+
+// Returns the head of a log whose rounds each have one piece, which is a letter.
+Hash add_log(Blobs& blobs, std::string_view text) {
+  OutputLog log;
+  for (const char letter : text) {
+    const Bytes piece = to_bytes(letter);
+    const Round round(log.pieces().size() + 1);
+    const Bytes segment = log.append({{{round}, 0, hash_of(piece), piece.size()}});
+    blobs.insert({{hash_of(piece), piece}, {log.head(), segment}});
+  }
+  return log.head();
+}
+
+// While this machine was away, the job went back and committed a log that is as long as the one
+// which it had synced, but ends differently.
+TEST_F(HeldReplica, OfTheOutputIsNotClaimedForAnotherLogOfTheSameLength) {
+  OutputReplica replica(context, replica_manager, [] {});
+  host.on_blob = [&](const BlobGiven& given) {
+    replica.for_each_transfer([&](Transfer& transfer) { transfer.on_blob(given); });
+  };
+  const auto is_claimed = [&](Hash head, Generation generation) {
+    const Commit commit{.round = Round(2), .output = {head, {}, {MachineId(0)}}};
+    replica.on_record(
+        {.generation = generation, .view = view, .commit = std::make_shared<Commit>(commit)});
+    replica.on_assignment(OutputAssignment{.through = Round(2), .committed_on = {{"m1"}}});
+    answer_all();
+    Heartbeat heartbeat;
+    replica.add_to(heartbeat);
+    return heartbeat.holds.contains(head) || heartbeat.output.synced;
+  };
+  ASSERT_TRUE(is_claimed(add_log(host.disk, "ab"), Generation(2)));
+
+  const Hash other = add_log(host.elsewhere, "ax");
+  host.elsewhere.erase(hash_of(to_bytes('x')));
+  EXPECT_FALSE(is_claimed(other, Generation(5))) << "it lacks the last piece";
 }
 
 }  // namespace
