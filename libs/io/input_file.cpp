@@ -164,22 +164,15 @@ std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
-InputFile::InputFile(std::string path, int descriptor)
-    : path_(std::move(path)), descriptor_(descriptor) {
+InputFile::InputFile(std::string path, int descriptor) : path_(std::move(path)), fd_(descriptor) {
   struct stat status {};
-  if (fstat(descriptor_, &status) != 0) {
-    const int error = errno;
-    close(descriptor_);
-    cannot_read(path_, error);
-  }
+  if (fstat(descriptor, &status) != 0) cannot_read(path_, errno);
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
-  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor_);
+  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor);
   static const bool is_spread = has_several_hosts();
   may_be_a_copy_ = is_spread && !is_shared_;
 }
-
-InputFile::~InputFile() { close(descriptor_); }
 
 void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
   if (offset < 0 || bytes < 0 || offset > size() || bytes > size() - offset) {
@@ -216,7 +209,7 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
 std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> buffers) const {
   const auto read_into = [offset](const InputFile& file, std::span<const iovec> into) {
     while (true) {
-      const ssize_t count = preadv(file.descriptor_, into.data(), int(into.size()), offset);
+      const ssize_t count = preadv(file.descriptor(), into.data(), int(into.size()), offset);
       if (count >= 0) return count;
       if (errno != EINTR) cannot_read(file.path_, errno);
     }
@@ -255,18 +248,18 @@ std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
 bool InputFile::is_cached(std::int64_t offset) const {
   char byte = 0;
   const iovec buffer{&byte, 1};
-  return preadv2(descriptor_, &buffer, 1, offset, RWF_NOWAIT) == 1;
+  return preadv2(descriptor(), &buffer, 1, offset, RWF_NOWAIT) == 1;
 }
 
 bool InputFile::has_changed() const {
   struct stat status {};
-  return fstat(descriptor_, &status) == 0 && stamp_in(status) != stamp_;
+  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp_;
 }
 
 FileStamp InputFile::present_stamp() const {
   const auto status = std::make_shared<struct stat>();
   const auto look = [status, file = shared_from_this()] {
-    if (fstat(file->descriptor_, status.get()) != 0) cannot_read(file->path_, errno);
+    if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path_, errno);
   };
   is_shared_ ? call_with_deadline(path_, look) : look();
   return stamp_in(*status);
@@ -279,12 +272,12 @@ void InputFile::check_unchanged() const {
 // HDF5 locks a file that it writes. Any other writer on this host shows by the refusal of a lease,
 // which only the file's owner may ask for.
 void InputFile::check_not_being_written() const {
-  const bool is_locked = flock(descriptor_, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  flock(descriptor_, LOCK_UN);
-  fcntl(descriptor_, F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
+  const bool is_locked = flock(descriptor(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  flock(descriptor(), LOCK_UN);
+  fcntl(descriptor(), F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
   const bool has_writer =
-      !is_shared_ && fcntl(descriptor_, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
-  fcntl(descriptor_, F_SETLEASE, F_UNLCK);
+      !is_shared_ && fcntl(descriptor(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  fcntl(descriptor(), F_SETLEASE, F_UNLCK);
   if (is_locked || has_writer) {
     refuse(path_, "cannot be read while a program has it open for writing; close it there first");
   }

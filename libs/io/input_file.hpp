@@ -10,6 +10,8 @@
 #include <span>
 #include <string>
 
+#include "base/fd.hpp"
+
 namespace bw::io {
 
 // Throws BadInput with the line "PATH: REASON".
@@ -33,9 +35,6 @@ class InputFile : public std::enable_shared_from_this<InputFile> {
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
 
   InputFile(std::string path, int descriptor);
-  InputFile(const InputFile&) = delete;
-  InputFile& operator=(const InputFile&) = delete;
-  ~InputFile();
 
   const std::string& path() const { return path_; }
   FileStamp stamp() const { return stamp_; }
@@ -55,7 +54,7 @@ class InputFile : public std::enable_shared_from_this<InputFile> {
   bool is_cached(std::int64_t offset) const;
 
   // For FileMapping. The second is safe in a signal handler.
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return fd_.get(); }
   bool has_changed() const;
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
@@ -70,7 +69,7 @@ class InputFile : public std::enable_shared_from_this<InputFile> {
   FileStamp present_stamp() const;
 
   std::string path_;
-  int descriptor_;
+  Fd fd_;
   FileStamp stamp_;
   bool is_shared_ = false;
   bool is_directory_ = false;
