@@ -8,7 +8,7 @@ from ._errors import BadInput, JobFailed
 from ._grid import Grid, Windows
 from ._job import Job
 from ._label import label
-from ._model_grids import CurvilinearGrid, faces_to_cells
+from ._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._options import arguments
 from ._outputs import Table
 from ._overlap import map_overlap
@@ -20,7 +20,7 @@ from ._statistics import histogram, quantile, reduce, top
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
-    "CurvilinearGrid", "faces_to_cells",
+    "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

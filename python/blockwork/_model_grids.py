@@ -3,13 +3,14 @@
 The last two axes of every array are the grid's rows and columns. Any before them are carried along.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _engine
+from ._datasets import Paths, expanded_paths
 from ._errors import BadInput
 
 Pair = tuple[NDArray[Any], NDArray[Any]]
@@ -39,6 +40,25 @@ def _stagger(name: str) -> Any:
     if name not in ("none", "after", "before"):
         raise BadInput(f"a stagger is 'none', 'after' or 'before', not {name!r}")
     return getattr(_engine.Stagger, name)
+
+
+def _orientation(name: str) -> Any:
+    if name not in ("grid", "east"):
+        raise BadInput(f"components are 'grid' or 'east', not {name!r}")
+    return getattr(_engine.Orientation, name)
+
+
+def recognise(paths: Sequence[str], options: Mapping[str, Any]) -> Any:
+    """The engine's ModelGrid. `options` are the census's, of which only those about the input count."""
+    known = _engine.ModelOptions()
+    kinds = dict.fromkeys(("u", "v", "x", "y", "mask", "ssh"), str) | dict(
+        stagger=_stagger, components=_orientation, zero_is_land=bool)
+    for name, kind in kinds.items():
+        if options.get(name) is not None:
+            setattr(known, name, kind(options[name]))
+    if (known.x is None) != (known.y is None):
+        raise BadInput("give both x and y, or neither")
+    return _engine.find_model_grid(_engine.Dataset(paths), known)
 
 
 def faces_to_cells(u: ArrayLike, v: ArrayLike, stagger: Literal["after", "before"]) -> Pair:
@@ -101,11 +121,14 @@ class CurvilinearGrid:
             raise BadInput(f"x and y must be 2-D and alike in shape, not {x.shape} and {y.shape}")
         if units not in _METRES:
             raise BadInput(f"units must be 'degrees', 'm' or 'km', not {units!r}")
-        self._grid = _engine.CurvilinearGrid(x, y, _METRES[units], _stagger(stagger),
-                                             columns or x.shape[1])
+        self._adopt(_engine.CurvilinearGrid(x, y, _METRES[units], _stagger(stagger), columns or x.shape[1]))
+
+    def _adopt(self, grid: Any) -> "CurvilinearGrid":
+        self._grid = grid
         self.shape: tuple[int, int] = self._grid.rows(), self._grid.columns()
         self.columns = slice(self._grid.first_column(), self._grid.first_column() + self.shape[1])
         self.periodic: bool = self._grid.periodic()
+        return self
 
     def turn(self, u: ArrayLike, v: ArrayLike, lower: Sequence[int] = (0, 0)) -> Pair:
         """East and north components, from those toward rising columns and rows.
@@ -135,3 +158,83 @@ class CurvilinearGrid:
         rows, columns = (range(along.start or 0, size if along.stop is None else along.stop)
                          for along, size in zip((bounds or [slice(None)] * 2)[-2:], self.shape))
         return (rows.start, columns.start), (len(rows), len(columns))
+
+
+class ModelGrid:
+    """Recognises a model's grid from its files, as the census does, and reads velocities on its cells.
+
+        model = bw.ModelGrid(["run_U.nc", "run_V.nc", "mesh_mask.nc"])
+        job = bw.Job(cells=model.shape, blocks=(12, 1, 4, 4))
+        job.load(lambda block: model.velocities(block.bounds), rereadable=model.paths)
+
+    Make it before `job.run()`. It reads only headers and a sample of the coordinates. Raises BadInput,
+    with the file and the remedy, for a grid that it cannot tell.
+
+    Args:
+        paths: NetCDF files or Zarr stores in order of time, and any grid file; or a pattern.
+        u, v: the names of the velocities along the last axis and the one before it.
+        x, y: the names of the cells' coordinates.
+        stagger: "none", "after" or "before", as for `faces_to_cells`.
+        components: "grid" if u and v point toward rising columns and rows, or "east".
+        mask: the name of a variable that is missing or 0 on land.
+        zero_is_land: whether a cell is land if both of its velocities are 0.
+
+    Attributes:
+        paths: the files.
+        summary: one line on what was chosen. Read it.
+        shape: the cells along time, depth, y and x. An axis that the files lack has one.
+        stagger, components: as they were given or found.
+        periodic: whether the rows close around the globe.
+        dates: of each snapshot, as in "2019-02-23T00:00:00"; none unless the files have a calendar.
+        depth: of each level.
+        curvilinear: the `CurvilinearGrid`, or None if the coordinates are 1-D.
+    """
+
+    def __init__(self, paths: Paths, *, u: str | None = None, v: str | None = None, x: str | None = None,
+                 y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
+                 components: Literal["grid", "east"] | None = None, mask: str | None = None,
+                 zero_is_land: bool = False) -> None:
+        if hasattr(paths, "dims"):
+            raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
+        self.paths: list[str] = expanded_paths(paths)
+        self._model = model = recognise(self.paths, dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
+                                                         mask=mask, zero_is_land=zero_is_land))
+        self.summary: str = model.summary
+        self.shape: tuple[int, ...] = tuple(model.shape())
+        self.stagger: str = model.stagger.name
+        self.components: str = model.components.name
+        self.periodic: bool = model.periodic()
+        self.dates: list[str] = model.dates()
+        self.depth: NDArray[np.float64] = np.array(model.depth())
+        grid = model.curvilinear()
+        self.curvilinear: CurvilinearGrid | None = grid and CurvilinearGrid.__new__(CurvilinearGrid)._adopt(grid)
+
+    def __repr__(self) -> str:
+        return f"<blockwork.ModelGrid: {self.summary}>"
+
+    def coordinates(self, bounds: Sequence[slice] | None = None) -> Pair:
+        """The 2-D x and y of all cells, or of the rows and columns of `block.bounds`."""
+        if self.curvilinear:
+            return self.curvilinear.coordinates(bounds)
+        rows, columns = (bounds or [slice(None)] * 2)[-2:]
+        x, y = np.meshgrid(self._model.x()[columns], self._model.y()[rows])
+        return x, y
+
+    def velocities(self, bounds: Sequence[slice] | None = None, ghost: int = 0) -> Pair:
+        """The eastward and northward velocities on the cells (on a plane, those along x and y).
+
+        Args:
+            bounds: a slice along each of time, depth, y and x, such as `block.bounds`; by default all.
+            ghost: how many more rows and columns to give on each side. Columns wrap if the grid is
+                periodic, and all else outside it is NaN.
+
+        Returns:
+            Two 4-D arrays of float32, with the bits that the census starts from. Both are NaN on land.
+        """
+        bounds = [slice(None)] * 4 if bounds is None else bounds
+        if len(bounds) != 4 or ghost < 0 or not all(isinstance(part, slice) and part.step in (None, 1) for part in bounds):
+            raise BadInput("give a slice without a step along each of time, depth, y and x, and a ghost of 0 or more")
+        ranges = [range(size)[part] for size, part in zip(self.shape, bounds)]
+        widths = 0, 0, ghost, ghost
+        return self._model.velocities([along.start - width for along, width in zip(ranges, widths)],
+                                      [along.start + len(along) + width for along, width in zip(ranges, widths)])

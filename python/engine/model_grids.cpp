@@ -4,8 +4,10 @@
 #include <nanobind/ndarray.h>
 #include <nanobind/stl/array.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 
-#include <blockwork/grids/curvilinear.hpp>
+#include <blockwork/grids/model_grid.hpp>
 
 #include "engine.hpp"
 
@@ -35,7 +37,7 @@ nb::object to_numpy(bw::Array<T> array) {
   const nb::capsule owner(held, [](void* p) noexcept { delete static_cast<bw::Array<T>*>(p); });
   const bw::Coords cells = held->box().shape();
   const std::vector<std::size_t> shape(cells.begin(), cells.end());
-  return nb::cast(nb::ndarray<nb::numpy, T>(held->values().data(), 3, shape.data(), owner));
+  return nb::cast(nb::ndarray<nb::numpy, T>(held->values().data(), shape.size(), shape.data(), owner));
 }
 
 template <class T>
@@ -53,9 +55,49 @@ void make_grid(Grid* self, const Map& x, const Map& y,
   new (self) Grid(std::move(points), stagger, columns);
 }
 
+void bind_model(nb::module_& module) {
+  using Options = bw::ModelOptions;
+  using Model = bw::ModelGrid;
+  using Corner = std::vector<std::int64_t>;
+  nb::enum_<bw::Orientation>(module, "Orientation")
+      .value("grid", bw::Orientation::grid)
+      .value("east", bw::Orientation::east);
+  nb::class_<Options>(module, "ModelOptions")
+      .def(nb::init<>())
+      .def_rw("u", &Options::u)
+      .def_rw("v", &Options::v)
+      .def_rw("x", &Options::x)
+      .def_rw("y", &Options::y)
+      .def_rw("mask", &Options::mask)
+      .def_rw("ssh", &Options::ssh)
+      .def_rw("stagger", &Options::stagger)
+      .def_rw("components", &Options::components)
+      .def_rw("zero_is_land", &Options::zero_is_land);
+  module.def("find_model_grid", bw::find_model_grid);
+  nb::class_<Model>(module, "ModelGrid")
+      .def_ro("summary", &Model::summary)
+      .def_ro("stagger", &Model::stagger)
+      .def_ro("components", &Model::components)
+      .def("shape",
+           [](const Model& self) {
+             const bw::Coords shape = self.axes.shape();
+             return Corner(shape.begin(), shape.end());
+           })
+      .def("periodic", [](const Model& self) { return self.axes.periodic(); })
+      .def("dates", [](const Model& self) { return self.axes.dates; })
+      .def("depth", [](const Model& self) { return self.axes.depth.values; })
+      .def("y", [](const Model& self) { return self.axes.y.values; })
+      .def("x", [](const Model& self) { return self.axes.x.values; })
+      .def("curvilinear", [](const Model& self) { return self.axes.curvilinear; })
+      .def("velocities", [](const Model& self, const Corner& lower, const Corner& upper) {
+        return to_numpy(self.velocities({bw::Coords(lower), bw::Coords(upper)}));
+      });
+}
+
 }  // namespace
 
 void bind_model_grids(nb::module_& module) {
+  bind_model(module);
   nb::enum_<bw::Stagger>(module, "Stagger")
       .value("none", bw::Stagger::none)
       .value("after", bw::Stagger::after)

@@ -5,7 +5,9 @@
 // are. Link with Blockwork::grids.
 //
 //   const bw::ModelGrid model = bw::find_model_grid(bw::Dataset(files));
-//   std::puts(model.summary.c_str());
+//   bw::Job<Tile> job(argc, argv, bw::Grid{.cells = model.axes.shape(), .blocks = {16, 1, 4, 4}});
+//   job.load([=](const bw::Block& block) { return Tile{model.velocities(block.bounds())}; },
+//            model.rereadable);
 //
 // The messages of refusals name each option as the census's command does, such as --stagger.
 
@@ -93,6 +95,12 @@ struct ModelGrid {
   bool zero_is_land = false;
   Rereadable rereadable;  // for Job::load
   std::string summary;    // one line for the user, on what was chosen
+
+  // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes, with
+  // the bits that the census starts from. Both are NaN on land. The box may reach outside the grid,
+  // as ghost bounds do: columns then wrap if the grid is periodic, and all else outside is NaN.
+  // Throws std::invalid_argument if the model has heights, and passes on what reading throws.
+  std::array<Array<float>, 2> velocities(const Box& cells) const;
 
   bool has_heights() const { return fields.size() == 1; }
   // The cells or faces of a field that a box of cells is made from. They may lie outside the grid.

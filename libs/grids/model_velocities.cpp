@@ -1,0 +1,147 @@
+// The steps of docs/spec/grids.md from stored values to velocities on cells, for any box. The census
+// has the same steps fused into its own kernels, and a test compares both with the reference.
+
+#include <algorithm>
+#include <blockwork/grids/model_grid.hpp>
+#include <blockwork/grids/seam.hpp>
+#include <cmath>
+
+namespace bw {
+namespace {
+
+using enum ModelAxes::Axis;
+
+// Of a box of the four axes, calls `visit(t, k, j)` for each row.
+void for_each_row(const Box& box, const auto& visit) {
+  for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
+    for (std::int64_t k = box.lower[depth_axis]; k < box.upper[depth_axis]; ++k) {
+      for (std::int64_t j = box.lower[y_axis]; j < box.upper[y_axis]; ++j) visit(t, k, j);
+    }
+  }
+}
+
+// Calls `visit(stored, shift)` for each part of `box` that lies in `variable`, once its columns have
+// been wrapped at the seam. Column i of `stored` is column i + shift of `box`.
+void for_each_stored_part(const ModelAxes& axes, const Variable& variable, const Box& box,
+                          const auto& visit) {
+  const bool periodic = axes.periodic();
+  const std::int64_t width = (periodic ? axes.shape() : variable.shape())[x_axis];
+  for_each_stretch(box.lower[x_axis], box.upper[x_axis], width, periodic,
+                   [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+                     Box stored = box;
+                     stored.lower[x_axis] = inside;
+                     stored.upper[x_axis] = inside + count;
+                     stored = stored.intersect(variable.box());
+                     if (stored.cells() > 0) visit(stored, column - inside);
+                   });
+}
+
+// `convert(value, t)` of each value of snapshot t, and NaN outside the variable.
+template <class T>
+Array<T> read_wrapped(const ModelAxes& axes, const Variable& variable, const Box& box,
+                      const auto& convert) {
+  Array<T> values(box, NAN);
+  for_each_stored_part(axes, variable, box, [&](const Box& stored, std::int64_t shift) {
+    const Array<T> part = variable.read<T>(stored);
+    const std::int64_t west = stored.lower[x_axis];
+    for_each_row(stored, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+      std::ranges::transform(std::span(&part(t, k, j, west), stored.shape()[x_axis]),
+                             &values(t, k, j, west + shift),
+                             [&](T value) { return convert(value, t); });
+    });
+  });
+  return values;
+}
+
+// A face that is missing becomes 0, so that NaN marks only those outside the variable.
+Array<float> read_field(const ModelGrid& model, std::size_t field, const Box& cells) {
+  const ModelField& stored = model.fields[field];
+  const auto convert = [&](float value, std::int64_t t) {
+    if (!model.is_plain) value *= stored.scales[t];
+    return model.stagger != Stagger::none && !std::isfinite(value) ? 0 : value;
+  };
+  return read_wrapped<float>(model.axes, stored.values, model.cells_read(field, cells), convert);
+}
+
+std::array<Array<float>, 2> read_on_cells(const ModelGrid& model, const Box& cells) {
+  Array<float> u = read_field(model, 0, cells);
+  Array<float> v = read_field(model, 1, cells);
+  if (model.stagger == Stagger::none) return {std::move(u), std::move(v)};
+  std::array result = faces_to_cells(u, v, model.stagger, cells);
+  const std::int64_t shift = first_face(model.stagger);
+  for_each_row(cells, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+    for (std::int64_t i = cells.lower[x_axis]; i < cells.upper[x_axis]; ++i) {
+      if (std::isnan(u(t, k, j, i + shift)) || std::isnan(u(t, k, j, i + shift + 1)) ||
+          std::isnan(v(t, k, j + shift, i)) || std::isnan(v(t, k, j + shift + 1, i))) {
+        result[0](t, k, j, i) = NAN;
+      }
+    }
+  });
+  return result;
+}
+
+void apply_mask(const ModelAxes& axes, const Variable& mask, Array<float>& u) {
+  const Box& cells = u.box();
+  const bool has_levels = mask.shape()[depth_axis] > 1;
+  Box box = cells;
+  for (const auto axis : {time_axis, depth_axis}) {
+    if (axis == depth_axis && has_levels) continue;
+    box.lower[axis] = 0;
+    box.upper[axis] = 1;
+  }
+  const auto sea = read_wrapped<double>(axes, mask, box, [](double value, auto) { return value; });
+  for_each_row(cells, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+    for (std::int64_t i = cells.lower[x_axis]; i < cells.upper[x_axis]; ++i) {
+      if (!(sea(0, has_levels ? k : 0, j, i) >= 0.01)) u(t, k, j, i) = NAN;
+    }
+  });
+}
+
+// Where the position is missing, or past 89 degrees. Turning finds those cells by itself.
+void mark_unusable(const CurvilinearGrid& grid, Array<float>& u) {
+  const Box& cells = u.box();
+  const std::int64_t south = std::max<std::int64_t>(cells.lower[y_axis], 0);
+  const std::int64_t north = std::min(cells.upper[y_axis], grid.rows());
+  if (south >= north) return;
+  const auto mark = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+    const auto metrics = grid.metrics({{south, inside}, {north, inside + count}});
+    for_each_row(cells, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+      for (std::int64_t i = 0; j >= south && j < north && i < count; ++i) {
+        if (*metrics.at(j - south, i).usable == 0) u(t, k, j, column + i) = NAN;
+      }
+    });
+  };
+  for_each_stretch(cells.lower[x_axis], cells.upper[x_axis], grid.columns(), grid.periodic(), mark);
+}
+
+void negate_if_falling(const Coordinate1D& axis, Array<float>& component) {
+  if (axis.values.back() >= axis.values.front()) return;
+  for (float& value : component.values()) value = -value;
+}
+
+}  // namespace
+
+std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
+  if (has_heights()) throw std::invalid_argument("velocities are made from u and v, not a height");
+  if (cells.lower.size() != 4) throw std::invalid_argument("a box of a model has four axes");
+  auto [u, v] = read_on_cells(*this, cells);
+  const std::span<float> east = u.values();
+  const std::span<float> north = v.values();
+  for (std::size_t at = 0; zero_is_land && at < east.size(); ++at) {
+    if (east[at] == 0 && north[at] == 0) east[at] = NAN;
+  }
+  if (mask) apply_mask(axes, *mask, u);
+  if (axes.curvilinear) {
+    components == Orientation::grid ? axes.curvilinear->turn(u, v)
+                                    : mark_unusable(*axes.curvilinear, u);
+  } else if (components == Orientation::grid) {
+    negate_if_falling(axes.x, u);
+    negate_if_falling(axes.y, v);
+  }
+  for (std::size_t at = 0; at < east.size(); ++at) {
+    if (!std::isfinite(east[at]) || !std::isfinite(north[at])) east[at] = north[at] = NAN;
+  }
+  return {std::move(u), std::move(v)};
+}
+
+}  // namespace bw
