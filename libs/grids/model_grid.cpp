@@ -17,7 +17,7 @@ using Names = std::array<std::string, 2>;
 
 // What the summary says, beside what the ModelGrid does.
 struct Remarks {
-  std::string coordinate_names;
+  std::string about_coordinates;
   bool in_centimetres = false;
   std::int64_t repeated_columns = 0;
 };
@@ -52,9 +52,9 @@ std::string summarize(const ModelGrid& model, const Remarks& remarks) {
   const char* units = !remarks.in_centimetres ? ""
                       : model.is_plain        ? ", left in centimetres"
                                               : ", converted from centimetres";
-  return fmt::format("{} cells on a {} grid {} ({}){}; {}{}", fmt::join(axes.shape(), " x "),
+  return fmt::format("{} cells on a {} grid {} ({}{}){}; {}{}", fmt::join(axes.shape(), " x "),
                      axes.curvilinear ? "curvilinear" : "rectilinear",
-                     axes.spherical ? "in degrees" : "on a plane", remarks.coordinate_names, seam,
+                     axes.spherical ? "in degrees" : "on a plane", fmt::join(model.coordinate_names, " and "), remarks.about_coordinates, seam,
                      velocities, units);
 }
 
@@ -292,11 +292,11 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
                                     ? CellCoordinates{*plain_axes}
                                     : find_coordinates(dataset, u, v, model.stagger, options);
   model.rereadable = cells.pair.x.values().rereadable() + cells.pair.y.values().rereadable();
-  remarks.coordinate_names = fmt::format("{} and {}", cells.pair.x.name(), cells.pair.y.name());
+  model.coordinate_names = {cells.pair.x.name(), cells.pair.y.name()};
   if (cells.pair.is_1d()) {
     set_rectilinear_axes(cells.pair, model.axes);
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
-      remarks.coordinate_names += ", which are ONLY NOMINAL: give the true ones with --x and --y";
+      remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
   } else {
     set_curvilinear_axes(cells, v.columns(), model.axes);

@@ -106,17 +106,14 @@ def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
         if hasattr(files, "dims"):
             raise BadInput("the census takes a Dataset with u and v or a height, not one DataArray")
         return list(expanded_paths(files))
-    named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
-    if missing := named - set(files.variables):
-        raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(files.data_vars)}")
-    if paths := _census_input.files_of(files, named):
-        return list(paths)
-    if is_node:
-        raise BadInput("on separate machines, a Dataset must be just as it was opened, since each would "
-                       "make a copy of its own; write it to a shared path first, and pass that")
-    copy = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-")), "dataset.nc")
-    _census_input.copy_to_file(files, named, copy)
-    return [copy]
+
+    def folder_for_copy() -> str:
+        if is_node:
+            raise BadInput("on separate machines, a Dataset must be just as it was opened, since each would "
+                           "make a copy of its own; write it to a shared path first, and pass that")
+        return cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
+
+    return list(_census_input.files_for(files, options, folder_for_copy))
 
 
 def _read_csv(path: str | os.PathLike) -> "pandas.DataFrame":

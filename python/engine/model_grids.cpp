@@ -83,6 +83,13 @@ void bind_model(nb::module_& module) {
              const bw::Coords shape = self.axes.shape();
              return Corner(shape.begin(), shape.end());
            })
+      .def("field_names",
+           [](const Model& self) {
+             std::vector<std::string> names;
+             for (const bw::ModelField& field : self.fields) names.push_back(field.name);
+             return names;
+           })
+      .def("coordinate_names", [](const Model& self) { return self.coordinate_names; })
       .def("periodic", [](const Model& self) { return self.axes.periodic(); })
       .def("dates", [](const Model& self) { return self.axes.dates; })
       .def("depth", [](const Model& self) { return self.axes.depth.values; })

@@ -11,7 +11,7 @@ import xarray as xr
 from harness import ROOT
 
 import blockwork as bw
-from blockwork._census_input import files_of
+from blockwork._census_in_place import files_of
 
 sys.path.append(str(ROOT / "reference"))
 import grid_fields  # noqa: E402
@@ -104,7 +104,7 @@ def test_a_changed_dataset_is_never_taken_for_its_file(tmp_path, change, chunks)
 def test_a_dataset_that_is_decoded_otherwise_is_not_taken_for_its_file(tmp_path, correction):
     (path,) = write(tmp_path, "roms")
     raw = xr.open_dataset(path, decode_cf=False)
-    assert files_of(xr.decode_cf(raw), ()) and files_of(xr.decode_cf(raw).drop_encoding(), ())
+    assert files_of(xr.decode_cf(raw), ()) and files_of(xr.decode_cf(raw).drop_encoding(), ()) is None
     raw["u"].attrs.update(correction)
     assert files_of(xr.decode_cf(raw), ()) is None
 

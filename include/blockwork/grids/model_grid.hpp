@@ -90,6 +90,7 @@ struct ModelGrid {
   ModelAxes axes;
   std::vector<ModelField> fields;  // u and v; or the height of the sea alone
   std::optional<Variable> mask;    // on (1, depth or 1, y, x)
+  std::array<std::string, 2> coordinate_names;  // of the variables that gave x and y
   Stagger stagger = Stagger::none;
   Orientation components = Orientation::east;
   bool zero_is_land = false;

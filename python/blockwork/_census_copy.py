@@ -1,0 +1,296 @@
+"""Writes what the census may use of a Dataset as NetCDF, in the form in which its files had it.
+
+xarray and the census decode some files differently: xarray ignores the fill value of packed ROMS
+output, for one, and unpacks in float32. So values are packed again, and only the census decodes.
+And `xr.merge` keeps one of two coordinates of the same name, which is all that tells a C-grid's u
+from its v. So fields from different files go into different files again, each with its own.
+"""
+
+import os
+import re
+import warnings
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from ._errors import BadInput
+
+# The names that the census looks for by itself: see docs/spec/grids.md.
+VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
+_COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
+
+# The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
+PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
+_DESCRIBING = "units", "Unit", "standard_name", "coordinates"
+_IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
+
+_MAX_CELLS_AT_ONCE = 1 << 24
+
+
+def _units(variable: Any) -> str:
+    return str(variable.attrs.get("units") or variable.attrs.get("Unit", "")).lower()
+
+
+def _is_coordinate(name: Any, variable: Any) -> bool:
+    return bool(re.match("degree[s_ ]*[en]", _units(variable)) or (
+        _COORDINATES.fullmatch(str(name)) and re.fullmatch("|degrees?|k?m|(kilo)?met.*", _units(variable))))
+
+
+def is_longitude(name: Any, variable: Any) -> bool:
+    return _is_coordinate(name, variable) and bool(re.match("degree[s_ ]*e", _units(variable))
+                                                   or "lon" in str(name).lower())
+
+
+def used_names(dataset: Any, named: Collection[str]) -> list[str]:
+    """The variables that can bear on the catalog. `named` are those that options name."""
+    variables = dataset.variables
+    wanted = {name for name, variable in variables.items() if variable.dtype.kind in "fiub" and (
+        name in named or VELOCITIES.fullmatch(str(name)) or _is_coordinate(name, variable))}
+    axes = {axis for name in wanted for axis in variables[name].dims}
+    return [name for name, variable in variables.items() if name in wanted or (name in axes and variable.dims == (name,))]
+
+
+def open_file(path: str, **options: Any) -> Any:
+    import xarray
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # whatever opening it has to say, it has said once
+        return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None, **options)
+
+
+class _NotAsStored(Exception):
+    """The values of the variable that it names are not those of any numbers in its packing."""
+
+
+class Description:
+    """For each file to be written, its variables. Those of fields stay lazy until they are written."""
+
+    def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str]) -> None:
+        self._dataset = dataset
+        variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
+        self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
+            VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
+        self._files: dict[str | None, dict[str, Any]] = {}
+        for name in self._fields:  # one that was computed has no source, and goes with another
+            source = variables[name].encoding.get("source")
+            self._files.setdefault(source, {})[name] = variables[name]
+        if None in self._files and len(self._files) > 1:
+            self._files[next(filter(None, self._files))].update(self._files.pop(None))
+        self._files = self._files or {None: {}}
+        others = {name: self._without_repeats(name, one) for name, one in variables.items() if name not in self._fields}
+        self._place(others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
+        self.says_more_than_its_files = False
+        self._attach_coordinates(others)
+
+    def _without_repeats(self, name: str, variable: Any) -> Any:
+        """`open_mfdataset` repeats coordinates and masks along time. The census would take the first file's."""
+        leading = {self._dataset.variables[field].dims[:1] for field in self._fields}
+        is_repeated = variable.ndim > 2 and variable.shape[0] > 1 and variable.dims[:1] in leading and (
+            _is_coordinate(name, variable) or all(variable[0].equals(variable[i]) for i in range(1, len(variable))))
+        return variable[0] if is_repeated else variable
+
+    def _place(self, others: dict[str, Any], must_tell_stagger: bool) -> None:
+        """Puts each variable that is no field beside the fields that it came with, or else in a grid file."""
+        with_fields = list(self._files)
+        own = _own_coordinates(self._files, others) if len(with_fields) > 1 else {}
+        if own is None and must_tell_stagger:
+            raise BadInput(f"{' and '.join(self._fields)} were merged from different files, and the coordinates that "
+                           "each had there cannot be found again. Pass the paths instead, or give "
+                           'stagger="after", "before" or "none"')
+        for name, variable in others.items():
+            source = variable.encoding.get("source")
+            for file in with_fields:
+                if name in (own or {}).get(file, ()):
+                    self._files[file][name] = (own or {})[file][name]
+                elif variable.dims == (name,) or source in (file, None) or file is None:
+                    self._files[file][name] = variable
+            if not any(name in self._files[file] for file in with_fields):
+                self._files.setdefault("grid", {})[name] = variable
+
+    def are_together(self, u: str, v: str) -> bool:
+        return any(u in variables and v in variables for variables in self._files.values())
+
+    def _attach_coordinates(self, others: dict[str, Any]) -> None:
+        """A field that names no coordinates gets those that the script gave it from another file."""
+        for variables in self._files.values():
+            for name in variables.keys() & self._fields:
+                given = [str(other) for other in self._dataset[name].coords if other in others and other not in variables]
+                if given and "coordinates" not in variables[name].attrs | variables[name].encoding:
+                    variables[name] = variables[name].copy(deep=False)
+                    variables[name].attrs["coordinates"] = " ".join(given)
+                    self.says_more_than_its_files = True
+
+    def write(self, folder: str, with_fields: bool = True) -> list[str]:
+        """Returns the paths. Little of a field is in memory at any time."""
+        paths, changed = [], set()
+        for variables in self._files.values():
+            paths.append(os.path.join(folder, "Dataset" + (f"-{len(paths) + 1}" if paths else "")))
+            while True:
+                try:
+                    self._write_file(variables, paths[-1], changed, with_fields)
+                    break
+                except _NotAsStored as error:
+                    changed.add(*error.args)
+        return paths
+
+    def _write_file(self, variables: dict[str, Any], path: str, changed: set[str], with_fields: bool) -> None:
+        import netCDF4
+        import xarray
+
+        axes = {name: _as_axis(variable) for name, variable in variables.items() if variable.dims == (name,)}
+        source = {key: value for key, value in self._dataset.attrs.items() if key == "source" and isinstance(value, str)}
+        xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
+        with netCDF4.Dataset(path, "a") as file:
+            for name, variable in variables.items():
+                if name in axes:
+                    continue
+                form = _StoredForm(name, variable, is_changed=name in changed)
+                stored = form.create_in(file)
+                if with_fields or name not in self._fields:
+                    for index in _slices(variable.shape):
+                        stored[index] = form.pack(variable[index].values)
+
+
+def _as_axis(variable: Any) -> Any:
+    """Dates keep their units and calendar. Other values are written as they are."""
+    import xarray
+
+    encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
+    attrs = {key: value for key, value in variable.attrs.items() if key in (*_DESCRIBING, *PACKING, "axis", "calendar")}
+    return xarray.Variable(variable.dims, variable.values, attrs,
+                           encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {})
+
+
+def _slices(shape: tuple[int, ...]) -> Iterator[Any]:
+    leading = next((n for n in range(len(shape) - 1) if np.prod(shape[n:]) <= _MAX_CELLS_AT_ONCE), len(shape) - 2)
+    return (index or ... for index in np.ndindex(shape[:max(leading, 0)]))
+
+
+def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
+    """As docs/spec/census.md casts a fill value to the type of its variable."""
+    numbers = np.ravel(numbers)
+    if dtype.kind == "f":
+        return numbers.astype(dtype)
+    if numbers.dtype.kind not in "iu":
+        numbers = numbers.astype(float)
+        numbers = np.where(abs(numbers) > 2.0 ** 64, 0, numbers)[~np.isnan(numbers)].astype(np.int64)
+    return numbers.astype(dtype)
+
+
+class _StoredForm:
+    """The type and attributes with which a variable is written, and the numbers that stand for its values."""
+
+    def __init__(self, name: str, variable: Any, is_changed: bool) -> None:
+        self._name, self._variable = name, variable
+        undone = {key: variable.encoding[key] for key in PACKING if variable.encoding.get(key) is not None}
+        stored_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
+        self._packs = bool(undone) and variable.dtype.kind == "f" and (
+            stored_type.kind in "iu" or "scale_factor" in undone or "add_offset" in undone)
+        if is_changed:
+            self._refuse_if_land_is_lost(undone, stored_type)
+            undone, self._packs = {}, False
+        self._undone = undone
+        self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
+                       if key in (*_DESCRIBING, *([] if is_changed else _IN_STORED_UNITS)) and value is not None}
+        self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
+        dtype = stored_type if self._packs else variable.dtype
+        self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
+        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self._signed.kind == "i"
+        self._dtype = np.dtype(f"u{self._signed.itemsize}") if is_unsigned else self._signed
+        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self._signed).view(self._dtype)
+                                     for key in ("_FillValue", "missing_value"))
+
+    def _refuse_if_land_is_lost(self, undone: dict[str, Any], stored_type: np.dtype) -> None:
+        fills = [float(one) for key in PACKING[:2] for one in np.ravel(undone.get(key, []))]
+        if stored_type.kind in "iu" and any(abs(fill) > 2.0 ** 64 for fill in fills):
+            raise BadInput(f"xarray has not masked the land of {self._name}, whose fill value does not fit its type. "
+                           "Nor can it be found again, since the values were changed or come from files that are "
+                           "packed differently. Pass the paths instead, or mask it with .where()")
+
+    def create_in(self, file: Any) -> Any:
+        for axis, size in self._variable.sizes.items():
+            if axis not in file.dimensions:
+                file.createDimension(axis, size)
+        stored = file.createVariable(self._name, self._dtype, self._variable.dims,
+                                     fill_value=self._fill[0] if self._fill.size else False)
+        stored.set_auto_maskandscale(False)
+        stored.setncatts(self._attrs | ({"missing_value": self._missing} if self._missing.size else {}))
+        return stored
+
+    def pack(self, values: np.ndarray) -> np.ndarray:
+        """Raises _NotAsStored unless xarray would unpack the result to the same values."""
+        import xarray
+
+        if not self._packs:
+            return values.astype(self._dtype, copy=False)
+        absent, marks = np.isnan(values), np.concatenate([self._fill, self._missing])
+        scale, offset = (np.ravel(self._undone.get(*default))[0] for default in (("scale_factor", 1), ("add_offset", 0)))
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")  # of values beyond the type, which the comparison below finds
+            exact = (values.astype(float) - offset) / scale
+            stored = (exact if self._dtype.kind == "f" else np.rint(exact)).astype(self._dtype)
+            as_read = xarray.Dataset({"cells": (("cell",), stored.view(self._signed).ravel(), self._undone)})
+            again = xarray.decode_cf(as_read)["cells"].values.reshape(values.shape)
+        if self._dtype.kind != "f" and absent.any():
+            if not marks.size:
+                raise _NotAsStored(self._name)
+            stored[absent] = marks[0]
+        if not ((again == values) | absent).all():
+            raise _NotAsStored(self._name)
+        return stored
+
+
+def _own_coordinates(files: Mapping[Any, dict[str, Any]], others: dict[str, Any]) -> dict[Any, dict[str, Any]] | None:
+    """For each file of fields, its own versions of the Dataset's horizontal coordinates, cut as those were.
+
+    None if the files' versions differ, and the Dataset's are no box of them.
+    """
+    plane = {variable.dims[-2:] for variables in files.values() for variable in variables.values()}
+    if len(plane) > 1:  # each field has axes of its own, so nothing was lost in merging
+        return {}
+    axes, = plane
+    kept = {name: variable for name, variable in others.items() if variable.dims in (axes, axes[:1], axes[1:])
+            and (variable.dims == (name,) or _is_coordinate(name, variable))}
+    sources = {name: variable.encoding["source"] for name, variable in kept.items() if "source" in variable.encoding}
+    try:
+        versions = {path: _read(path, kept) for path in {*files, *sources.values()}}
+    except (OSError, ValueError):
+        return None
+    whole = {name: version for path in files for name, version in versions[path].items()}
+    differing = {name for path in files for name, version in versions[path].items() if not version.equals(whole[name])}
+    whole |= {name: versions[path][name] for name, path in sources.items() if name in versions[path]}
+    differing |= {name for path in files for name, version in versions[path].items()
+                  if name in sources and not version.equals(whole[name])}
+    box = _find_box({name: (kept[name], whole[name]) for name in differing}) if differing else {}
+    if box is None:
+        return None
+    return {path: {name: version.isel(box, missing_dims="ignore") if name in differing else kept[name]
+                   for name, version in versions[path].items()} for path in files}
+
+
+def _read(path: str, like: dict[str, Any]) -> dict[str, Any]:
+    with open_file(path, decode_times=False) as file:
+        return {name: file.variables[name].load() for name, variable in like.items()
+                if name in file.variables and file.variables[name].dims == variable.dims}
+
+
+def _find_box(pairs: dict[str, tuple[Any, Any]]) -> dict[str, slice] | None:
+    """Where each first variable lies in its second, if they agree on one place."""
+    parts = [(part.dims, part.values, whole.values) for part, whole in pairs.values()]
+    sizes = {axis: (part.sizes[axis], whole.sizes[axis]) for part, whole in pairs.values() for axis in part.dims}
+    if any(not 0 < size <= of_whole for size, of_whole in sizes.values()):
+        return None
+    possible = np.ones([of_whole - size + 1 for size, of_whole in sizes.values()], bool)
+    for dims, part, whole in parts:  # the middle cell rules out nearly all places
+        middle = tuple(size // 2 for size in part.shape)
+        seen = whole[tuple(slice(at, at + of_whole - size + 1)
+                           for at, size, of_whole in zip(middle, part.shape, whole.shape))]
+        fits = (seen == part[middle]) | np.isnan(part[middle])
+        possible &= fits.transpose([dims.index(axis) for axis in sizes if axis in dims])[
+            tuple(slice(None) if axis in dims else None for axis in sizes)]
+    for corner in np.argwhere(possible):
+        box = {axis: slice(start, start + sizes[axis][0]) for axis, start in zip(sizes, corner)}
+        if all(np.array_equal(whole[tuple(map(box.get, dims))], part, equal_nan=True) for dims, part, whole in parts):
+            return box
+    return None

@@ -1,0 +1,261 @@
+"""A Dataset has one answer, that of its files, however it was opened, cut, loaded or written again."""
+
+import sys
+import typing
+
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from harness import ROOT
+from scipy import ndimage
+from scipy.io import netcdf_file
+
+import blockwork as bw
+
+sys.path.append(str(ROOT / "reference"))
+import grid_fields  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning", "ignore::RuntimeWarning")
+
+DATA = ROOT.parent / "shared/data"
+J, I = np.mgrid[0:40, 0:60].astype(float)  # noqa: E741
+U, V = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(2, 2, 40, 60)), (0, 0, 3, 3)) * 3
+LAND = (np.hypot(I - 30, J - 20) < 9) | (I < 6)
+
+
+class Model(typing.NamedTuple):
+    paths: list
+    u: str
+    options: dict = {}
+
+    def open(self, **how):
+        if len(self.paths) == 1:
+            return xr.open_dataset(self.paths[0], **how)
+        # NEMO's mesh has a time of its own, which is no date.
+        files = [xr.open_dataset(path, **how) for path in self.paths]
+        return xr.merge([file.drop_vars("time_counter").set_coords(["nav_lon", "nav_lat"])
+                         if "glamt" in file else file for file in files],
+                        compat="override", join="exact")
+
+
+def packed(folder, on_land=0, name="packed.nc", offset=0.4, kind="h", **attributes):
+    """By default as ROMS packs: shorts that are 0 on land, under a fill value that no short can hold."""
+    with netcdf_file(folder / name, "w") as file:
+        for axis, length, units in ("time", 2, "days since 2000-01-01"), ("y", 40, "km"), ("x", 60, "km"):
+            file.createDimension(axis, length)
+            file.createVariable(axis, "d", (axis,))[:] = np.arange(length) + 2 * (axis == "time" and offset != 0.4)
+            file.variables[axis].units = units
+        for variable, values in ("u", U), ("v", V):
+            stored = file.createVariable(variable, kind, ("time", "y", "x"))
+            stored[:] = np.where(LAND, on_land, (values - offset) / 1e-4)
+            stored.scale_factor, stored.add_offset = np.float32([1e-4, offset])
+            for key, value in (attributes or {"_FillValue": np.float32(1e37)}).items():
+                setattr(stored, key, value)
+    return Model([folder / name], "u")
+
+
+def two_files(folder, coordinates, levels=("depth", "depth"), units="m/s", grid_file=False):
+    """As NEMO writes: u and v have files of their own, in which the axes and coordinates have the same names."""
+    paths = []
+    for name, values, di, dj, level in ("uo", U, 0.5, 0, levels[0]), ("vo", V, 0, 0.5, levels[1]):
+        east, north = {"units": "degrees_east"}, {"units": "degrees_north"}
+        own = {"2-D": {"nav_lon": (("y", "x"), (I + di + J / 9) / 10, east), "nav_lat": (("y", "x"), (J + dj) / 10, north)},
+               "1-D": {"x": ("x", I[0] / 10, east), "y": ("y", J[:, 0] / 10, north)}, "none": {}}[coordinates]
+        paths.append(folder / f"{name}.nc")
+        xr.Dataset({name: (("time", level, "y", "x"), np.where(LAND, 0, values)[:, None], {"units": units})},
+                   {"time": [0, 1], level: [5.0], **own}).to_netcdf(paths[-1])
+    if grid_file:
+        paths.insert(0, folder / "mesh.nc")
+        xr.Dataset({"glamt": (("y", "x"), I / 10), "gphit": (("y", "x"), J / 10), "nav_lon": (("y", "x"), I / 10),
+                    "nav_lat": (("y", "x"), J / 10)}, {"time_counter": 0}).to_netcdf(paths[0])
+    return Model(paths, "uo")
+
+
+def layout(name, grid="bent"):
+    return lambda folder: Model(grid_fields.write(folder / name, grid_fields.GRIDS[grid], name, grid_fields.vortices),
+                                grid_fields.LAYOUTS[name][2])
+
+
+def real(pattern, u, /, **options):
+    def find(folder):
+        return Model(sorted(DATA.glob(pattern)) or pytest.skip("the real data is absent"), u, options)
+    return find
+
+
+MODELS = {
+    "roms": layout("roms"), "mitgcm": layout("mitgcm", "mirrored"), "mom6": layout("mom6-symmetric", "ring2"),
+    "pop": layout("pop"), "eastward": layout("eastward"),
+    "packed-roms": packed,
+    "default-fill": lambda folder: packed(folder, on_land=-32767, units="m/s"),
+    "missing-value": lambda folder: packed(folder, on_land=-999, missing_value=np.int16(-999)),
+    "real-altimetry": real("nrt_*.nc", "ugos", u="ugos", v="vgos"),
+    "real-heights": real("nrt_*.nc", "adt", ssh="adt"),
+    "real-nemo": real("models/nemo-gyre/*.nc", "uoce", mask="tmask"),
+    "real-pop": real("models/pop-gx1/*.nc", "urot", u="urot", v="vrot", components="east"),
+    "real-mitgcm-curvilinear": real("models/mitgcm-curvilinear/*.nc", "U", u="V", v="U"),
+    "real-mitgcm-latlon": real("models/mitgcm-latlon/*.nc", "U"),
+}
+# Merging these loses something that their files say, so no single file can have their answer.
+MERGED = {
+    "nemo": layout("nemo"),
+    "nemo-v-first": lambda folder: Model(two_files(folder, "2-D").paths[::-1], "uo"),
+    "nemo-mesh-first": lambda folder: two_files(folder, "2-D", ("depthu", "depthv"), grid_file=True),
+    "nemo-mesh-alone": lambda folder: two_files(folder, "none", grid_file=True),
+    "centimetres": lambda folder: two_files(folder, "1-D", units="cm/s"),
+}
+
+
+def in_pieces(model):
+    """Cut along every axis, and joined again."""
+    data = model.open(chunks={})
+    for axis in data[model.u].dims:
+        if data.sizes[axis] > 1:
+            data = xr.concat([data.isel({axis: part}) for part in (slice(1), slice(1, None))], axis,
+                             data_vars="minimal", coords="minimal", compat="override")
+    return data
+
+
+def forms(model, folder, written=True):
+    yield "opened", model.open()
+    yield "in chunks", model.open(chunks={})
+    yield "chunked later", model.open().chunk()
+    yield "sliced", model.open().isel({axis: np.arange(size) for axis, size in model.open()[model.u].sizes.items()})
+    yield "in pieces", in_pieces(model)
+    yield "loaded", model.open().load()
+    if written:
+        model.open().to_netcdf(folder / "again.nc")
+        yield "written as NetCDF", xr.open_dataset(folder / "again.nc")
+        for version in 2, 3:
+            model.open().to_zarr(folder / f"again{version}.zarr", zarr_format=version)
+            yield f"written as Zarr {version}", xr.open_zarr(folder / f"again{version}.zarr")
+        yield "loaded from Zarr", xr.open_zarr(folder / "again3.zarr").load()
+
+
+def census(source, **options):
+    return bw.census(source, processes=1, **options)
+
+
+def assert_same(table, expected, form):
+    assert len(expected) > 0
+    pd.testing.assert_frame_equal(table, expected, check_exact=True, obj=form)
+
+
+@pytest.mark.parametrize("name", MODELS | MERGED)
+def test_every_form_of_a_dataset_has_the_catalog_of_its_files(tmp_path, name):
+    model = (MODELS | MERGED)[name](tmp_path)
+    expected = census(model.paths, **model.options)
+    for form, data in forms(model, tmp_path, written=name in MODELS):
+        assert_same(census(data, **model.options), expected, form)
+
+
+def cut_file(path, target, box):
+    """Copies the stored numbers and their attributes, as ncks does."""
+    with netCDF4.Dataset(path) as whole:
+        whole.set_auto_maskandscale(False)
+        with netcdf_file(target, "w", version=2) as part:
+            for axis, size in whole.dimensions.items():
+                part.createDimension(axis, len(range(len(size))[box.get(axis, slice(None))]))
+            for name, variable in whole.variables.items():
+                values = variable[tuple(box.get(axis, slice(None)) for axis in variable.dimensions)]
+                stored = part.createVariable(name, "d" if values.dtype == "i8" else values.dtype, variable.dimensions)
+                stored[...] = values
+                stored._attributes.update({key: np.ravel(value) if not isinstance(value, str) else value.encode()
+                                           for key, value in variable.__dict__.items() if np.asarray(value).dtype != "i8"})
+    return target
+
+
+@pytest.mark.parametrize("name", MODELS | MERGED)
+def test_a_part_of_a_dataset_has_the_catalog_of_that_part_of_its_files(tmp_path, name):
+    model = (MODELS | MERGED)[name](tmp_path)
+    data = model.open()
+    planes = {axis for variable in data.data_vars.values() if variable.ndim >= data[model.u].ndim
+              for axis in variable.dims[-2:]}
+    box = {axis: slice(1, -1) for axis in planes} | {axis: slice(-1, None) for axis in data.dims if axis == "time"}
+    expected = census([cut_file(path, tmp_path / f"cut{i}.nc", box) for i, path in enumerate(model.paths)], **model.options)
+    assert_same(census(data.isel(box), **model.options), expected, "sliced")
+    assert_same(census(model.open(chunks={}).isel(box).load(), **model.options), expected, "loaded")
+
+
+@pytest.mark.parametrize("name", ["packed-roms", "nemo", "real-nemo", "real-pop"])
+def test_every_form_gives_the_librarys_calls_one_answer(tmp_path, name):
+    model = (MODELS | MERGED)[name](tmp_path)
+    expected = None
+    for form, data in forms(model, tmp_path):
+        field, options = data[model.u], dict(processes=1)
+        found = [bw.quantile(field, [0.1, 0.9], **options), bw.reduce(field, "max", dim=field.dims[-1], **options),
+                 bw.label(field > 0.01, **options)["cells"]]
+        expected = expected or found
+        np.testing.assert_array_equal(found[1], field.max(field.dims[-1]), form)
+        for ours, first in zip(found, expected):
+            # From Zarr, whose attributes are JSON, xarray unpacks in float64 what it else does in float32.
+            np.testing.assert_allclose(ours, first, atol=1e-7 if "Zarr" in form else 0, rtol=0, err_msg=form)
+
+
+def test_files_that_are_packed_differently_keep_their_land_or_are_refused(tmp_path):
+    paths = [*packed(tmp_path).paths, *packed(tmp_path, name="later.nc", offset=0.3).paths]
+    data = xr.open_mfdataset(paths, data_vars="all")
+    assert_same(census(data), census(paths), "opened")
+    assert_same(census(data.isel(time=[0, 1])), census(paths[0]), "the first file")
+    with pytest.raises(bw.BadInput, match="has not masked the land of u"):
+        census(data.load())
+
+
+def test_changed_values_are_not_packed_again(tmp_path):
+    data = MODELS["missing-value"](tmp_path).open().load()
+    data["u"].values[1] *= 100  # beyond what a short holds
+    data["v"].values[1] *= 1e-3
+    assert_same(census(data), census(data.drop_encoding()), "changed")
+
+
+def test_a_merged_dataset_that_has_lost_its_stagger_is_refused(tmp_path):
+    model = two_files(tmp_path, "2-D", ("depthu", "depthv"))
+    model.open().to_netcdf(tmp_path / "again.nc")
+    for data in (model.open() * 1, xr.open_dataset(tmp_path / "again.nc"), model.open().isel(depthu=0, depthv=0) * 1,
+                 model.open().isel(y=slice(None, None, -1)), model.open().isel(x=slice(None, None, 2))):
+        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+            census(data)
+    assert_same(census(model.open() * 1, stagger="after"), census(model.paths), "computed")
+
+
+def test_so_is_one_whose_fields_or_coordinates_were_computed(tmp_path):
+    data = two_files(tmp_path, "2-D").open()
+    moved = {name: (data[name].dims, data[name].values + 1, data[name].attrs) for name in ("nav_lon", "nav_lat")}
+    for changed in data * 1, data.assign(uo=data.uo * 1), data.assign(vo=data.vo * 1), data.assign_coords(moved):
+        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+            census(changed)
+
+
+def test_coordinates_that_are_given_from_another_file_are_used(tmp_path):
+    model = MODELS["eastward"](tmp_path)
+    model.open()[["u", "v"]].to_netcdf(tmp_path / "flow.nc")
+    data = xr.open_dataset(tmp_path / "flow.nc").assign_coords(model.open()[["lon", "lat"]].variables)
+    assert_same(census(data), census(model.paths), "opened")
+    assert_same(census(data.load()), census(model.paths), "loaded")
+
+
+def test_merged_stores_whose_grid_is_not_the_datasets_are_refused(tmp_path):
+    stores = [f"{path}.zarr" for path in two_files(tmp_path, "2-D").paths]
+    for store in stores:
+        xr.open_dataset(store.removesuffix(".zarr")).to_zarr(store)
+    with pytest.raises(bw.BadInput, match="--stagger none.*its files read as.*--stagger after"):
+        census(xr.merge(map(xr.open_zarr, stores), compat="override"))
+
+
+def test_a_computed_field_with_two_longitudes_is_refused(tmp_path):
+    """POP has those of its tracers on the same axes as those of its velocities."""
+    data = MODELS["pop"](tmp_path).open().set_coords(["ULONG", "ULAT"])
+    both = xr.Dataset({"TLONG": data.ULONG.variable.copy(), "TLAT": data.ULAT.variable.copy()}).merge(data)
+    both["UVEL"] = both.UVEL.where(both.UVEL < 1e9).drop_encoding()
+    with pytest.raises(bw.BadInput, match="which of .* is its longitude"):
+        census(both)
+    assert_same(census(both, x="ULONG", y="ULAT"), census(data), "computed")
+
+
+def test_a_mask_that_open_mfdataset_repeats_is_the_first_files(tmp_path):
+    data = MODELS["missing-value"](tmp_path).open().assign(sea=(("y", "x"), (J < 30).astype("i1")))
+    for t in 0, 1:
+        data.isel(time=[t]).to_netcdf(tmp_path / f"day{t}.nc")
+    paths = sorted(tmp_path.glob("day*"))
+    assert_same(census(xr.open_mfdataset(paths, data_vars="all").load(), mask="sea"), census(paths, mask="sea"), "loaded")
