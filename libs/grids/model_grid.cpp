@@ -54,7 +54,8 @@ std::string summarize(const ModelGrid& model, const Remarks& remarks) {
                                               : ", converted from centimetres";
   return fmt::format("{} cells on a {} grid {} ({}{}){}; {}{}", fmt::join(axes.shape(), " x "),
                      axes.curvilinear ? "curvilinear" : "rectilinear",
-                     axes.spherical ? "in degrees" : "on a plane", fmt::join(model.coordinate_names, " and "), remarks.about_coordinates, seam,
+                     axes.spherical ? "in degrees" : "on a plane",
+                     fmt::join(model.coordinate_names, " and "), remarks.about_coordinates, seam,
                      velocities, units);
 }
 

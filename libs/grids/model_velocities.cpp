@@ -1,5 +1,6 @@
-// The steps of docs/spec/grids.md from stored values to velocities on cells, for any box. The census
-// has the same steps fused into its own kernels, and a test compares both with the reference.
+// The steps of docs/spec/grids.md from stored values to velocities on cells, for any box. The
+// census has the same steps fused into its own kernels, and a test compares both with the
+// reference.
 
 #include <algorithm>
 #include <blockwork/grids/model_grid.hpp>
@@ -20,8 +21,8 @@ void for_each_row(const Box& box, const auto& visit) {
   }
 }
 
-// Calls `visit(stored, shift)` for each part of `box` that lies in `variable`, once its columns have
-// been wrapped at the seam. Column i of `stored` is column i + shift of `box`.
+// Calls `visit(stored, shift)` for each part of `box` that lies in `variable`, once its columns
+// have been wrapped at the seam. Column i of `stored` is column i + shift of `box`.
 void for_each_stored_part(const ModelAxes& axes, const Variable& variable, const Box& box,
                           const auto& visit) {
   const bool periodic = axes.periodic();
@@ -125,10 +126,8 @@ std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   if (has_heights()) throw std::invalid_argument("velocities are made from u and v, not a height");
   if (cells.lower.size() != 4) throw std::invalid_argument("a box of a model has four axes");
   auto [u, v] = read_on_cells(*this, cells);
-  const std::span<float> east = u.values();
-  const std::span<float> north = v.values();
-  for (std::size_t at = 0; zero_is_land && at < east.size(); ++at) {
-    if (east[at] == 0 && north[at] == 0) east[at] = NAN;
+  for (std::size_t at = 0; zero_is_land && at < u.values().size(); ++at) {
+    if (u.values()[at] == 0 && v.values()[at] == 0) u.values()[at] = NAN;
   }
   if (mask) apply_mask(axes, *mask, u);
   if (axes.curvilinear) {
@@ -138,6 +137,8 @@ std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
     negate_if_falling(axes.x, u);
     negate_if_falling(axes.y, v);
   }
+  const std::span<float> east = u.values();
+  const std::span<float> north = v.values();
   for (std::size_t at = 0; at < east.size(); ++at) {
     if (!std::isfinite(east[at]) || !std::isfinite(north[at])) east[at] = north[at] = NAN;
   }

@@ -15,15 +15,11 @@ from typing import Any
 import numpy as np
 
 from ._errors import BadInput
+from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
 
 # The names that the census looks for by itself: see docs/spec/grids.md.
 VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
 _COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
-
-# The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
-PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
-_DESCRIBING = "units", "Unit", "standard_name", "coordinates"
-_IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 _MAX_CELLS_AT_ONCE = 1 << 24
 
@@ -48,7 +44,7 @@ def used_names(dataset: Any, named: Collection[str]) -> list[str]:
     wanted = {name for name, variable in variables.items() if variable.dtype.kind in "fiub" and (
         name in named or VELOCITIES.fullmatch(str(name)) or _is_coordinate(name, variable))}
     axes = {axis for name in wanted for axis in variables[name].dims}
-    return [name for name, variable in variables.items() if name in wanted or (name in axes and variable.dims == (name,))]
+    return [name for name in variables if name in wanted or (name in axes and variables[name].dims == (name,))]
 
 
 def open_file(path: str, **options: Any) -> Any:
@@ -57,10 +53,6 @@ def open_file(path: str, **options: Any) -> Any:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening it has to say, it has said once
         return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None, **options)
-
-
-class _NotAsStored(Exception):
-    """The values of the variable that it names are not those of any numbers in its packing."""
 
 
 class Description:
@@ -78,10 +70,9 @@ class Description:
         if None in self._files and len(self._files) > 1:
             self._files[next(filter(None, self._files))].update(self._files.pop(None))
         self._files = self._files or {None: {}}
-        others = {name: self._without_repeats(name, one) for name, one in variables.items() if name not in self._fields}
-        self._place(others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
-        self.says_more_than_its_files = False
-        self._attach_coordinates(others)
+        self._others = {name: self._without_repeats(name, variable) for name, variable in variables.items()
+                        if name not in self._fields}
+        self._place(self._others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
         """`open_mfdataset` repeats coordinates and masks along time. The census would take the first file's."""
@@ -111,15 +102,13 @@ class Description:
     def are_together(self, u: str, v: str) -> bool:
         return any(u in variables and v in variables for variables in self._files.values())
 
-    def _attach_coordinates(self, others: dict[str, Any]) -> None:
-        """A field that names no coordinates gets those that the script gave it from another file."""
+    def name_coordinates(self) -> None:
+        """Makes each field name the coordinates that it has in the Dataset, from whatever file."""
         for variables in self._files.values():
             for name in variables.keys() & self._fields:
-                given = [str(other) for other in self._dataset[name].coords if other in others and other not in variables]
-                if given and "coordinates" not in variables[name].attrs | variables[name].encoding:
-                    variables[name] = variables[name].copy(deep=False)
-                    variables[name].attrs["coordinates"] = " ".join(given)
-                    self.says_more_than_its_files = True
+                variables[name] = variables[name].copy(deep=False)
+                variables[name].attrs["coordinates"] = " ".join(
+                    str(other) for other in self._dataset[name].coords if other in self._others)
 
     def write(self, folder: str, with_fields: bool = True) -> list[str]:
         """Returns the paths. Little of a field is in memory at any time."""
@@ -130,7 +119,7 @@ class Description:
                 try:
                     self._write_file(variables, paths[-1], changed, with_fields)
                     break
-                except _NotAsStored as error:
+                except NotAsStored as error:
                     changed.add(*error.args)
         return paths
 
@@ -139,13 +128,13 @@ class Description:
         import xarray
 
         axes = {name: _as_axis(variable) for name, variable in variables.items() if variable.dims == (name,)}
-        source = {key: value for key, value in self._dataset.attrs.items() if key == "source" and isinstance(value, str)}
+        source = {"source": str(self._dataset.attrs.get("source", ""))}  # which marks a made-up ocean
         xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
         with netCDF4.Dataset(path, "a") as file:
             for name, variable in variables.items():
                 if name in axes:
                     continue
-                form = _StoredForm(name, variable, is_changed=name in changed)
+                form = StoredForm(name, variable, is_changed=name in changed)
                 stored = form.create_in(file)
                 if with_fields or name not in self._fields:
                     for index in _slices(variable.shape):
@@ -157,7 +146,7 @@ def _as_axis(variable: Any) -> Any:
     import xarray
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
-    attrs = {key: value for key, value in variable.attrs.items() if key in (*_DESCRIBING, *PACKING, "axis", "calendar")}
+    attrs = {key: value for key, value in variable.attrs.items() if key in (*DESCRIBING, *PACKING, "axis", "calendar")}
     return xarray.Variable(variable.dims, variable.values, attrs,
                            encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {})
 
@@ -165,80 +154,6 @@ def _as_axis(variable: Any) -> Any:
 def _slices(shape: tuple[int, ...]) -> Iterator[Any]:
     leading = next((n for n in range(len(shape) - 1) if np.prod(shape[n:]) <= _MAX_CELLS_AT_ONCE), len(shape) - 2)
     return (index or ... for index in np.ndindex(shape[:max(leading, 0)]))
-
-
-def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
-    """As docs/spec/census.md casts a fill value to the type of its variable."""
-    numbers = np.ravel(numbers)
-    if dtype.kind == "f":
-        return numbers.astype(dtype)
-    if numbers.dtype.kind not in "iu":
-        numbers = numbers.astype(float)
-        numbers = np.where(abs(numbers) > 2.0 ** 64, 0, numbers)[~np.isnan(numbers)].astype(np.int64)
-    return numbers.astype(dtype)
-
-
-class _StoredForm:
-    """The type and attributes with which a variable is written, and the numbers that stand for its values."""
-
-    def __init__(self, name: str, variable: Any, is_changed: bool) -> None:
-        self._name, self._variable = name, variable
-        undone = {key: variable.encoding[key] for key in PACKING if variable.encoding.get(key) is not None}
-        stored_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
-        self._packs = bool(undone) and variable.dtype.kind == "f" and (
-            stored_type.kind in "iu" or "scale_factor" in undone or "add_offset" in undone)
-        if is_changed:
-            self._refuse_if_land_is_lost(undone, stored_type)
-            undone, self._packs = {}, False
-        self._undone = undone
-        self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in (*_DESCRIBING, *([] if is_changed else _IN_STORED_UNITS)) and value is not None}
-        self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
-        dtype = stored_type if self._packs else variable.dtype
-        self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
-        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self._signed.kind == "i"
-        self._dtype = np.dtype(f"u{self._signed.itemsize}") if is_unsigned else self._signed
-        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self._signed).view(self._dtype)
-                                     for key in ("_FillValue", "missing_value"))
-
-    def _refuse_if_land_is_lost(self, undone: dict[str, Any], stored_type: np.dtype) -> None:
-        fills = [float(one) for key in PACKING[:2] for one in np.ravel(undone.get(key, []))]
-        if stored_type.kind in "iu" and any(abs(fill) > 2.0 ** 64 for fill in fills):
-            raise BadInput(f"xarray has not masked the land of {self._name}, whose fill value does not fit its type. "
-                           "Nor can it be found again, since the values were changed or come from files that are "
-                           "packed differently. Pass the paths instead, or mask it with .where()")
-
-    def create_in(self, file: Any) -> Any:
-        for axis, size in self._variable.sizes.items():
-            if axis not in file.dimensions:
-                file.createDimension(axis, size)
-        stored = file.createVariable(self._name, self._dtype, self._variable.dims,
-                                     fill_value=self._fill[0] if self._fill.size else False)
-        stored.set_auto_maskandscale(False)
-        stored.setncatts(self._attrs | ({"missing_value": self._missing} if self._missing.size else {}))
-        return stored
-
-    def pack(self, values: np.ndarray) -> np.ndarray:
-        """Raises _NotAsStored unless xarray would unpack the result to the same values."""
-        import xarray
-
-        if not self._packs:
-            return values.astype(self._dtype, copy=False)
-        absent, marks = np.isnan(values), np.concatenate([self._fill, self._missing])
-        scale, offset = (np.ravel(self._undone.get(*default))[0] for default in (("scale_factor", 1), ("add_offset", 0)))
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # of values beyond the type, which the comparison below finds
-            exact = (values.astype(float) - offset) / scale
-            stored = (exact if self._dtype.kind == "f" else np.rint(exact)).astype(self._dtype)
-            as_read = xarray.Dataset({"cells": (("cell",), stored.view(self._signed).ravel(), self._undone)})
-            again = xarray.decode_cf(as_read)["cells"].values.reshape(values.shape)
-        if self._dtype.kind != "f" and absent.any():
-            if not marks.size:
-                raise _NotAsStored(self._name)
-            stored[absent] = marks[0]
-        if not ((again == values) | absent).all():
-            raise _NotAsStored(self._name)
-        return stored
 
 
 def _own_coordinates(files: Mapping[Any, dict[str, Any]], others: dict[str, Any]) -> dict[Any, dict[str, Any]] | None:

@@ -11,8 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from ._census_copy import PACKING, VELOCITIES, open_file, used_names
+from ._census_copy import VELOCITIES, open_file, used_names
 from ._lazy import NOT_RECOGNISED, require
+from ._packing import PACKING
 from ._xarray import _array_in_file
 
 _DECODERS = {"ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray",

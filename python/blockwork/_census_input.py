@@ -22,13 +22,18 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     description = _census_copy.Description(dataset, options, named)
-    model = _recognise(description, options)
+    try:
+        model, files_suffice = _recognise(description, options), True
+    except BadInput:  # the script may have given the fields coordinates that their files do not name
+        description.name_coordinates()
+        model, files_suffice = _recognise(description, options), False
     u, v = dataset[model.field_names()[0]], dataset[model.field_names()[-1]]
-    if not options.get("stagger") and u.name != v.name and description.are_together(u.name, v.name):
+    may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
+    if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
     if not options.get("x"):
         _refuse_lost_coordinates(dataset, u, model)
-    paths = None if description.says_more_than_its_files else _census_in_place.files_of(dataset, named)
+    paths = _census_in_place.files_of(dataset, named) if files_suffice else None
     if paths is None:
         return description.write(folder_for_copy())
     if (in_files := _model_grids.recognise(paths, options).summary) != model.summary:
@@ -51,7 +56,9 @@ def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
         return
     were_apart = u.dims != v.dims or {"depthu", "depthv"} <= set(dataset.variables)  # as NEMO names its levels
     source = dataset[model.coordinate_names()[0]].encoding.get("source")
-    if source and model.components.name == "grid":
+    if model.components.name == "grid":
+        were_apart |= len({field.encoding.get("source") for field in (u, v)} - {None}) > 1
+    if model.components.name == "grid" and source:
         with contextlib.suppress(OSError, ValueError), _census_copy.open_file(source, decode_times=False) as file:
             were_apart |= (u.name in file) != (v.name in file)
     if were_apart:
@@ -60,7 +67,7 @@ def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
 
 
 def _refuse_lost_coordinates(dataset: Any, u: Any, model: Any) -> None:
-    """Arithmetic drops the names of a field's coordinates. The rules would then take the first, which may be another's."""
+    """Arithmetic drops the names of a field's coordinates, and the first that fit may be another field's."""
     longitudes = [name for name, variable in dataset.variables.items()
                   if variable.dims[-2:] == u.dims[-2:] and _census_copy.is_longitude(name, variable)]
     has_forgotten = not u.encoding and "coordinates" not in u.attrs

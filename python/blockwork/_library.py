@@ -8,8 +8,9 @@ import numpy as np
 
 from . import _engine, _identity, _input, _options, _outputs, _sources
 from ._datasets import Variable
-from ._errors import BadInput
+from ._errors import BadInput, warn
 from ._job import Job
+from ._packing import has_unmasked_land
 from ._result import Result
 
 if TYPE_CHECKING:
@@ -38,6 +39,9 @@ def _checked(field: Any, name: str) -> Any:
 
         field = xarray.DataArray(field)
     _sources.working_type(field.dtype, name)
+    if has_unmasked_land(field):
+        warn(f"xarray has not masked the land of {name}, whose fill value does not fit its stored type, so land counts "
+             "as a value: mask it with .where(), or open it with bw.open")
     if len(set(field.dims)) < len(field.dims):
         raise BadInput(f"{name} has a dimension twice: {field.dims}")
     return field

@@ -232,7 +232,8 @@ class ModelGrid:
             Two 4-D arrays of float32, with the bits that the census starts from. Both are NaN on land.
         """
         bounds = [slice(None)] * 4 if bounds is None else bounds
-        if len(bounds) != 4 or ghost < 0 or not all(isinstance(part, slice) and part.step in (None, 1) for part in bounds):
+        is_box = len(bounds) == 4 and all(isinstance(part, slice) and part.step in (None, 1) for part in bounds)
+        if not is_box or ghost < 0:
             raise BadInput("give a slice without a step along each of time, depth, y and x, and a ghost of 0 or more")
         ranges = [range(size)[part] for size, part in zip(self.shape, bounds)]
         widths = 0, 0, ghost, ghost

@@ -37,7 +37,8 @@ nb::object to_numpy(bw::Array<T> array) {
   const nb::capsule owner(held, [](void* p) noexcept { delete static_cast<bw::Array<T>*>(p); });
   const bw::Coords cells = held->box().shape();
   const std::vector<std::size_t> shape(cells.begin(), cells.end());
-  return nb::cast(nb::ndarray<nb::numpy, T>(held->values().data(), shape.size(), shape.data(), owner));
+  return nb::cast(
+      nb::ndarray<nb::numpy, T>(held->values().data(), shape.size(), shape.data(), owner));
 }
 
 template <class T>

@@ -51,7 +51,8 @@ def assert_has_the_references_velocities(paths, **options):
     x, y = (ocean.grid.x, ocean.grid.y) if model.curvilinear else np.meshgrid(ocean.grid.x, ocean.grid.y)
     np.testing.assert_allclose(np.nan_to_num(model.coordinates()), (x, y), atol=1e-11)
 
-    padded = np.pad(expected, [(0, 0)] * 4 + [(2, 2)], **({"mode": "wrap"} if model.periodic else {"constant_values": np.nan}))
+    beyond = {"mode": "wrap"} if model.periodic else {"constant_values": np.nan}
+    padded = np.pad(expected, [(0, 0)] * 4 + [(2, 2)], **beyond)
     padded = np.pad(padded, [(0, 0)] * 3 + [(2, 2), (0, 0)], constant_values=np.nan)
     first, last = slice(0, 1), slice(-1, None)
     np.testing.assert_array_equal(model.velocities([last, last, slice(0, 3), slice(-4, None)], ghost=2),
@@ -67,7 +68,8 @@ def test_a_models_files_give_the_references_velocities(tmp_path, layout, shape):
         grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], layout, grid_fields.vortices))
 
 
-@pytest.mark.parametrize("options", [{}, {"zero_is_land": True}, {"mask": "sea"}, {"mask": "shelf", "components": "grid"}])
+@pytest.mark.parametrize("options", [{}, {"zero_is_land": True}, {"mask": "sea"},
+                                     {"mask": "shelf", "components": "grid"}])
 def test_the_options_on_a_falling_periodic_axis(tmp_path, options):
     random = np.random.default_rng(1)
     with netCDF4.Dataset(path := tmp_path / "plain.nc", "w") as file:
@@ -85,7 +87,8 @@ def test_the_options_on_a_falling_periodic_axis(tmp_path, options):
     ("models/pop-gx1/*.nc", dict(u="urot", v="vrot", components="east")),
     ("models/mitgcm-curvilinear/*.nc", dict(u="V", v="U")), ("models/mitgcm-latlon/*.nc", {})])
 def test_so_do_those_of_real_models(pattern, options):
-    assert_has_the_references_velocities(sorted(DATA.glob(pattern)) or pytest.skip("the real data is absent"), **options)
+    paths = sorted(DATA.glob(pattern)) or pytest.skip("the real data is absent")
+    assert_has_the_references_velocities(paths, **options)
 
 
 def test_blocks_read_a_models_velocities_through_a_death(tmp_path):

@@ -61,7 +61,8 @@ def two_files(folder, coordinates, levels=("depth", "depth"), units="m/s", grid_
     paths = []
     for name, values, di, dj, level in ("uo", U, 0.5, 0, levels[0]), ("vo", V, 0, 0.5, levels[1]):
         east, north = {"units": "degrees_east"}, {"units": "degrees_north"}
-        own = {"2-D": {"nav_lon": (("y", "x"), (I + di + J / 9) / 10, east), "nav_lat": (("y", "x"), (J + dj) / 10, north)},
+        own = {"2-D": {"nav_lon": (("y", "x"), (I + di + J / 9) / 10, east),
+                       "nav_lat": (("y", "x"), (J + dj) / 10, north)},
                "1-D": {"x": ("x", I[0] / 10, east), "y": ("y", J[:, 0] / 10, north)}, "none": {}}[coordinates]
         paths.append(folder / f"{name}.nc")
         xr.Dataset({name: (("time", level, "y", "x"), np.where(LAND, 0, values)[:, None], {"units": units})},
@@ -162,7 +163,8 @@ def cut_file(path, target, box):
                 stored = part.createVariable(name, "d" if values.dtype == "i8" else values.dtype, variable.dimensions)
                 stored[...] = values
                 stored._attributes.update({key: np.ravel(value) if not isinstance(value, str) else value.encode()
-                                           for key, value in variable.__dict__.items() if np.asarray(value).dtype != "i8"})
+                                           for key, value in variable.__dict__.items()
+                                           if np.asarray(value).dtype != "i8"})
     return target
 
 
@@ -173,12 +175,13 @@ def test_a_part_of_a_dataset_has_the_catalog_of_that_part_of_its_files(tmp_path,
     planes = {axis for variable in data.data_vars.values() if variable.ndim >= data[model.u].ndim
               for axis in variable.dims[-2:]}
     box = {axis: slice(1, -1) for axis in planes} | {axis: slice(-1, None) for axis in data.dims if axis == "time"}
-    expected = census([cut_file(path, tmp_path / f"cut{i}.nc", box) for i, path in enumerate(model.paths)], **model.options)
+    cut = [cut_file(path, tmp_path / f"cut{i}.nc", box) for i, path in enumerate(model.paths)]
+    expected = census(cut, **model.options)
     assert_same(census(data.isel(box), **model.options), expected, "sliced")
     assert_same(census(model.open(chunks={}).isel(box).load(), **model.options), expected, "loaded")
 
 
-@pytest.mark.parametrize("name", ["packed-roms", "nemo", "real-nemo", "real-pop"])
+@pytest.mark.parametrize("name", ["missing-value", "nemo", "real-nemo", "real-pop"])
 def test_every_form_gives_the_librarys_calls_one_answer(tmp_path, name):
     model = (MODELS | MERGED)[name](tmp_path)
     expected = None
@@ -191,6 +194,12 @@ def test_every_form_gives_the_librarys_calls_one_answer(tmp_path, name):
         for ours, first in zip(found, expected):
             # From Zarr, whose attributes are JSON, xarray unpacks in float64 what it else does in float32.
             np.testing.assert_allclose(ours, first, atol=1e-7 if "Zarr" in form else 0, rtol=0, err_msg=form)
+
+
+def test_the_library_warns_of_land_that_xarray_has_not_masked(tmp_path):
+    """Its calls give the answer for xarray's values, and xarray masks this land only once it has written it again."""
+    with pytest.warns(UserWarning, match="has not masked the land"):
+        bw.quantile(packed(tmp_path).open().u.load(), 0.5, processes=1)
 
 
 def test_files_that_are_packed_differently_keep_their_land_or_are_refused(tmp_path):
@@ -258,4 +267,5 @@ def test_a_mask_that_open_mfdataset_repeats_is_the_first_files(tmp_path):
     for t in 0, 1:
         data.isel(time=[t]).to_netcdf(tmp_path / f"day{t}.nc")
     paths = sorted(tmp_path.glob("day*"))
-    assert_same(census(xr.open_mfdataset(paths, data_vars="all").load(), mask="sea"), census(paths, mask="sea"), "loaded")
+    loaded = xr.open_mfdataset(paths, data_vars="all").load()
+    assert_same(census(loaded, mask="sea"), census(paths, mask="sea"), "loaded")

@@ -69,9 +69,9 @@ class CurvilinearGrid {
   bool periodic() const;  // along its rows; the north fold of a tripolar grid is an edge
   bool spherical() const;
 
-  // Turns, in place, components that point toward rising columns and rows into east and north ones
-  // (on a plane, along x and y). Both become NaN along the grid's edges, beside missing points and
-  // past 89 degrees. Throws std::invalid_argument if the two arrays differ in their boxes.
+  // Replaces components that point toward rising columns and rows with new arrays of east and north
+  // ones (on a plane, along x and y). Both become NaN along the grid's edges, beside missing points
+  // and past 89 degrees. Throws std::invalid_argument if the two arrays differ in their boxes.
   void turn(Array<float>& u, Array<float>& v) const;
 
   // The derivatives toward east and north, for each metre, by central differences. They are NaN in

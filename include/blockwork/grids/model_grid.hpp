@@ -5,7 +5,7 @@
 // are. Link with Blockwork::grids.
 //
 //   const bw::ModelGrid model = bw::find_model_grid(bw::Dataset(files));
-//   bw::Job<Tile> job(argc, argv, bw::Grid{.cells = model.axes.shape(), .blocks = {16, 1, 4, 4}});
+//   bw::Job<Tile> job(argc, argv, bw::Grid{.cells = model.axes.shape(), .blocks = {8, 1, 4, 4}});
 //   job.load([=](const bw::Block& block) { return Tile{model.velocities(block.bounds())}; },
 //            model.rereadable);
 //
@@ -88,8 +88,8 @@ struct ModelGrid {
   // the grid. Their values are then taken as they are, whatever their units.
   bool is_plain = false;
   ModelAxes axes;
-  std::vector<ModelField> fields;  // u and v; or the height of the sea alone
-  std::optional<Variable> mask;    // on (1, depth or 1, y, x)
+  std::vector<ModelField> fields;               // u and v; or the height of the sea alone
+  std::optional<Variable> mask;                 // on (1, depth or 1, y, x)
   std::array<std::string, 2> coordinate_names;  // of the variables that gave x and y
   Stagger stagger = Stagger::none;
   Orientation components = Orientation::east;
@@ -97,10 +97,10 @@ struct ModelGrid {
   Rereadable rereadable;  // for Job::load
   std::string summary;    // one line for the user, on what was chosen
 
-  // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes, with
-  // the bits that the census starts from. Both are NaN on land. The box may reach outside the grid,
-  // as ghost bounds do: columns then wrap if the grid is periodic, and all else outside is NaN.
-  // Throws std::invalid_argument if the model has heights, and passes on what reading throws.
+  // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes,
+  // with the bits that the census starts from. Both are NaN on land. The box may reach outside the
+  // grid, as ghost bounds do: columns then wrap if the grid is periodic, and all else outside is
+  // NaN. Throws std::invalid_argument if the model has heights, and passes on what reading throws.
   std::array<Array<float>, 2> velocities(const Box& cells) const;
 
   bool has_heights() const { return fields.size() == 1; }
