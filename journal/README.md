@@ -77,6 +77,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [processes](processes.md) | One launcher serves local and real machines. Every process is forked, and dies with its parent. |
 | [threads](threads.md) | Workers are still forked. The launcher stops OpenMP's threads first, and divides the cores among the workers. |
+| [inheriting](inheriting.md) | A worker's inherited connections are dead, and a fresh interpreter reads remote arrays for it. |
 | [transport](transport.md) | One thread runs callbacks and sockets. The peer's kernel tells a partition from a busy peer. |
 | [shared-memory](shared-memory.md) | The workers of one machine reach each other through a ring for each pair, and wake each other through an eventfd. |
 | [encryption](encryption.md) | Traffic uses TLS 1.3 with a pre-shared key that names both ends. Connections are accepted on a thread of their own. |
@@ -110,6 +111,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [particles](particles.md) | A particle changes blocks between the stages of a Runge-Kutta step, so no step is too long for the halo. |
 | [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
 | [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
+| [fingerprint](fingerprint.md) | The fingerprint covers all that Python's callbacks can reach, by a walk of our own. Also, which warnings became errors. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |

@@ -64,8 +64,8 @@ Two of these were narrowed after the review. A replaced NetCDF file is now refus
 - **`_Unsigned` in a file that the census or a C++ program reads (12).** [The census's definition](../../docs/spec/census.md#input) and its reference
   ignore that attribute, so the reader does too. Write `u` with `dtype="i2", _Unsigned="true"`, and `bw.census(path)` differs from
   `bw.census(xr.open_dataset(path))`, which is right. The definition should change first.
-- **The fingerprint** does not cover the slices and functions of a graph that is left to Dask, nor the variables that a callback uses, such as a
-  threshold in the function of `map_overlap`. [The API](../../docs/api.md#running) says so.
+- **The fingerprint** is closed since. It [now covers](../fingerprint.md) the slices and functions of a graph that is left to Dask, and the variables
+  that a callback uses, such as a threshold in the function of `map_overlap`. That page says what it still cannot see.
 - **Small losses in outputs.** An integer attribute beyond 2^53 is rounded, a list of words as an attribute becomes one text, and so does a
   coordinate of bytes or of times with a zone. They are not counted above.
 - **Not searched:** the commands other than `resume`, the C++ API, Slurm, and the census's own files, which [an earlier review](census-input.md) covered.

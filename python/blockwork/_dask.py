@@ -23,9 +23,7 @@ import numpy as np
 
 from . import _fields
 from ._datasets import selection_of
-from ._identity import checksum_of_values
-from ._lazy import (NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View,
-                    checksum_of_numbers, require)
+from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
 
 Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
 Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they are known
@@ -109,10 +107,9 @@ class _ComputedByDask(LazyArray):
     """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
     next box is likely to lie in them too."""
 
-    def __init__(self, array: Any, fingerprint: int) -> None:
+    def __init__(self, array: Any) -> None:
         import dask
 
-        self._fingerprint = fingerprint
         optimized, = dask.optimize(array)
         self._tasks, self._name = dict(optimized.__dask_graph__()), optimized.name
         self.shape = array.shape
@@ -139,9 +136,6 @@ class _ComputedByDask(LazyArray):
 
     def chunk_boundaries(self) -> Boundaries:
         return [sorted(set(starts) - {0, starts[-1]}) for starts in self._starts]
-
-    def fingerprint(self) -> int:
-        return self._fingerprint
 
 
 class _Probe:
@@ -177,18 +171,7 @@ class Translator:
             if translated.shape == self._array.shape:
                 return translated
         array, graph = self._array, self._graph_for(self._array.name)
-        return _ComputedByDask(type(array)(graph, array.name, array.chunks, meta=array._meta),
-                               self._fingerprint_of_operands(graph))
-
-    def _fingerprint_of_operands(self, graph: Any) -> int:
-        """Of the numbers and the arrays in memory that a graph uses. Dask's own names would cover more,
-        but some of them are random, and so would differ between the machines of a job."""
-        operands: list[Any] = []
-        for name, layer in graph.layers.items():
-            operands += map(checksum_of_numbers, self._computed.get(name, {}).values())
-            constants = [getattr(one, "value", one) for one, axes in getattr(layer, "indices", ()) if axes is None]
-            operands += [one for one in constants if isinstance(one, (int, float, np.number))]
-        return checksum_of_values(sorted(map(repr, operands)))
+        return _ComputedByDask(type(array)(graph, array.name, array.chunks, meta=array._meta))
 
     def _graph_for(self, name: str) -> Any:
         """The layers that one needs, with the engine's reader and with what is computed already."""

@@ -114,15 +114,6 @@ def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str
     return [entry for path in sorted(paths) for entry in _topmost_entries(path)]
 
 
-def checksum_in_memory(source: Any) -> int | None:
-    """Of an array of numbers in memory, which each machine and resume makes anew. One that was loaded
-    from a file counts too, since it may have been changed afterwards."""
-    array = getattr(getattr(source, "variable", None), "_data", source)
-    if not isinstance(array, np.ndarray) or array.dtype.kind not in "biufc" or any(_paths_under(array)):
-        return None
-    return checksum(array)
-
-
 def checksum(array: np.ndarray) -> int:
     array = np.ma.filled(array)
     parts = np.array_split(array.reshape(-1) if array.flags.c_contiguous else array,

@@ -10,6 +10,7 @@ import numpy as np
 
 from . import _engine, _fields, _identity
 from ._datasets import Dataset, Variable
+from ._digest import Digest, cells_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._lazy import Corner, View
@@ -48,12 +49,15 @@ class Input:
         return _engine.Rereadable(
             paths, [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]])
 
-    def fingerprint(self, source: Any) -> int | None:
-        """Of all that decides an input's values, apart from the contents of its files. Call `prepare` first."""
-        if isinstance(source, Variable):
-            return _identity.checksum_of_values(source.dtype, source._selections)
-        view = self._files.view_of(source)
-        return view.fingerprint() if view else _identity.checksum_in_memory(source)
+    def digest(self, sources: Iterable[Any]) -> Digest:
+        """One that takes the translation of any of `sources` in place of its graph. Call `prepare` first."""
+        digest = Digest()
+        for source in _flattened(sources):
+            if type(source).__module__.startswith("xarray."):
+                for variable in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
+                    if (view := self._files.view_of(variable)) and (known := view.fingerprint()) is not None:
+                        digest.assume(cells_of(variable), known)
+        return digest
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""

@@ -2,15 +2,17 @@ import concurrent.futures
 import contextlib
 import itertools
 import operator
+import os
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 
 from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _pickling,
-               _sources, _state)
+               _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
+from ._digest import cells_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -45,6 +47,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._variables = Variables(self.grid)
         self._generators = Generators()
         self._identity: list[str] = []
+        self._left_out: set[str] = set()  # the variables that the fingerprint does not cover
         self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
@@ -127,11 +130,17 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         return [*rows, ("steps", ", ".join(steps) or "none yet")]
 
     def add_to_fingerprint(self, text: str) -> None:
-        """Adds to the fingerprint, which covers the script, its arguments and the plan already.
+        """Adds to the fingerprint, which covers the script, its arguments, the plan and the variables
+        that callbacks use already.
 
         Machines and resumes that differ in it are refused.
         """
         self._identity.append(text)
+
+    def leave_out_of_fingerprint(self, *names: str) -> None:
+        """Names variables that callbacks use, but that differ from one machine or run to the next and
+        do not bear on the answer, such as the path of a scratch folder."""
+        self._left_out.update(names)
 
     def load(self, source: Any, rereadable: Any = None) -> Any:
         """Gives each block its first state.
@@ -390,13 +399,23 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         self._generators.find(named)
+        _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
         rereadable = self.grid._input.prepare(inputs, named)
-        checksums = list(map(self.grid._input.fingerprint, inputs))
-        identity = repr((_identity.hash_of_code(), checksums, self._identity,
-                         _identity.seed_of_hash(named)))
+        digest = self.grid._input.digest([*inputs, *named])
+        digest.left_out = self._left_out
+        values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
+                           self._variables.callbacks)
+        with _remote.RemoteInput(digest.arrays) as remote:
+            identity = repr((_identity.hash_of_code(), values, remote.stamps, self._identity,
+                             _identity.seed_of_hash(named)))
+            return self._launch(run_options, identity, rereadable, remote, finish)
+
+    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput,
+                finish: Callable[[Result], None] | None) -> Result:
         results = []
 
         def deliver(raw: Any) -> dict[str, Any]:
+            remote.check_unchanged()
             results.append(result := Result(self.grid, raw))
             if finish is not None:
                 finish(result)
@@ -405,6 +424,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads)
+            remote.start_worker()
             _state.save_with_states(self.grid._dimensions.axis_of)
 
         _forking.flush_streams()
@@ -413,6 +433,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raw = self._plan.run(run_options, identity, rereadable, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
                                  bar.show if _notebook.is_in_notebook() else None)
+        if not results:
+            remote.check_unchanged()
         return results[0] if results else Result(self.grid, raw)
 
     def _source(self, cells: Any) -> Any:

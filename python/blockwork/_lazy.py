@@ -14,6 +14,7 @@ import numpy as np
 
 from . import _engine
 from ._datasets import Selection, selected
+from ._digest import digest_of
 from ._identity import checksum, checksum_of_values
 
 Corner = Sequence[int]
@@ -46,9 +47,9 @@ class LazyArray:
         """Empty if the array can be divided anywhere at no cost."""
         return []
 
-    def fingerprint(self) -> int:
-        """Of how the values come from the files, whose contents it does not cover."""
-        raise NotImplementedError
+    def fingerprint(self) -> int | None:
+        """Of how the values come from the files, whose contents it does not cover. None if that is not known."""
+        return None
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -147,7 +148,7 @@ class View(LazyArray):
         return [self.stored.chunk_boundaries(axis) for axis in axes]
 
     def fingerprint(self) -> int:
-        return checksum_of_values(self.stored.name(), self.history)
+        return checksum_of_values(self.stored.name(), self.history, digest_of(self.decoders))
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -281,12 +282,7 @@ class Expression(LazyArray):
 
     def fingerprint(self) -> int:
         return self._evaluate(lambda leaf: leaf.fingerprint(),
-                              lambda function, operands: checksum_of_values(_name_of(function), operands), {})
-
-
-def _name_of(function: Any) -> str:
-    """Dask passes the function of an expression to a wrapper, by keyword."""
-    return " ".join(getattr(one, "__name__", "") for one in [function, *getattr(function, "keywords", {}).values()])
+                              lambda function, operands: checksum_of_values(digest_of(function), operands), {})
 
 
 def _broadcast_box(operand: LazyArray, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:

@@ -3,7 +3,6 @@
 import contextlib
 import inspect
 import os
-import sys
 from collections.abc import Callable, Hashable, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -48,8 +47,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
-            A few blocks test that, by calling it again on a part of their arrays, and print a warning if it
-            is not so. With `check=True` all do, and that is an error.
+            A few blocks test that, by calling it again on a part of their arrays, and raise BadInput if it
+            is not so. With `check=True` all do.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
         depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
@@ -101,7 +100,10 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
             result = _checked(apply(lent, *map(np.copy, arrays)), with_halo).copy()
             divided = [axis for axis, length in enumerate(shape) if length < inputs.shape[axis]]
             if (axis := _depth_check.axis_with_too_little_depth(func, arrays, result, depths, divided)) is not None:
-                _report_too_little_depth(inputs.dims[axis], depths[axis], is_error=run_options.check)
+                dim = inputs.dims[axis]
+                raise BadInput(f"the function of map_overlap looks further along {dim} than its depth of "
+                               f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
+                               f"`blocks` that leave {dim} whole")
         else:
             result = _checked(apply(lent, *arrays), with_halo)
         return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
@@ -118,15 +120,6 @@ def _warn_of_outer_product(fields: Fields) -> None:
     if max(ranks) < len(fields.dims) and sum(rank > 1 for rank in ranks) > 1:
         warn(f"no field has all the dimensions, so the result has the sizes {fields.sizes}. If some of those "
              "are the same dimension, or a staggered one, rename them or interpolate to the same cells")
-
-
-def _report_too_little_depth(dim: Hashable, depth: int, is_error: bool) -> None:
-    message = (f"the function of map_overlap looks further along {dim} than its depth of {depth}, so the result "
-               f"depends on the blocks: raise `depth`, or give `blocks` that leave {dim} whole")
-    if is_error:
-        raise BadInput(message)
-    sys.stderr.write(f"blockwork: warning: {message}\n")  # Python's warnings do not leave a worker
-    sys.stderr.flush()
 
 
 def _check_takes(func: Callable, count: int) -> None:

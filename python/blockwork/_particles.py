@@ -82,15 +82,15 @@ def _is_plain_number(span: Any) -> bool:
     return isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64)
 
 
-def _warn_of_units(u: Any, sphere: bool, scale: float) -> None:
+def _check_units(u: Any, sphere: bool, scale: float) -> None:
     if scale != 1:
         warn(f"the velocity is divided by 100, since its units are {u.attrs['units']!r}. Arithmetic may keep "
              'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
     length_unit = str(u[u.dims[-1]].attrs.get("units")).strip().lower()
     speed = re.fullmatch(_SPEED, str(u.attrs.get("units")).strip(), re.I)
     if not sphere and speed and re.fullmatch(r"km|kilomet.*" + ("|m|met(er|re)s?" if speed[1] else ""), length_unit):
-        warn(f"on a plane nothing is converted, but the velocity is in {speed[0]} and the coordinates are in "
-             f"{length_unit}: scale one of them, and correct its `units`")
+        raise BadInput(f"on a plane nothing is converted, but the velocity is in {speed[0]} and the coordinates are in "
+                       f"{length_unit}: scale one of them, and correct its `units`")
 
 
 def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
@@ -185,7 +185,7 @@ def declare(job: "Job", u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, e
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")
-    _warn_of_units(u, sphere, scale)
+    _check_units(u, sphere, scale)
     clock = _Clock(u[time_dim], sphere)
     times = [clock.number(time, "time") for time in clock.coordinate.values]
     if times != sorted(times):

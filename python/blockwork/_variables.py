@@ -7,33 +7,14 @@ Callbacks run once the loop has ended, so both of these would give the total at 
 """
 
 import builtins
-import contextlib
-import dis
 import functools
 import inspect
-from collections.abc import Iterator
-from types import CodeType
 from typing import Any
 
 from ._block import Merged
+from ._digest import variables_of
 from ._errors import BadInput
 from ._grid import Grid
-
-
-def _global_names(code: CodeType) -> Iterator[str]:
-    yield from (step.argval for step in dis.get_instructions(code) if step.opname == "LOAD_GLOBAL")
-    for inner in code.co_consts:
-        if isinstance(inner, CodeType):
-            yield from _global_names(inner)
-
-
-def _variables_of(function: Any) -> Iterator[tuple[str, Any, Any]]:
-    """Those from outside that it names: each one's name, what holds it, and its present value."""
-    for name in _global_names(function.__code__):
-        yield name, function.__globals__, function.__globals__.get(name, function.__builtins__.get(name))
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
-        with contextlib.suppress(ValueError):  # not set yet
-            yield name, cell, cell.cell_contents
 
 
 def _function_in(value: Any) -> Any:
@@ -46,7 +27,7 @@ def _functions_from(callback: Any) -> list[Any]:
     """The callback, and the functions of its own module that it calls by name, and so on."""
     functions = list(filter(None, [_function_in(callback)]))
     for function in functions:  # which grows
-        for _, _, value in _variables_of(function):
+        for _, _, value in variables_of(function):
             called = _function_in(value)
             if called and called.__globals__ is function.__globals__ and called not in functions:
                 functions.append(called)
@@ -63,25 +44,28 @@ class Variables:
     def __init__(self, grid: Grid) -> None:
         self._grid = grid
         self._first: dict[tuple[str, int], tuple[Any, Any]] = {}  # the holder keeps its id taken
-        self._callbacks: list[Any] = []
+        self.callbacks: list[Any] = []
+
+    def functions(self) -> list[Any]:
+        return [function for callback in self.callbacks for function in _functions_from(callback)]
 
     def values(self) -> list[Any]:
         """All that the callbacks so far name or have bound, as it is now."""
         values: list[Any] = []
-        for callback in self._callbacks:
+        for callback in self.callbacks:
             if isinstance(callback, functools.partial):
                 values += [*callback.args, *callback.keywords.values()]
             for function in _functions_from(callback):
-                values += [value for _, _, value in _variables_of(function)]
+                values += [value for _, _, value in variables_of(function)]
                 values += [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
         return values
 
     def check(self, *callbacks: Any) -> None:
         """Raises BadInput if a variable has changed since an earlier callback named it."""
-        self._callbacks += callbacks
+        self.callbacks += callbacks
         for name, holder, value in [variable for callback in callbacks
                                     for function in _functions_from(callback)
-                                    for variable in _variables_of(function)]:
+                                    for variable in variables_of(function)]:
             # A variable may be set after the callback is declared. Until then it is unset, or is
             # left from the last time that a notebook's cell was run.
             if value is None or value is getattr(builtins, name, None) or (

@@ -28,13 +28,33 @@ namespace {
 const Clock::time_point process_start = Clock::now();
 
 std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
-std::map<int, off_t> inherited_offsets;  // of those that are only read
+std::map<int, off_t> inherited_offsets;  // of those that can be read
 int hushes = 0;
 
-bool is_file_for_reading(int fd) {
+// The kind of file, such as S_IFREG, that can be read through `fd`. It is 0 for an event loop's
+// descriptors. Standard output and error do not count, under whatever number.
+std::optional<mode_t> kind_of_readable(int fd) {
   struct stat about {};
-  return (fcntl(fd, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY && fstat(fd, &about) == 0 &&
-         S_ISREG(about.st_mode);
+  const int flags = fcntl(fd, F_GETFL);
+  if ((flags & O_PATH) != 0 || (flags & O_ACCMODE) == O_WRONLY || fstat(fd, &about) != 0) return {};
+  for (const int printed : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat other {};
+    if (fstat(printed, &other) == 0 && other.st_dev == about.st_dev && other.st_ino == about.st_ino)
+      return {};
+  }
+  return about.st_mode & S_IFMT;
+}
+
+void replace_descriptor(int fd, const Fd& with) {
+  dup3(with.get(), fd, (fcntl(fd, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+}
+
+// A socket that was never connected looks hung up, so a library that pools its connections makes a
+// new one, and any other use fails. Closing `fd` would let an unrelated file take its number.
+void disconnect(int fd) {
+  const std::optional<mode_t> kind = kind_of_readable(fd);
+  if (fd == STDIN_FILENO || !(kind == S_IFSOCK || kind == S_IFIFO || kind == 0)) return;
+  replace_descriptor(fd, Fd(checked(socket(AF_UNIX, SOCK_STREAM, 0), "make a socket")));
 }
 
 void close_all_but(std::vector<int> keep) {
@@ -91,19 +111,20 @@ void note_inherited_files() {
   inherited_files = std::move(listed);
   inherited_offsets.clear();
   for (const int fd : inherited_files) {
-    if (is_file_for_reading(fd)) inherited_offsets[fd] = lseek(fd, 0, SEEK_CUR);
+    if (kind_of_readable(fd) == S_IFREG) inherited_offsets[fd] = lseek(fd, 0, SEEK_CUR);
   }
 }
 
 void unshare_file_offsets() {
   for (const auto& [fd, offset] : inherited_offsets) {
-    if (!is_file_for_reading(fd)) continue;  // a thread of the program has closed it since
+    if (kind_of_readable(fd) != S_IFREG) continue;  // a thread of the program has closed it since
     const std::string path = fmt::format("/proc/self/fd/{}", fd);
-    Fd own(open(path.c_str(), O_RDONLY));
+    const bool appends = (fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) == (O_RDWR | O_APPEND);
+    Fd own(open(path.c_str(), appends ? O_RDWR | O_APPEND : O_RDONLY));
     // One that we may not open is most likely here by accident. A read of it then fails.
     if (!own) own = Fd(checked(open("/", O_PATH), "open a file again"));
     lseek(own.get(), offset, SEEK_SET);
-    dup3(own.get(), fd, (fcntl(fd, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+    replace_descriptor(fd, own);
   }
 }
 
@@ -120,6 +141,9 @@ pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body) {
     std::vector<int> kept = inherited_files;
     kept.insert(kept.end(), keep.begin(), keep.end());
     close_all_but(std::move(kept));
+    for (const int fd : inherited_files) {
+      if (std::ranges::find(keep, fd) == keep.end()) disconnect(fd);
+    }
     body();
   } catch (const std::exception& error) {
     say(error.what());

@@ -49,8 +49,9 @@ class SharedArray {
 // only `keep`. It runs `body`, and then ends without running the parent's exit handlers.
 pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body);
 
-// Records the files that are open now as the program's own: spawn() leaves them open, since
-// callbacks may use them.
+// Records the files that are open now as the program's own. spawn() leaves them open, since
+// callbacks may use them, but puts a dead socket in place of each connection, event loop, and pipe
+// that is read. Processes that shared one of those would take each other's replies.
 void note_inherited_files();
 
 // If standard output or error is closed, the next file to be opened takes its number, and with it
@@ -59,7 +60,8 @@ void occupy_standard_files();
 void flush_standard_output();  // throws JobFailed if anything that was printed has been lost
 
 // Forked processes share a file's offset, so one's seek would misdirect another's read. This opens
-// again, under the same descriptor, each of the program's files that is open only for reading.
+// again, under the same descriptor, each of the program's files that is open for reading. It can
+// then be written only if it appends, since workers would overwrite each other.
 void unshare_file_offsets();
 
 // The envelope that /proc gives for a thread: R, S, D, T, Z and so on. X if it is gone.

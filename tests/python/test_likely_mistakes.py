@@ -37,9 +37,10 @@ def advect(u=U, **arguments):
     (lambda cells: np.gradient(cells, axis=1), {"lon": 1}, "lat"),
     (lambda cells: np.roll(cells, -2, 2), 1, "lon"),
     (lambda cells: cells - cells.mean(axis=0), 0, "time")])
-def test_too_little_depth_is_noticed(capfd, func, depth, dim):
-    overlap(func, depth)
-    assert TOO_LITTLE.format(dim) in capfd.readouterr().err
+def test_too_little_depth_is_refused(tmp_path, func, depth, dim):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format(dim)):
+        overlap(func, depth)
+    assert not (tmp_path / "out.nc").exists()
 
 
 def test_too_little_depth_fails_a_check(tmp_path):
@@ -73,9 +74,7 @@ def test_enough_depth_gives_no_warning(capfd, func, options):
     (lambda: bw.label(SST[0], above=11, connectivity=4, processes=2), "give 1 for 4 neighbors"),
     (lambda: advect(x=[-60, 60]), "1 of 2 particles start with x outside the grid, whose lon goes from 0 to 354"),
     (lambda: advect(x=[20], y=[60], periodic="lon"), "start with y outside"),
-    (lambda: advect(U.assign_attrs(units="centimeter/s")), "divided by 100"),
-    (lambda: advect(U.rename(lon="x").assign_coords(x=("x", U.lon.values, {"units": "km"})).assign_attrs(units="m/s"),
-                    step=1, duration=2), "in m/s and the coordinates are in km")])
+    (lambda: advect(U.assign_attrs(units="centimeter/s")), "divided by 100")])
 def test_a_likely_mistake_gives_a_warning_at_the_analysts_line(call, message):
     with pytest.warns(UserWarning, match=message) as caught:
         call()
@@ -91,6 +90,8 @@ def test_their_correct_neighbors_give_none():
 
 
 @pytest.mark.parametrize("call, message", [
+    (lambda: advect(U.rename(lon="x").assign_coords(x=("x", U.lon.values, {"units": "km"})).assign_attrs(units="m/s"),
+                    step=1, duration=2), "in m/s and the coordinates are in km"),
     (lambda: advect(duration=5), "give a unit to both"),
     (lambda: advect(U.expand_dims(time=np.array([9, 0], "M8[D]"))), "times must rise"),
     (lambda: advect(duration="7200"), "`duration` must be a length of time"),

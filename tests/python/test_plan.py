@@ -201,11 +201,12 @@ def test_a_block_cannot_change_the_input_or_a_merged_value_for_others(run):
     assert run(job, machines=1, processes=1).get(seen) == [(0, 5, False)] * 4
 
 
-def test_the_callers_threads_go_on_while_a_job_runs(run):
-    (asked, ask), (answered, answer) = os.pipe(), os.pipe()
-    threading.Thread(target=lambda: os.write(answer, os.read(asked, 1)), daemon=True).start()
+def test_the_callers_threads_go_on_while_a_job_runs(run, tmp_path):
+    (asked, ask), answer = os.pipe(), tmp_path / "answer"
+    os.mkfifo(answer)
+    threading.Thread(target=lambda: answer.write_bytes(os.read(asked, 1)), daemon=True).start()
     job = numbered(1)
-    echo = job.merge(lambda state: os.write(ask, b"?") and os.read(answered, 1), operator.add)
+    echo = job.merge(lambda state: os.write(ask, b"?") and answer.read_bytes(), operator.add)
     assert run(job, machines=1).get(echo) == b"?"
 
 

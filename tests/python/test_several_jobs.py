@@ -187,6 +187,9 @@ bw.top(field, 1)
     "field = lazy * n",
     "field = lazy * np.full(4, n)",
     "field = (lazy * n).rolling(x=2).mean()",
+    "field = lazy.rolling(x=2).mean()[n:n + 2]",
+    "field = lazy.astype(['', 'i1', 'f4'][n])",
+    "bw.map_overlap(lambda cells: cells > n, field, depth=0, output='warm.nc')",
 ])
 def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     folder = jobs.folder

@@ -1,0 +1,41 @@
+# What the fingerprint covers in Python, and which checks raise
+
+2027-01-05
+
+## The problem
+[A review](reviews/wrong-answers.md) left two ways in which a resume gave the earlier answer with status 0. A callback's variables were not covered, such as a threshold
+from a settings file, and a call of the library has no `add_to_fingerprint`. Nor were the slices and functions of a graph that is left to Dask.
+We then found two more: the type in `astype`, and the attributes by which a variable is decoded.
+
+The opposite mistake is as bad in practice. Each of 1,000 machines runs the script for itself, and they refuse each other if the hash differs.
+
+| option | outcome |
+| --- | --- |
+| hash a pickle, or use `dask.tokenize` | Not built. Sets are ordered by each interpreter's own seed, xarray gives each open file a random id, and Dask's names derive from that. |
+| only numbers and texts that a callback names | Not built. It misses a mask, a table, `args.limit` and every graph. |
+| **a walk of our own, by value** | `tests/python/test_fingerprint.py` has over 50 kinds of value. Each gives one hash in two interpreters, and another when a setting changes. |
+
+The walk follows the analyst's own code wherever it leads, but not the globals of installed libraries. It looks inside the objects of packages that are known to hold
+values, and takes only the type of any other. In a graph, the name of a layer stands for the hash of that layer, so `a - b` differs from `b - a` whatever their names are.
+A graph that [we translate](xarray-variables.md) is still hashed by its translation, which does not grow with the number of chunks.
+
+A variable that does differ between machines now gets the job refused. That is right for unseeded random numbers, and a nuisance for a scratch folder, so
+`leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so in such a function a number that is near the present time is left out.
+
+## What it cannot see
+- Files that a callback reads and that are not declared re-readable, and the environment.
+- The contents of another library's objects, such as a fitted model; and the attributes of a DataArray that are not numbers.
+- The variables that a C++ lambda captures.
+
+## Warnings
+`map_overlap` returned an answer that its own check had found to depend on the blocks: `a - a.mean(0)` was off by 1.8 m/s, under one line of warning.
+The rule is now that a check which finds an answer wrong raises an error. We went through every warning in both languages.
+
+| warning | now |
+| --- | --- |
+| `map_overlap`'s function looks beyond its depth | an error |
+| `advect` on a plane has m/s and km, so it is wrong by a factor of 1,000 if the attributes are true | an error |
+| `advect` converts cm/s; particles start outside the grid, and are NaN | warnings: the answer is right for what was given |
+| `label` has no bound on a mask, an empty range, or a large connectivity; `map_overlap` makes an outer product | the same |
+| `--check` finds that a merge rounds, or keeps its first value | remarks: either may be meant. All its other findings were errors already |
+| options that are misspelt or ignored, a fault that never came, a ledger without TLS, spilling | warnings: none bears on the answer |

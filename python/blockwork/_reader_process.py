@@ -1,0 +1,108 @@
+"""A freshly started interpreter that reads remote arrays for the process which started it.
+
+Unlike a fork, it has none of the script's connections, event loops or threads, so any library works in it.
+It gets each array as a pickle, and so opens it afresh.
+"""
+
+import concurrent.futures
+import contextlib
+import functools
+import os
+import pickle
+import socket
+import subprocess
+import sys
+import threading
+import warnings
+from multiprocessing.connection import Connection
+from typing import Any
+
+from ._node import HANDOVER_VARIABLE
+from ._stamps import stamp_of
+
+_DEADLINE_SECONDS = 600
+_START = "import sys; sys.path[:] = sys.argv[2:]; from blockwork._reader_process import serve; serve(int(sys.argv[1]))"
+
+
+class Changed(Exception):
+    """The place's stamp is not the one that the job began with."""
+
+
+class ReaderProcess:
+    """It starts with the first request, and ends when its connection does. Any thread may call."""
+
+    def __init__(self) -> None:
+        self._owner: int | None = None
+        self._lock = threading.Lock()
+
+    def _start(self) -> None:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            # In a session of its own, it does not get the Ctrl-C at which the workers go on to save their blocks.
+            self._process = subprocess.Popen(
+                [sys.executable, "-c", _START, str(theirs.fileno()), *map(str, sys.path)], stdin=subprocess.DEVNULL,
+                pass_fds=[theirs.fileno()], start_new_session=True,
+                env={name: value for name, value in os.environ.items() if name != HANDOVER_VARIABLE})
+        self._connection, self._owner = Connection(ours.detach()), os.getpid()
+
+    def call(self, name: str, function: Any, *arguments: Any) -> Any:
+        """Runs a function of this module there. `name` is that of the input, for messages."""
+        with self._lock:
+            if self._owner != os.getpid():
+                self._start()
+            try:
+                self._connection.send((function, arguments))
+                if not self._connection.poll(_DEADLINE_SECONDS):
+                    raise TimeoutError(f"no answer in {_DEADLINE_SECONDS} s")
+                error, value = self._connection.recv()
+            except BaseException as broken:
+                self.stop()  # or the next request would get this one's reply
+                if isinstance(broken, (EOFError, OSError)):
+                    raise OSError(f"cannot read {name}: {str(broken) or 'the reading process died'}") from None
+                raise
+        if error is None:
+            return value
+        raise Changed if error == Changed.__name__ else OSError(f"cannot read {name}: {error}: {value}")
+
+    def stop(self) -> None:
+        if self._owner == os.getpid():
+            self._owner = None
+            self._process.kill()
+            self._process.wait()
+            self._connection.close()
+
+
+_opened = functools.lru_cache(maxsize=128)(pickle.loads)
+
+
+def open_array(array: bytes) -> None:
+    _opened(array)
+
+
+def stamps(places: list[bytes], with_chunks: bool) -> list[str]:
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        return list(pool.map(lambda place: stamp_of(place, with_chunks), [_opened(place) for place in places]))
+
+
+def read(array: bytes, place: bytes, stamp: str, method: str, arguments: tuple, keywords: dict) -> Any:
+    """If the stamp is the same after a read, then the read saw the version that the job began with."""
+    try:
+        cells = getattr(_opened(array), method)(*arguments, **keywords)
+        return cells.get_duck_array() if hasattr(cells, "get_duck_array") else cells  # xarray's may still be lazy
+    finally:  # a change also explains why a read failed
+        if stamp and stamp_of(_opened(place)) != stamp:
+            raise Changed
+
+
+def serve(descriptor: int) -> None:
+    warnings.simplefilter("ignore")  # whatever opening an array has to say, it has said in the script
+    connection = Connection(descriptor)
+    with contextlib.suppress(EOFError, OSError):
+        while True:
+            function, arguments = connection.recv()
+            try:
+                reply = None, function(*arguments)
+            except Exception as error:
+                reply = type(error).__name__, str(error)
+            connection.send(reply)
+    os._exit(0)  # libraries may wait for their threads at exit

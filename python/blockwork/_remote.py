@@ -1,0 +1,196 @@
+"""Arrays that are neither in memory nor in a local file, such as those on S3, OPeNDAP or Icechunk.
+
+Their libraries work through connections, event loops and threads, which a fork does not have. So a worker
+leaves every read of such an array to a `ReaderProcess` of its own.
+"""
+
+import atexit
+import contextlib
+import dataclasses
+import io
+import pickle
+import re
+import weakref
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from . import _reader_process
+from ._errors import BadInput, JobFailed, warn
+from ._stamps import store_of
+
+_READS_OF_ZARR = [f"get_{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
+
+_redirected: list[Any] = []  # in a worker, the job's remote arrays
+_to_close: weakref.WeakSet = weakref.WeakSet()
+
+
+@dataclasses.dataclass
+class _Place:
+    name: str
+    pickled: bytes  # what `stamp_of` takes
+    stamp: str = ""  # by one request
+    whole_stamp: str = ""
+
+
+def _is_in_this_process(file_system: Any) -> bool:
+    return "memory" in getattr(file_system, "sync_fs", file_system).protocol
+
+
+def _place_of_zarr(array: Any) -> tuple[str, Any] | None:
+    store = store_of(array)
+    if type(store).__name__ in ("LocalStore", "MemoryStore", "ZipStore") or (
+            hasattr(store, "fs") and _is_in_this_process(store.fs)):
+        return None
+    return f"{array.path or 'the array'} in {getattr(store, 'path', None) or 'a ' + type(store).__name__}", array
+
+
+def _place_of_file(file: Any) -> tuple[str, Any] | None:
+    if isinstance(file, str):
+        return (file, file) if re.match(r"(\[.*\])?(?!file:)\w+://", file) else None
+    if hasattr(file, "fs") and hasattr(file, "path"):
+        return None if _is_in_this_process(file.fs) else (file.path, (file.fs, file.path))
+    is_local = not hasattr(file, "read") or isinstance(getattr(file, "raw", file), (io.BytesIO, io.FileIO))
+    return None if is_local else (f"a {type(file).__name__}", None)
+
+
+def _place_of(array: Any) -> tuple[str, Any] | None:
+    """Its name, and what `stamp_of` takes. None for an array that a fork can read."""
+    package = type(array).__module__.partition(".")[0]
+    if package == "zarr":
+        return _place_of_zarr(array)
+    if package == "netCDF4":
+        return _place_of_file(array.group().filepath())
+    if type(array).__name__ == "PydapArrayWrapper":
+        url = getattr(getattr(array.array, "_data", None), "baseurl", None)
+        return url or "a dataset of Pydap", url
+    manager = getattr(getattr(array, "datastore", None), "_manager", None) or getattr(array, "manager", None)
+    return _place_of_file((getattr(manager, "_args", None) or [None])[0])
+
+
+def _close_at_exit(array: Any) -> None:
+    """A job's callbacks may keep an array until the process ends. HDF5 then crashes if it has to close one of
+    Python's file objects."""
+    if type(array).__name__ == "H5NetCDFArrayWrapper":
+        _to_close.add(array.datastore._manager)
+    elif type(array).__module__.startswith("h5py") and array.file.driver == "fileobj":
+        atexit.register(array.file.close)
+
+
+@atexit.register
+def _close_files() -> None:
+    for manager in list(_to_close):
+        manager.close()
+
+
+def _pickled(value: Any) -> bytes:
+    """Cloudpickle, which comes with Dask, can also send a class that the script defines."""
+    with contextlib.suppress(ImportError):
+        import cloudpickle
+
+        return cloudpickle.dumps(value)
+    return pickle.dumps(value)
+
+
+def _without_secrets(name: str) -> str:
+    """A URL's password and its query, which may be a signature, must not reach the ledger or a log."""
+    return re.sub(r"(?<=://)[^/]*@|\?.*", "", name)
+
+
+def _redirected_array(number: int) -> Any:
+    return _redirected[number]
+
+
+@contextlib.contextmanager
+def _refusing(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise BadInput(f"each worker must open {name} afresh, but that fails ({error}). Open it read-only, by its "
+                       "URL or through fsspec; or load it; or copy it to a local file") from None
+
+
+class RemoteInput(contextlib.AbstractContextManager):
+    """The remote ones among a job's arrays. Raises BadInput if a worker could not open one."""
+
+    def __init__(self, arrays: Iterable[Any]) -> None:
+        self._reader = _reader_process.ReaderProcess()
+        self._places: dict[Any, _Place] = {}
+        self._arrays: list[tuple[Any, bytes, _Place]] = []
+        for array in arrays:
+            _close_at_exit(array)
+            if found := _place_of(array):
+                self._add(array, *found)
+
+    def _add(self, array: Any, name: str, where: Any) -> None:
+        key = where if isinstance(where, (str, tuple)) else id(array)
+        with _refusing(name := _without_secrets(name)):
+            if key not in self._places:
+                self._places[key] = _Place(name, _pickled(where))
+            # netCDF4's own variables have no pickle. Its library connects again, and they are checked at the end.
+            if not type(array).__module__.startswith("netCDF4"):
+                self._arrays.append((array, _pickled(array), self._places[key]))
+
+    def __enter__(self) -> "RemoteInput":
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(self._reader.stop)
+            for _, pickled, place in {type(entry[0]): entry for entry in self._arrays}.values():
+                with _refusing(place.name):
+                    self._reader.call(place.name, _reader_process.open_array, pickled)
+            for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):
+                place.stamp, place.whole_stamp = stamp, whole
+            if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
+                warn(f"{unwatched[0]} cannot be watched for changes: make sure that nobody writes to it during the job")
+            on_failure.pop_all()
+        return self
+
+    def __exit__(self, *_: Any) -> None:
+        self._reader.stop()
+
+    @property
+    def stamps(self) -> list[tuple[str, str, str]]:
+        """For the fingerprint."""
+        return sorted((place.name, place.stamp, place.whole_stamp) for place in self._places.values())
+
+    def _stamps(self, with_chunks: bool) -> list[str]:
+        places = list(self._places.values())
+        if not places:
+            return []
+        name = places[0].name + (" or another remote input" if len(places) > 1 else "")
+        try:
+            return self._reader.call(name, _reader_process.stamps, [place.pickled for place in places], with_chunks)
+        except OSError as error:  # a store that cannot be reached is not bad input
+            raise JobFailed(str(error)) from None
+
+    def check_unchanged(self) -> None:
+        """Call before the result is used. This also sees a chunk of Zarr that was written in place."""
+        for place, now in zip(self._places.values(), self._stamps(True)):
+            if place.whole_stamp not in ("", now):
+                raise _changed(place, ", so its result and any output may be a mixture")
+
+    def start_worker(self) -> None:
+        """Changes the class of the worker's copy of each array, so that all routes to its cells are covered."""
+        self._reader = _reader_process.ReaderProcess()
+        for array, pickled, place in self._arrays:
+            kind = type(array)
+            reads = _READS_OF_ZARR if kind.__module__.startswith("zarr") else ["__getitem__"]
+            members = {method: self._read_by(method, pickled, place) for method in reads}
+            # A copy, or an array in a restored state, must not go back to reading for itself.
+            members["__reduce_ex__"] = lambda _, protocol, number=len(_redirected): (_redirected_array, (number,))
+            object.__setattr__(array, "__class__", type(kind)(kind.__name__, (kind,), members | {"__slots__": ()}))
+            _redirected.append(array)
+
+    def _read_by(self, method: str, pickled: bytes, place: _Place) -> Any:
+        def read(_: Any, *arguments: Any, **keywords: Any) -> Any:
+            if keywords.get("out") is not None:
+                raise BadInput(f"{place.name} is remote, and cannot be read with `out`: use what the call returns")
+            try:
+                return self._reader.call(place.name, _reader_process.read, pickled, place.pickled, place.stamp,
+                                         method, arguments, keywords)
+            except _reader_process.Changed:
+                raise _changed(place) from None
+
+        return read
+
+
+def _changed(place: _Place, consequence: str = "") -> BadInput:
+    return BadInput(f"{place.name} changed during the job{consequence}: open it again, and start a new job")

@@ -1,0 +1,126 @@
+"""Tells one version of a remote file or Zarr array from another, by what its store says of it.
+
+A place is a URL, a file system of fsspec with a path, or a Zarr array. A stamp is a text, which is
+empty if the store says nothing that would change.
+"""
+
+import asyncio
+import email.utils
+import hashlib
+import itertools
+import math
+import urllib.error
+import urllib.request
+from collections.abc import Mapping
+from typing import Any
+
+_VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
+_MAX_WATCHED_CHUNKS = 20_000  # every machine asks for their stamps
+_REQUESTS_AT_ONCE = 32
+
+
+def _stamp_from(about: Mapping[str, Any]) -> str:
+    version = sorted((key.lower(), str(value)) for key, value in about.items() if key.lower() in _VERSION_KEYS and value)
+    return repr((version, about.get("size", about.get("Content-Length")))) if version else ""
+
+
+def _stamp_of_url(url: str) -> str:
+    """It is a plain file if it has netCDF's suffix for that, and otherwise OPeNDAP."""
+    address, _, options = url.partition("#")
+    is_file = "bytes" in options
+    if not is_file:
+        address = address.partition("?")[0].replace("dap4://", "https://").replace("dap2://", "https://") + ".dds"
+    if not address.startswith(("http://", "https://")):
+        return ""
+    try:
+        reply = urllib.request.urlopen(urllib.request.Request(address, method="HEAD" if is_file else "GET"))
+    except urllib.error.HTTPError as error:
+        if error.code >= 500 or error.code == 429:
+            raise
+        return ""  # it wants a password, say, which only the netCDF library has
+    with reply:
+        dates = [reply.headers[name] for name in ("Last-Modified", "Date")]
+        if not is_file and all(dates):  # a server that computes its replies may date them to the present
+            modified, now = map(email.utils.parsedate_to_datetime, dates)
+            if (now - modified).total_seconds() <= 1:
+                return ""
+        return _stamp_from(dict(reply.headers))
+
+
+def store_of(array: Any) -> Any:
+    """A Zarr array's, without the wrappers that log or cache."""
+    from zarr.storage import WrapperStore
+
+    store = array.store
+    while isinstance(store, WrapperStore):
+        store = store._store
+    return store
+
+
+async def _stamp_of_key(store: Any, key: str) -> str:
+    """Raises FileNotFoundError."""
+    if hasattr(store, "fs"):
+        store.fs.invalidate_cache()
+        return _stamp_from(await store.fs._info(f"{store.path.rstrip('/')}/{key}" if store.path else key))
+    if type(store).__name__ == "ObjectStore":
+        return _stamp_from(await store.store.head_async(key))
+    if not await store.exists(key):
+        raise FileNotFoundError(key)
+    return getattr(getattr(store, "session", None), "snapshot_id", "")  # one of Icechunk never changes
+
+
+async def _listing(store: Any, prefix: str) -> list[tuple[str, str]]:
+    if not hasattr(store, "fs"):
+        return [(one["path"], _stamp_from(one)) for one in await store.store.list(prefix or None).collect_async()]
+    store.fs.invalidate_cache()
+    found = await store.fs._find(f"{store.path.rstrip('/')}/{prefix}", detail=True)
+    return [(path, _stamp_from(about)) for path, about in found.items()]
+
+
+async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[str, str]] | None:
+    """None if there are too many."""
+    counts = [math.ceil(length / size) for length, size in zip(array.shape, array.shards or array.chunks)]
+    if math.prod(counts) > _MAX_WATCHED_CHUNKS:
+        return None
+    is_on_web = "http" in store.fs.protocol if hasattr(store, "fs") else type(store.store).__name__ == "HTTPStore"
+    if not is_on_web:
+        try:
+            return await _listing(store, prefix)
+        except Exception as error:  # a bucket may be read but not listed; obstore's error for that is its own
+            if not type(error).__name__.startswith("Permission"):
+                raise
+    turns = asyncio.Semaphore(_REQUESTS_AT_ONCE)
+
+    async def of_chunk(key: str) -> tuple[str, str]:
+        async with turns:
+            try:
+                return key, await _stamp_of_key(store, prefix + key)
+            except FileNotFoundError:
+                return key, "absent"
+
+    positions = itertools.product(*map(range, counts))
+    return await asyncio.gather(*(of_chunk(array.metadata.encode_chunk_key(one)) for one in positions))
+
+
+async def _stamp_of_array(array: Any, with_chunks: bool) -> str:
+    store, prefix = store_of(array), f"{array.path}/" if array.path else ""
+    stamp = await _stamp_of_key(store, prefix + ("zarr.json" if array.metadata.zarr_format == 3 else ".zarray"))
+    if not (stamp and with_chunks) or hasattr(store, "session"):
+        return stamp
+    chunks = await _stamps_of_chunks(array, store, prefix)
+    return "" if chunks is None else hashlib.sha256(repr((stamp, sorted(chunks))).encode()).hexdigest()
+
+
+def stamp_of(place: Any, with_chunks: bool = False) -> str:
+    """One request, which for a Zarr array sees only the metadata. `with_chunks` may take many."""
+    if place is None:
+        return ""
+    if isinstance(place, str):
+        return _stamp_of_url(place)
+    if isinstance(place, tuple):
+        file_system, path = place
+        file_system.invalidate_cache()
+        return _stamp_from(file_system.info(path))
+    from zarr.core.sync import sync  # a store's connections belong to Zarr's event loop
+
+    return sync(_stamp_of_array(place, with_chunks))

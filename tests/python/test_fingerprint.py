@@ -1,0 +1,123 @@
+"""The fingerprint changes with all that a callback or a lazy field uses, and with nothing else."""
+
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import blockwork as bw
+
+PRELUDE = """
+import argparse, collections, dataclasses, datetime, functools, json, logging, pathlib, sys, threading, time, uuid
+import dask, dask.array as da, numba, numpy as np, pandas as pd, xarray as xr
+from scipy import interpolate, ndimage, sparse, spatial
+from blockwork._digest import digest_of
+import settings
+n = settings.n
+lazy, plain = xr.open_dataarray("sst.nc", chunks=dict(t=2, x=3)), xr.open_dataarray("sst.nc")
+log, lock, random = logging.getLogger(uuid.uuid4().hex), threading.Lock(), np.random.default_rng()
+started, ticks, today = time.time(), time.perf_counter(), datetime.datetime.now()
+
+@dataclasses.dataclass
+class Model:
+    depth: int = 0
+    def __call__(self, cells): return cells + self.depth
+
+class Limits:
+    top = n
+
+def helper(cells): return cells > n
+"""
+
+# Each depends on n.
+VALUES = """
+lambda cells: cells > n
+lambda cells, k=n: cells > k
+(lambda k: lambda cells: cells > k)(n)
+lambda cells: helper(cells)
+lambda cells: cells > settings.n
+lambda cells: settings.limit(cells)
+lambda cells: cells > Limits.top
+lambda: (log, lock, random, np.random.rand(), n)
+lambda: (time.time() - started, time.perf_counter() - ticks, datetime.datetime.now() - today, n)
+functools.partial(ndimage.gaussian_filter, sigma=n)
+numba.njit(helper)
+functools.cache(helper)
+np.vectorize(helper)
+Model(n)
+Model(n).__call__
+collections.namedtuple("Pair", "a b")(0, n)
+collections.defaultdict(list, a=[n])
+argparse.Namespace(limit=n)
+{name: n for name in {"u", "v", "w", "x"}}
+{"u", "v", "w", str(n)}
+pathlib.Path(str(n))
+np.arange(4) == n
+np.float32(n)
+np.array([n], "M8[D]")
+np.array(["u", n], object)
+np.ma.masked_equal(np.arange(4), n)
+np.array([(1, n)], np.dtype("i1, f8", align=True))
+np.random.default_rng(n)
+pd.DataFrame(dict(a=["u", "v"], b=[0, n]), pd.date_range("2000", periods=2))
+pd.Timestamp(2000, 1, n)
+interpolate.CubicSpline([0, 1, 2], [0, n, 0])
+sparse.eye(3, format="csr") * n
+spatial.KDTree(np.arange(99.).reshape(33, 3) * n)
+plain[n]
+plain.isel(t=xr.DataArray([0, n]), x=xr.DataArray([1, 2]))
+plain.assign_coords(x=plain.x + n).to_dataset()
+lazy.cumsum("t")[n:n + 2]
+lazy.rolling(t=n + 1).mean()
+getattr(lazy.rolling(t=2), ["", "min", "max"][n])()
+lazy.shift(x=n).chunk(t=-1, x=1)
+lazy.roll(x=n).coarsen(t=2).mean()
+lazy.groupby(xr.DataArray([0, 1, n, 0, 1, 2], dims="t", name="g")).mean()
+lazy.interp(x=[0.5, n + 0.5])
+lazy.pad(x=1, constant_values=n)
+lazy.isel(x=[4, n, 0]).sortby("x")
+lazy.data.map_blocks(lambda cells: cells * n)
+lazy.data.map_overlap(helper, depth=1, boundary="reflect")
+lazy.data.reshape(-1)[n:][:9]
+xr.apply_ufunc(Model(n), lazy, dask="parallelized")
+[None, lazy.cumsum("t") - lazy.cumsum("x"), lazy.cumsum("x") - lazy.cumsum("t")][n]
+da.from_delayed(dask.delayed(np.full)(3, n), (3,), int)
+da.from_array(np.arange(4) * n, 2, name=False).cumsum(0)
+(lazy * n).persist()
+functools.reduce(lambda field, _: field + n, range(600), lazy.data)
+""".strip().splitlines()
+
+
+@pytest.fixture(scope="module")
+def digests(tmp_path_factory):
+    """From three interpreters, of which the last has another setting."""
+    folder = tmp_path_factory.mktemp("digests")
+    xr.DataArray(np.arange(36.).reshape(6, 6), dict(x=range(6)), ("t", "x"), "sst").to_netcdf(folder / "sst.nc")
+    (folder / "settings.py").write_text("import sys\nn = int(sys.argv[1])\ndef limit(cells): return cells > n\n")
+    (folder / "job.py").write_text(PRELUDE + f"print(json.dumps(list(map(digest_of, [{', '.join(VALUES)}]))))")
+    runs = [subprocess.Popen([sys.executable, "job.py", n], cwd=folder, stdout=subprocess.PIPE,
+                             env=os.environ | {"PYTHONHASHSEED": str(seed)}) for seed, n in enumerate("112", 1)]
+    return dict(zip(VALUES, zip(*[json.loads(run.communicate()[0]) for run in runs])))
+
+
+def test_two_machines_agree(digests):
+    assert [value for value, (one, other, _) in digests.items() if one != other] == []
+
+
+def test_another_setting_is_noticed(digests):
+    assert [value for value, (one, _, changed) in digests.items() if one == changed] == []
+
+
+def test_a_variable_can_be_left_out(tmp_path):
+    def run(scratch, limit):
+        job = bw.Job(cells=2, blocks=2)
+        job.load(lambda: (scratch, limit)[1])
+        job.leave_out_of_fingerprint("scratch")
+        job.run(dir=tmp_path / f"{scratch}{limit}", processes=1)
+        return json.loads((tmp_path / f"{scratch}{limit}" / "job.json").read_text())["fingerprint"]
+
+    assert run("a", 1) == run("b", 1) != run("b", 2)
