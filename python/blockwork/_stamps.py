@@ -20,7 +20,8 @@ _REQUESTS_AT_ONCE = 32
 
 
 def _stamp_from(about: Mapping[str, Any]) -> str:
-    version = sorted((key.lower(), str(value)) for key, value in about.items() if key.lower() in _VERSION_KEYS and value)
+    version = sorted((key.lower(), str(value)) for key, value in about.items()
+                     if key.lower() in _VERSION_KEYS and value)
     return repr((version, about.get("size", about.get("Content-Length")))) if version else ""
 
 

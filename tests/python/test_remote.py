@@ -63,7 +63,8 @@ class Server(http.server.BaseHTTPRequestHandler):
 
     @staticmethod
     def opendap(version, query):
-        ranges = [part.rstrip("]").split(":") for part in unquote(query).split("[")[1:]] or [[0, STEPS - 1], [0, 7], [0, 7]]
+        ranges = [part.rstrip("]").split(":") for part in unquote(query).split("[")[1:]]
+        ranges = ranges or [[0, STEPS - 1], [0, 7], [0, 7]]
         time, y, x = [range(int(along[0]), int(along[-1]) + 1) for along in ranges]
         cells = np.repeat(np.array(time) + 1000 * (version == "new"), len(y) * len(x)).astype(">f4")
         dds = f"Dataset {{\n Float32 u[time = {len(time)}][y = {len(y)}][x = {len(x)}];\n}} u;\nData:\n"
