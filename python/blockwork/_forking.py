@@ -44,7 +44,8 @@ def _is_live(value: Any) -> bool:
 def refuse_live_objects(functions: Iterable[Any], values: Iterable[Any]) -> None:
     """Raises BadInput if the callbacks' `functions`, or the `values` that they use, cannot work after a fork."""
     values = [getattr(value, "__self__", value) if type(value).__name__ == "method" else value for value in values]
-    found = [f"a {type(value).__name__} that the script has opened" for value in values if _is_live(value)]
+    found = [f"the script's {type(value).__module__.partition('.')[0]}.{type(value).__name__}"
+             for value in values if _is_live(value)]
     if _ON_TOKIO & sys.modules.keys() and _has_started_tokio():
         modules = [value.__name__ if type(value) is type(sys) else
                    getattr(value if callable(value) else type(value), "__module__", "") for value in values]

@@ -399,13 +399,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         self._generators.find(named)
-        _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
         rereadable = self.grid._input.prepare(inputs, named)
         digest = self.grid._input.digest([*inputs, *named])
         digest.left_out = self._left_out
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
-        with _remote.RemoteInput(digest.arrays) as remote:
+        remote = _remote.RemoteInput(digest.arrays)
+        _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
+        with remote:
             identity = repr((_identity.hash_of_code(), values, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             return self._launch(run_options, identity, rereadable, remote, finish)

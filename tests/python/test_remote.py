@@ -160,7 +160,7 @@ def test_a_source_that_cannot_be_watched_gives_a_warning(analyse, tmp_path):
     ([ICECHUNK, "job = bw.Job(cells=1, blocks=1)", "job.load(lambda: repository.lookup_branch('main'))", "job.run()"],
      "uses icechunk.*open it with xarray or Zarr before the job"),
     (["import fsspec", "web = fsspec.filesystem('http')", "job = bw.Job(cells=1, blocks=1)",
-      "job.load(lambda: web.cat(url + '/u.dds'))", "job.run()"], "uses a HTTPFileSystem"),
+      "job.load(lambda: web.cat(url + '/u.dds'))", "job.run()"], "uses the script's fsspec.HTTPFileSystem"),
 ])
 def test_what_cannot_be_opened_afresh_is_refused_before_the_job_starts(analyse, tmp_path, lines, message):
     job = analyse(*lines)
@@ -173,7 +173,7 @@ def test_a_pool_of_threads_that_the_script_has_used_is_refused(run):
         pool.submit(int).result()
         job = bw.Job(cells=1, blocks=1)
         job.load(lambda: pool.submit(int).result(timeout=10))
-        with pytest.raises(bw.BadInput, match="uses a ThreadPoolExecutor.*inside the callback"):
+        with pytest.raises(bw.BadInput, match="uses the script's concurrent.ThreadPoolExecutor.*inside the callback"):
             run(job)
 
 
