@@ -82,6 +82,8 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
              "u and v point along the grid, or east and north; found if left out");
   app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
+  app.add_flag("--ignore-dates", input.ignore_dates,
+               "take the snapshots as given, although their dates fall, repeat or differ");
 }
 
 struct Request {
@@ -175,9 +177,7 @@ int main(bw::RunOptions options) {
   const Input input = request.open();
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
-  for (const std::string& line : {input.summary, input.warning}) {
-    if (!line.empty()) options.announcements.push_back(line);
-  }
+  std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
   const CensusConfig config{
       *source, request.criteria,
       choose_layout(*source, request.criteria, request.layout, options.resources()),

@@ -5,6 +5,8 @@
 
 #include "census/plan.hpp"
 
+#include <fmt/format.h>
+
 #include <blockwork/blockwork.hpp>
 #include <map>
 
@@ -18,6 +20,12 @@ namespace {
 // The moments of a slice are small, so the 64 blocks of a usual cut merge them in one level.
 constexpr std::uint32_t ways_for_sigma = 64;
 
+// What is merged at the end.
+struct Totals {
+  std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
+  InvalidValues invalid;
+};
+
 // A block's state. Each field is emptied by the step that fills the next.
 struct Tile {
   BoundaryCells boundary_cells;
@@ -26,8 +34,7 @@ struct Tile {
   std::vector<std::vector<Slice>> slices;  // of one batch
   std::vector<Cores> cores;
   bw::Labelling labelling;  // the only one that keeps anything between windows
-
-  std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
+  Totals totals;
 };
 
 using Patches = std::vector<Patch>;
@@ -60,10 +67,15 @@ class Plan {
       if (config_.labels) write_labels(*config_.labels);
       list_eddies(catalog);
     });
-    const bw::Merged<std::int64_t> count =
-        job_.merge([](const Tile& tile) { return tile.eddies; }, std::plus());
+    const auto add = [](Totals& all, const Totals& more) {
+      all.eddies += more.eddies;
+      all.invalid.add(more.invalid);
+    };
+    const bw::Merged<Totals> totals = job_.merge([](const Tile& tile) { return tile.totals; }, add);
     job_.run([&](bw::Result& result) {
-      if (catalog.row_count() != result.get(count)) throw bw::JobFailed("the catalog is not whole");
+      const auto [eddies, invalid] = result.get(totals);
+      if (catalog.row_count() != eddies) throw bw::JobFailed("the catalog is not whole");
+      if (invalid.count > 0) fmt::print(stderr, "blockwork: {}\n", source_.warning_about(invalid));
       finish(result);
     });
   }
@@ -124,6 +136,7 @@ class Plan {
                           layout_.stages.ghost_width};
         tile.slices.push_back(okubo_weiss(field, geometry_, criteria_));
       }
+      tile.totals.invalid.add(source_.find_invalid(box));
       source_.release(box);
     };
     job_.exchange<Patches>(ghost_links_, send, receive);
@@ -133,6 +146,7 @@ class Plan {
     job_.name_steps("read, smooth and compute W");
     job_.read([this](Tile& tile, const bw::Block& block) {
       prefetch_next_batches(block);
+      tile.totals.invalid.add(source_.find_invalid(batch_of(block)));
       tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
     });
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
@@ -220,7 +234,7 @@ class Plan {
       for (const bw::RegionTable& eddies : tile.labelling.take_regions()) {
         add_rows(eddies, geometry_, rows);
       }
-      tile.eddies += std::ssize(rows);
+      tile.totals.eddies += std::ssize(rows);
       return rows;
     });
   }

@@ -68,22 +68,6 @@ Coordinate1D read_horizontal(const FileVariable& variable) {
   return coordinate;
 }
 
-// Compares to the precision of float32, which one of the two files may have used.
-bool same_values(const FileVariable& a, const FileVariable& b) {
-  const auto close = [](double p, double q) { return !(std::abs(p - q) > 1e-7 * std::abs(p)); };
-  return std::ranges::equal(read_coordinate(a).values, read_coordinate(b).values, close);
-}
-
-// The dates of one file's snapshots, as far as they have any.
-void append_dates(const FileVariable& time, const Coordinate1D& values,
-                  std::vector<std::string>& dates) {
-  for (const double value : values.values) {
-    if (auto date = format_date(value, values.units, time.info->text("calendar"))) {
-      dates.push_back(std::move(*date));
-    }
-  }
-}
-
 }  // namespace
 
 void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
@@ -109,40 +93,14 @@ Coordinate1D read_depth(const FileVariable& field) {
   return levels;
 }
 
-void set_times(std::span<const FileVariable> parts, ModelAxes& axes) {
-  for (const FileVariable& part : parts) {
-    const std::optional<FileVariable> time = part.has_time() ? part.coordinate(0) : std::nullopt;
-    if (!time) continue;
-    const Coordinate1D values = read_coordinate(*time);
-    if (&part == parts.data()) {
-      axes.time.units = values.units;
-      axes.calendar = time->info->text("calendar");
-    }
-    if (values.units == axes.time.units) {
-      axes.time.values.insert(axes.time.values.end(), values.values.begin(), values.values.end());
-    }
-    append_dates(*time, values, axes.dates);
-  }
-  if (std::ssize(axes.time.values) != axes.snapshots) axes.time.values.clear();
-  if (std::ssize(axes.dates) != axes.snapshots) axes.dates.clear();
-}
-
-void check_same_axes(const FileVariable& first, const FileVariable& later) {
-  for (const auto& [name, axis] : {std::pair{"x", -1}, {"y", -2}, {"depth", -3}}) {
-    const auto has_axis = [axis = axis](const FileVariable& field) {
-      return axis != -3 || field.has_depth();
-    };
-    const std::int64_t expected = has_axis(first) ? first.info->shape.end()[axis] : 1;
-    const std::int64_t found = has_axis(later) ? later.info->shape.end()[axis] : 1;
-    const auto a = has_axis(first) ? first.coordinate(axis) : std::nullopt;
-    const auto b = has_axis(later) ? later.coordinate(axis) : std::nullopt;
-    const bool values_differ =
-        a && b && (!same_values(*a, *b) || (axis != -3 && a->metres() != b->metres()));
-    if (found == expected && !values_differ) continue;
-    throw BadInput(
-        fmt::format("{} does not match {}: its {} coordinate differs ({} points against {}); give "
-                    "files on the same grid",
-                    later.file->path(), first.file->path(), name, found, expected));
+void set_times(const Series& series, ModelAxes& axes) {
+  if (std::ranges::any_of(series.times(), [](double time) { return std::isnan(time); })) return;
+  axes.time = {series.times(), series.time_units()};
+  axes.calendar = series.calendar();
+  for (const double time : series.times()) {
+    std::optional<std::string> date = format_date(time, series.time_units(), series.calendar());
+    if (!date) return axes.dates.clear();
+    axes.dates.push_back(std::move(*date));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "grids/file_axes.hpp"
+#include "grids/model_fields.hpp"
 #include "grids/stagger.hpp"
 
 namespace bw::grids {
@@ -58,27 +59,6 @@ std::string summarize(const ModelGrid& model, const Remarks& remarks) {
                      velocities, units);
 }
 
-void refuse_tiles(const FileVariable& field) {
-  for (const std::string& axis : field.info->dimensions) {
-    if (axis != "face" && axis != "tile") continue;
-    field.refuse(fmt::format("{0} has an axis of tiles; cut out one (ncwa -a {1} -d {1},0)",
-                             field.describe(), axis));
-  }
-}
-
-void check_axes(const FileVariable& field) {
-  const std::vector<std::string>& axes = field.info->dimensions;
-  if (field.rank() > 4) refuse_tiles(field);
-  if (field.rank() < 2 || field.rank() > 4) {
-    field.refuse(
-        fmt::format("{} is not on the axes ([time,] [depth,] y, x); name others with --u and --v",
-                    field.describe()));
-  }
-  if (field.rank() == 4 && !field.file->is_time(axes[0]) && field.file->is_time(axes[1])) {
-    field.refuse("time comes second among the axes; order them as (time, depth, y, x) (ncpdq -a)");
-  }
-}
-
 void check_shapes(const FileVariable& u, const FileVariable& v) {
   check_axes(u);
   check_axes(v);
@@ -116,47 +96,6 @@ bool is_plain(const Dataset& dataset, std::span<const FileVariable> us,
   }
   const std::optional<CoordinatePair> axes = own_axes(us[0]);
   return axes && !has_nominal_axes(us[0], *axes);
-}
-
-bool in_centimetres(const FileVariable& field) {
-  return field.units().starts_with("cm") || field.units().starts_with("centim");
-}
-
-ModelField join_along_time(std::span<const FileVariable> parts) {
-  std::vector<Variable> variables;
-  std::vector<float> scales;
-  for (const FileVariable& part : parts) {
-    check_axes(part);
-    if (!variables.empty()) check_same_axes(parts[0], part);
-    constexpr int absent = Variable::new_axis;
-    const int rank = part.rank();
-    variables.push_back(part.values().with_axes(
-        {part.has_time() ? 0 : absent, part.has_depth() ? rank - 3 : absent, rank - 2, rank - 1}));
-    scales.insert(scales.end(), variables.back().shape()[time_axis],
-                  in_centimetres(part) ? 0.01F : 1);
-  }
-  if (scales.empty()) parts[0].refuse("holds no snapshots, as its time axis is empty");
-  return {parts[0].name(), Variable::join(variables, time_axis), std::move(scales)};
-}
-
-void set_fields(std::span<const FileVariable> us, std::span<const FileVariable> vs,
-                bool are_heights, ModelGrid& model) {
-  model.fields.push_back(join_along_time(us));
-  if (!are_heights) model.fields.push_back(join_along_time(vs));
-  const Coords& u = model.fields.front().values.shape();
-  const Coords& v = model.fields.back().values.shape();
-  if (u[time_axis] != v[time_axis] || u[depth_axis] != v[depth_axis]) {
-    us[0].refuse(fmt::format(
-        "'{}' has {} snapshots of {} levels, but '{}' has {} snapshots of {} levels; give the same "
-        "files for both",
-        us[0].name(), u[time_axis], u[depth_axis], vs[0].name(), v[time_axis], v[depth_axis]));
-  }
-  for (const ModelField& field : model.fields) {
-    model.rereadable = std::move(model.rereadable) + field.values.rereadable();
-  }
-  model.axes.snapshots = u[time_axis];
-  model.axes.depth = read_depth(us[0]);
-  set_times(us, model.axes);
 }
 
 // Whether the axes before the last two, but for at most `allowed` of them, have length 1.
@@ -251,7 +190,8 @@ Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t r
     }
     Variable values = mask.values().with_axes({Variable::new_axis, level_axis, rank - 2, rank - 1});
     const std::int64_t found = values.shape()[depth_axis];
-    if (found == 1 || found == levels || (at_surface && levels == 1)) return values;
+    if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
+    if (found == 1 || found == levels) return values;
   }
   mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
                           mask.describe(), levels, rows, columns));
@@ -304,14 +244,13 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
   if (options.ssh && !model.axes.spherical) {
     u.refuse("--ssh needs latitudes, and the grid is a plane; give them with --x and --y");
   }
-  const bool eastward =
-      cells.pair.is_1d() || u.info->text("standard_name").find("eastward") != std::string::npos;
   if (!options.ssh) {
-    model.components =
-        options.components.value_or(eastward ? Orientation::east : Orientation::grid);
+    model.components = options.components   ? *options.components
+                       : cells.pair.is_1d() ? Orientation::east
+                                            : orientation_by_name(us);
   }
 
-  set_fields(us, vs, options.ssh.has_value(), model);
+  set_fields(dataset, us, vs, cells.pair, options, model);
   if (options.mask) {
     model.mask = find_mask(required_variables(dataset, *options.mask, "--mask")[0],
                            std::ssize(model.axes.depth.values), u.rows(), v.columns(),

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace bw::grids {
 namespace {
@@ -20,9 +21,12 @@ double steps_between(const Position& from, const Position& to, const Position& n
   return along / step;
 }
 
-Stagger from_median(std::vector<double> shifts) {
+double median_of(std::vector<double> shifts) {
   std::ranges::sort(shifts);
-  const double median = (shifts[shifts.size() / 2] + shifts[(shifts.size() - 1) / 2]) / 2;
+  return (shifts[shifts.size() / 2] + shifts[(shifts.size() - 1) / 2]) / 2;
+}
+
+Stagger from_median(double median) {
   return median < -0.25 ? Stagger::after : median > 0.25 ? Stagger::before : Stagger::none;
 }
 
@@ -46,8 +50,17 @@ std::optional<Stagger> from_positions(const CoordinatePair& at_u, const Coordina
     }
   }
   if (along_rows.empty()) return std::nullopt;
-  const Stagger of_x = from_median(std::move(along_rows));
-  const Stagger of_y = from_median(std::move(along_columns));
+  const double shift_x = median_of(std::move(along_rows));
+  const double shift_y = median_of(std::move(along_columns));
+  if (const double shift = std::max(std::abs(shift_x), std::abs(shift_y)); shift > 0.9) {
+    at_v.x.refuse(
+        fmt::format("the points of v lie {:.1f} cells from those of u in {}, as if they were cut "
+                    "from different "
+                    "regions; cut both to the same cells, or give --stagger",
+                    shift, at_u.x.file->path()));
+  }
+  const Stagger of_x = from_median(shift_x);
+  const Stagger of_y = from_median(shift_y);
   if (of_x != of_y) {
     at_u.x.refuse(fmt::format(
         "the stagger is '{}' along x but '{}' along y, as if an axis was reversed; restore the "

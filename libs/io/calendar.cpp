@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <blockwork/io/calendar.hpp>
+#include <blockwork/io/series.hpp>
 #include <cmath>
 #include <map>
 #include <regex>
+
+#include "io/units.hpp"
 
 namespace bw {
 namespace {
@@ -58,11 +61,6 @@ Date date_of(std::int64_t day, Calendar calendar) {
   return date;
 }
 
-std::string lowered(std::string text) {
-  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  return text;
-}
-
 std::optional<Calendar> calendar_named(const std::string& name) {
   static const std::map<std::string, Calendar> calendars{
       {"", Calendar::mixed},          {"standard", Calendar::mixed},
@@ -71,7 +69,7 @@ std::optional<Calendar> calendar_named(const std::string& name) {
       {"noleap", Calendar::no_leap},  {"no_leap", Calendar::no_leap},
       {"365_day", Calendar::no_leap}, {"all_leap", Calendar::all_leap},
       {"366_day", Calendar::all_leap}};
-  const auto found = calendars.find(lowered(name));
+  const auto found = calendars.find(io::lowered(name));
   return found == calendars.end() ? std::nullopt : std::optional(found->second);
 }
 
@@ -96,15 +94,20 @@ std::optional<double> seconds_in(std::string unit, Calendar calendar) {
   return found == units.end() ? std::nullopt : std::optional(found->second);
 }
 
-}  // namespace
+// What units such as "hours since 1950-01-01" say.
+struct Epoch {
+  Calendar calendar;
+  double unit_seconds;
+  std::int64_t minute_seconds;  // from the start of year 0 to the epoch's minute
+  double more_seconds;
+};
 
-std::optional<std::string> format_date(double value, const std::string& units,
-                                       const std::string& calendar_name) {
+std::optional<Epoch> parse_epoch(const std::string& units, const std::string& calendar_name) {
   static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,6})-(\d\d?)-(\d\d?))"
                                   R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
                                   R"( *(?:z|utc|gmt|([+-]?)(\d\d?)(?::?(\d\d))?)? *)");
   constexpr std::size_t max_units_length = 100;
-  const std::string text = lowered(units.substr(0, max_units_length));
+  const std::string text = io::lowered(units.substr(0, max_units_length));
   const std::optional<Calendar> calendar = calendar_named(calendar_name);
   std::smatch parts;
   if (!calendar || !std::regex_match(text, parts, pattern)) return std::nullopt;
@@ -114,14 +117,42 @@ std::optional<std::string> format_date(double value, const std::string& units,
   if (!unit || origin.month < 1 || origin.month > 12 || origin.day < 1) return std::nullopt;
 
   const std::int64_t zone = (parts[8] == "-" ? -60 : 60) * (whole(9) * 60 + whole(10));
-  const double elapsed = value * *unit + (parts[7].matched ? std::stod(parts[7]) : 0);
+  return Epoch{*calendar, *unit,
+               day_number(origin, *calendar) * day_seconds + whole(5) * 3600 + whole(6) * 60 - zone,
+               parts[7].matched ? std::stod(parts[7]) : 0};
+}
+
+}  // namespace
+
+std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const TimeUnits& to) {
+  if (from.units == to.units && from.calendar == to.calendar) return Conversion();
+  const std::optional<Epoch> old = parse_epoch(from.units, from.calendar);
+  const std::optional<Epoch> wanted = parse_epoch(to.units, to.calendar);
+  // These two count the same days, and xarray writes the second for a file that had the first.
+  const auto days_of = [](std::optional<Calendar> calendar) {
+    return calendar == Calendar::mixed ? Calendar::gregorian : calendar;
+  };
+  const std::optional<Calendar> days = days_of(calendar_named(from.calendar));
+  if (days ? days != days_of(calendar_named(to.calendar)) : from.calendar != to.calendar) return {};
+  if (!old || !wanted) {
+    return same_units(from.units, to.units) ? std::optional(Conversion()) : std::nullopt;
+  }
+  const double shift = static_cast<double>(old->minute_seconds - wanted->minute_seconds) +
+                       (old->more_seconds - wanted->more_seconds);
+  return Conversion{old->unit_seconds / wanted->unit_seconds, shift / wanted->unit_seconds};
+}
+
+std::optional<std::string> format_date(double value, const std::string& units,
+                                       const std::string& calendar) {
+  const std::optional<Epoch> epoch = parse_epoch(units, calendar);
+  if (!epoch) return std::nullopt;
+  const double elapsed = value * epoch->unit_seconds + epoch->more_seconds;
   if (!(std::abs(elapsed) < 1e14)) return std::nullopt;
-  const std::int64_t seconds = day_number(origin, *calendar) * day_seconds + whole(5) * 3600 +
-                               whole(6) * 60 - zone + std::llround(elapsed);
+  const std::int64_t seconds = epoch->minute_seconds + std::llround(elapsed);
   const std::int64_t clock = (seconds % day_seconds + day_seconds) % day_seconds;
   const std::int64_t day = (seconds - clock) / day_seconds;
-  const Date date = date_of(day, *calendar);
-  if (day_number(date, *calendar) != day || date.year > max_year) return std::nullopt;
+  const Date date = date_of(day, epoch->calendar);
+  if (day_number(date, epoch->calendar) != day || date.year > max_year) return std::nullopt;
   return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}", date.year, date.month, date.day,
                      clock / 3600, clock / 60 % 60, clock % 60);
 }

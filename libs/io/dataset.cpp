@@ -7,20 +7,11 @@
 #include "io/cache/chunk_reader.hpp"
 #include "io/inspection.hpp"
 #include "io/rereadable.hpp"
+#include "io/units.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw {
 namespace {
-
-std::optional<int> time_axis_of(const DataFile& file, const VariableInfo& variable) {
-  const std::vector<std::string>& dimensions = variable.dimensions;
-  for (int axis = 0; axis < std::ssize(dimensions); ++axis) {
-    if (file.is_time(dimensions[axis])) return axis;
-  }
-  const std::vector<std::string>& unlimited = file.index().unlimited_dimensions;
-  if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
-  return std::nullopt;
-}
 
 // Makes a file without a time axis one snapshot.
 Variable with_time_axis(const Variable& variable, int axis, const std::string& name) {
@@ -72,15 +63,22 @@ Variable DataFile::variable(const std::string& name) const {
 }
 
 bool DataFile::is_time(const std::string& dimension) const {
-  const auto lowered = [](std::string text) {
-    for (char& letter : text) letter = static_cast<char>(std::tolower(std::uint8_t(letter)));
-    return text;
-  };
+  using io::lowered;
   if (lowered(dimension).starts_with("time")) return true;
   const VariableInfo* coordinate = find(dimension);
   return coordinate != nullptr &&
          (coordinate->text("axis") == "T" ||
           lowered(coordinate->text("units")).find("since") != std::string::npos);
+}
+
+std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
+  const std::vector<std::string>& dimensions = variable.dimensions;
+  for (int axis = 0; axis < std::ssize(dimensions); ++axis) {
+    if (is_time(dimensions[axis])) return axis;
+  }
+  const std::vector<std::string>& unlimited = index_->unlimited_dimensions;
+  if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
+  return std::nullopt;
 }
 
 Dataset::Dataset(const std::vector<std::string>& paths) {
@@ -92,7 +90,7 @@ Dataset::Dataset(const std::vector<std::string>& paths) {
   }
   static std::atomic<std::uint64_t> openings = 0;
   const std::uint64_t opening = ++openings;  // the same on all machines, as they run one program
-  for (io::FileIndex& index : io::inspect_files(distinct)) {
+  for (io::FileIndex& index : io::inspect_files(distinct, opening)) {
     index.opening = opening;
     std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
     shared = std::make_shared<const io::FileIndex>(std::move(index));
@@ -118,14 +116,15 @@ std::vector<std::string> Dataset::variable_names() const {
   return names;
 }
 
-Variable Dataset::variable(const std::string& name) const {
+Variable Dataset::variable(const std::string& name, const JoinOptions& options) const {
+  if (!options.ignore_dates) check_no_file_lacks(files_, name);
   const std::vector<DataFile> files = files_with(name);
   if (files.size() < 2) return (files.empty() ? files_ : files)[0].variable(name);
 
   int axis = 0;
   std::string dimension = "time";
   for (const DataFile& file : files) {
-    if (const std::optional<int> found = time_axis_of(file, *file.find(name))) {
+    if (const std::optional<int> found = file.time_axis(*file.find(name))) {
       axis = *found;
       dimension = file.find(name)->dimensions[axis];
       break;
@@ -134,7 +133,7 @@ Variable Dataset::variable(const std::string& name) const {
   std::vector<Variable> parts;
   for (const DataFile& file : files) {
     const Variable part = file.variable(name);
-    const std::optional<int> own = time_axis_of(file, part.info());
+    const std::optional<int> own = file.time_axis(part.info());
     if (own && *own != axis) {
       io::refuse(file.path(), fmt::format("'{}' has time at another place among its axes than in "
                                           "earlier files; order them alike (ncpdq -a)",
@@ -142,7 +141,7 @@ Variable Dataset::variable(const std::string& name) const {
     }
     parts.push_back(own ? part : with_time_axis(part, axis, dimension));
   }
-  return Variable::join(parts, axis);
+  return Series(parts, axis, options).values();
 }
 
 Rereadable Dataset::rereadable() const {
@@ -153,8 +152,9 @@ Rereadable Dataset::rereadable() const {
   return input.rereadable();
 }
 
-Variable open(const std::vector<std::string>& paths, const std::string& name) {
-  return Dataset(paths).variable(name);
+Variable open(const std::vector<std::string>& paths, const std::string& name,
+              const JoinOptions& options) {
+  return Dataset(paths).variable(name, options);
 }
 
 }  // namespace bw

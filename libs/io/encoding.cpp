@@ -1,8 +1,10 @@
+#include <algorithm>
 #include <bit>
 #include <blockwork/io/encoding.hpp>
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <span>
 
 #include "io/kernel.hpp"
 
@@ -25,7 +27,7 @@ template <class T, bool Swapped>
 }
 
 template <class T, bool Swapped, class Real>
-BW_IO_KERNEL void unpack_as(const std::vector<T>& missing, double scale, double offset,
+BW_IO_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset,
                             const std::byte* __restrict stored, std::int64_t count,
                             Real* __restrict values) {
   if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
@@ -47,18 +49,56 @@ BW_IO_KERNEL void unpack_as(const std::vector<T>& missing, double scale, double 
   }
 }
 
+template <class T, bool Swapped>
+BW_IO_KERNEL std::int64_t count_outside(std::span<const T> missing, T least, T greatest,
+                                        const std::byte* __restrict stored, std::int64_t count) {
+  // Nearly every row has none, and for those it is enough to know that.
+  const T fill = missing.empty() ? least : missing[0];
+  std::conditional_t<sizeof(T) <= 2, std::uint16_t, std::uint32_t> any = 0;
+  for (std::int64_t i = 0; i < count; ++i) {
+    const T value = load<T, Swapped>(stored, i);
+    any |= ((value < least) | (value > greatest)) & (value != fill);
+  }
+  std::int64_t outside = 0;
+  for (std::int64_t i = 0; any != 0 && i < count; ++i) {
+    const T value = load<T, Swapped>(stored, i);
+    if ((value < least || value > greatest) && std::ranges::count(missing, value) == 0) ++outside;
+  }
+  return outside;
+}
+
+// Calls `function(missing, swapped)`, with the type that the cells are meant to have.
+auto with_cell_type(const Encoding& encoding, auto function) {
+  const auto in_order = [&](auto missing) {
+    return encoding.swapped ? function(missing, std::true_type())
+                            : function(missing, std::false_type());
+  };
+  return std::visit(
+      [&]<class T>(const std::vector<T>& missing) {
+        if constexpr (std::signed_integral<T>) {
+          const auto* as_unsigned =
+              reinterpret_cast<const std::make_unsigned_t<T>*>(missing.data());
+          if (encoding.is_unsigned) return in_order(std::span(as_unsigned, missing.size()));
+        }
+        return in_order(std::span(missing));
+      },
+      encoding.missing);
+}
+
 template <class Real>
 void unpack_cells(const Encoding& encoding, const std::byte* stored, std::int64_t count,
                   Real* values) {
-  std::visit(
-      [&]<class T>(const std::vector<T>& missing) {
-        if (encoding.swapped) {
-          unpack_as<T, true>(missing, encoding.scale, encoding.offset, stored, count, values);
-        } else {
-          unpack_as<T, false>(missing, encoding.scale, encoding.offset, stored, count, values);
-        }
-      },
-      encoding.missing);
+  with_cell_type(encoding, [&]<class T, class Swapped>(std::span<const T> missing, Swapped) {
+    unpack_as<T, Swapped::value>(missing, encoding.scale, encoding.offset, stored, count, values);
+  });
+}
+
+template <class T>
+T nearest(double value) {
+  using Limits = std::numeric_limits<T>;
+  if (value <= static_cast<double>(Limits::lowest())) return Limits::lowest();
+  if (value >= static_cast<double>(Limits::max())) return Limits::max();
+  return static_cast<T>(std::is_integral_v<T> ? std::round(value) : value);
 }
 
 }  // namespace
@@ -73,6 +113,17 @@ void Encoding::unpack(const std::byte* stored, std::int64_t count, float* values
 
 void Encoding::unpack(const std::byte* stored, std::int64_t count, double* values) const {
   unpack_cells(*this, stored, count, values);
+}
+
+std::int64_t Encoding::count_invalid(const std::byte* stored, std::int64_t count) const {
+  return with_cell_type(*this, [&]<class T, class Swapped>(std::span<const T> absent, Swapped) {
+    return count_outside<T, Swapped::value>(absent, nearest<T>(valid_min), nearest<T>(valid_max),
+                                            stored, count);
+  });
+}
+
+bool Encoding::has_valid_range() const {
+  return std::isfinite(valid_min) || std::isfinite(valid_max);
 }
 
 }  // namespace bw

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "io/data_type.hpp"
+#include "io/units.hpp"
 
 namespace bw {
 namespace {
@@ -28,8 +29,7 @@ std::string VariableInfo::text(const std::string& attribute) const {
 bool VariableInfo::is_marked_unsigned() const {
   const bool is_signed = type == DataType::int8 || type == DataType::int16 ||
                          type == DataType::int32 || type == DataType::int64;
-  const std::string mark = text("_Unsigned");
-  return is_signed && (mark == "true" || mark == "True" || mark == "TRUE");
+  return is_signed && io::lowered(text("_Unsigned")) == "true";
 }
 
 double VariableInfo::number_or(const std::string& attribute, double otherwise) const {
@@ -85,6 +85,26 @@ void set_missing_values(Storage& storage, const VariableInfo& variable) {
   }
   std::erase_if(values, [](T value) { return std::isnan(static_cast<double>(value)); });
   storage.encoding.missing = std::move(values);
+}
+
+// CF wants the range as it is stored. Some files give it unpacked, which its type then shows.
+void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
+  const auto set = [&](const char* name, std::size_t place, bool is_least) {
+    const auto found = variable.attributes.find(name);
+    if (found == variable.attributes.end() || found->second.numbers.size() <= place) return;
+    double value = found->second.numbers[place];
+    if (found->second.integers.empty() && variable.type >= DataType::int8) {
+      value = (value - encoding.offset) / encoding.scale;
+      is_least ^= encoding.scale < 0;
+    } else if (encoding.is_unsigned && value < 0) {
+      value += std::ldexp(1, 8 * static_cast<int>(encoding.cell_bytes()));
+    }
+    if (!std::isnan(value)) (is_least ? encoding.valid_min : encoding.valid_max) = value;
+  };
+  set("valid_min", 0, true);
+  set("valid_max", 0, false);
+  set("valid_range", 0, true);
+  set("valid_range", 1, false);
 }
 
 double bytes_in(std::span<const std::int64_t> shape, std::int64_t cell_bytes) {
@@ -146,6 +166,8 @@ Storage storage_for(const VariableInfo& variable, bool swapped) {
   storage.encoding.offset = variable.number_or("add_offset", 0);
   storage.encoding.swapped = swapped;
   with_type(variable.type, [&]<class T>(T) { set_missing_values<T>(storage, variable); });
+  storage.encoding.is_unsigned = variable.is_marked_unsigned();
+  set_valid_range(storage.encoding, variable);
   return storage;
 }
 

@@ -63,6 +63,10 @@ struct Storage {
   Coords chunk_shape;
   std::vector<Codec> codecs;  // in the order in which the writer applied them
   std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, ZarrChunks> chunks;
+  // For joining files: see coordinates.hpp. Coordinates that have the same digest are taken to be
+  // equal without being read. It is 0 for other variables.
+  bool is_auxiliary_coordinate = false;
+  std::uint64_t digest = 0;
 };
 
 // All that inspecting a file finds. Its size does not depend on the number of chunks, whose index

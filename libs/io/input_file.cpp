@@ -69,6 +69,9 @@ struct OpenFiles {
   struct Entry {
     std::mutex mutex;
     std::shared_ptr<const InputFile> file;
+    // The openings that the file is known to serve. Earlier ones saw another under its name.
+    std::uint64_t first_opening = 0;
+    std::uint64_t last_opening = 0;
   };
 
   std::mutex mutex;
@@ -134,17 +137,23 @@ std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
   return file;
 }
 
-std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp) {
+std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp,
+                                                        std::uint64_t opening) {
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
-  if (!entry->file || entry->file->stamp() != stamp) entry->file = open(path);
-  if (entry->file->stamp() != stamp) refuse_as_changed(path);
+  if (!entry->file || entry->file->stamp() != stamp || opening > entry->last_opening) {
+    const std::shared_ptr<const InputFile> old = std::exchange(entry->file, open(path));
+    if (old && old->inode_ != entry->file->inode_) entry->first_opening = opening;
+    entry->last_opening = std::max(entry->last_opening, opening);
+  }
+  if (entry->file->stamp() != stamp || opening < entry->first_opening) refuse_as_changed(path);
   return entry->file;
 }
 
 std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& path) {
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
+  entry->first_opening = entry->last_opening = 0;
   return entry->file = open_if_present(path);
 }
 
@@ -159,6 +168,7 @@ InputFile::InputFile(std::string path, int descriptor)
   stamp_ = stamp_in(status);
   is_directory_ = S_ISDIR(status.st_mode);
   device_ = status.st_dev;
+  inode_ = status.st_ino;
   static const bool is_spread = has_several_hosts();
   may_be_a_copy_ = is_spread && !is_on_shared_file_system();
 }

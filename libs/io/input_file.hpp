@@ -25,8 +25,10 @@ class InputFile {
   static std::shared_ptr<const InputFile> open(const std::string& path);
   static std::shared_ptr<const InputFile> open_if_present(const std::string& path);  // or null
   // The process keeps the files that it used last open, so that it opens each of them once. Throws
-  // if the file that it opens has another stamp.
-  static std::shared_ptr<const InputFile> open_cached(const std::string& path, FileStamp stamp);
+  // if the file that it opens has another stamp. A later `opening` (see FileIndex) opens the path
+  // again, since another file with the same stamp may have the name by now.
+  static std::shared_ptr<const InputFile> open_cached(const std::string& path, FileStamp stamp,
+                                                      std::uint64_t opening = 0);
   // Opens it afresh, and keeps it for open_cached. Null if it is absent.
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
 
@@ -66,6 +68,7 @@ class InputFile {
   int descriptor_;
   FileStamp stamp_;
   dev_t device_ = 0;
+  ino_t inode_ = 0;
   bool is_directory_ = false;
   bool may_be_a_copy_ = false;
 };

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <unordered_map>
 
+#include "io/coordinates.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/kernel.hpp"
@@ -168,24 +169,29 @@ class Parts {
 FileIndex inspect_file(const std::string& path) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
   for (std::size_t i = 0; i < index->variables.size(); ++i) {
-    if (index->variables[i].dimensions != std::vector{index->variables[i].name}) continue;
-    if (const std::optional<Bytes> cells = read_coordinate(index, i)) {
-      Storage& storage = index->storage[i];
+    const VariableInfo& variable = index->variables[i];
+    Storage& storage = index->storage[i];
+    const bool is_axis = variable.dimensions == std::vector{variable.name};
+    if (const std::optional<Bytes> cells =
+            is_axis || may_be_time(variable) ? read_coordinate(index, i) : std::nullopt) {
       storage.chunks = InMemory{*cells};
       storage.chunk_shape = storage.extent = storage.shape;
       storage.codecs.clear();
     }
+    storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
+    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i);
   }
   return std::move(*index);
 }
 
-std::vector<FileIndex> inspect_files(std::span<const std::string> paths) {
+std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::uint64_t opening) {
   if (!has_several_hosts()) return inspect_here(paths);
   constexpr std::size_t min_files_in_a_part = 64;
   const auto inspect = [](auto some) { return compress(to_bytes(inspect_here(some))); };
   CoordinatePool pool;
   std::vector<FileIndex> indexes;
-  for (const Bytes& part : Parts(paths, min_files_in_a_part).share("index", inspect)) {
+  const std::string kind = "index " + std::to_string(opening);
+  for (const Bytes& part : Parts(paths, min_files_in_a_part).share(kind, inspect)) {
     for (FileIndex& index : from_bytes<std::vector<FileIndex>>(decompress(part))) {
       pool.share(indexes.emplace_back(std::move(index)));
     }

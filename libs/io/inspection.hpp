@@ -9,8 +9,8 @@ namespace bw::io {
 FileIndex inspect_file(const std::string& path);
 
 // The same for each of these, in several child processes, and once for all the machines of a job.
-// Throws for the first that is at fault.
-std::vector<FileIndex> inspect_files(std::span<const std::string> paths);
+// Throws for the first that is at fault. A later `opening` (see FileIndex) inspects them afresh.
+std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::uint64_t opening);
 
 // FileStamp::of, once for all the machines of a job.
 std::vector<FileStamp> shared_stamps(std::span<const std::string> paths);

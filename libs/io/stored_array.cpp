@@ -61,14 +61,18 @@ void fill(std::span<std::byte> cells, const std::string& value) {
 
 }  // namespace
 
-StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable)
+StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable,
+                         Conversion conversion)
     : file_(std::move(file)),
       variable_(variable),
       name_(file_->variables.at(variable).name),
-      storage_(file_->storage.at(variable)) {
+      storage_(file_->storage.at(variable)),
+      encoding_(storage_.encoding) {
   if (!storage_.unreadable.empty()) {
     refuse(file_->path, fmt::format("'{}' {}", name_, storage_.unreadable));
   }
+  encoding_.scale *= conversion.scale;
+  encoding_.offset = conversion(encoding_.offset);
   const Bytes identity = to_bytes(file_->path, file_->stamp, file_->opening, name_);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
@@ -77,13 +81,12 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
   strides_ = c_strides(chunk_shape_, encoding().cell_bytes());
 }
 
-const Encoding& StoredArray::encoding() const { return storage_.encoding; }
 bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
 void StoredArray::check_unchanged() const {
   if (is_in_memory() || !storage_.directory.empty()) return;
-  InputFile::open_cached(file_->path, file_->stamp)->check_unchanged();
+  InputFile::open_cached(file_->path, file_->stamp, file_->opening)->check_unchanged();
 }
 
 std::int64_t StoredArray::chunk_at(const Coords& cell) const {
@@ -121,7 +124,8 @@ bool StoredArray::is_in_one_file() const {
 bool StoredArray::is_on_shared_file_system() const noexcept {
   if (is_in_memory() || !is_in_one_file()) return false;
   try {
-    return InputFile::open_cached(file_->path, file_->stamp)->is_on_shared_file_system();
+    return InputFile::open_cached(file_->path, file_->stamp, file_->opening)
+        ->is_on_shared_file_system();
   } catch (const std::exception&) {  // which its reader will meet
     return false;
   }
@@ -131,7 +135,9 @@ ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
     return locate_zarr_chunk(storage_.directory, *zarr, position, id_);
   }
-  const auto open = [&] { return InputFile::open_cached(file_->path, file_->stamp); };
+  const auto open = [&] {
+    return InputFile::open_cached(file_->path, file_->stamp, file_->opening);
+  };
   const std::int64_t number = index_of(position, count_chunks(shape_, storage_.chunk_shape));
   if (const auto* contiguous = std::get_if<Contiguous>(&storage_.chunks)) {
     return {open(), contiguous->offset + number * contiguous->stride,

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "io/input_file.hpp"
+#include "io/units.hpp"
 
 namespace bw::io {
 
@@ -27,13 +28,15 @@ struct ChunkLocation {
 // Any thread may use it. Reading uses only pread, and every failure throws BadInput.
 class StoredArray {
  public:
-  StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable);
+  // The conversion follows unpacking, as part of encoding().
+  StoredArray(std::shared_ptr<const FileIndex> file, std::size_t variable,
+              Conversion conversion = {});
 
   // Identifies the variable and the opening of its file. It is the same on every machine of a job.
   std::uint64_t id() const { return id_; }
   const FileIndex& file() const { return *file_; }
   std::size_t variable() const { return variable_; }  // its place in the file
-  const Encoding& encoding() const;
+  const Encoding& encoding() const { return encoding_; }
   const Coords& shape() const { return shape_; }
 
   const Coords& chunk_shape() const { return chunk_shape_; }
@@ -85,6 +88,7 @@ class StoredArray {
   std::size_t variable_;
   const std::string& name_;
   const Storage& storage_;
+  Encoding encoding_;
   std::uint64_t id_ = 0;
   Coords shape_;
   Coords chunk_shape_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "io/file_index.hpp"
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 
@@ -100,6 +101,35 @@ bool Variable::is_compressed() const {
                              [](const Segment& segment) { return segment.array->is_compressed(); });
 }
 
+bool Variable::fits_float() const {
+  return std::ranges::all_of(layout_->segments, [](const Segment& segment) {
+    const Encoding& encoding = segment.array->encoding();
+    const bool is_converted =
+        encoding != segment.array->file().storage[segment.array->variable()].encoding;
+    return !is_converted && (encoding.type() == DataType::float32 || encoding.cell_bytes() <= 2);
+  });
+}
+
+void Variable::check_stored_alike() const {
+  const io::FileIndex& file = *layout_->first_file;
+  const Encoding& first = file.storage[layout_->info - file.variables.data()].encoding;
+  for (const Segment& segment : layout_->segments) {
+    const Encoding& own = segment.array->encoding();
+    if (std::tie(own.missing, own.scale, own.offset, own.is_unsigned) ==
+        std::tie(first.missing, first.scale, first.offset, first.is_unsigned)) {
+      continue;
+    }
+    io::refuse(segment.array->file().path,
+               fmt::format("'{}' has another type, packing, fill value or epoch than in {}, so its "
+                           "stored integers mean something else; read it as float64",
+                           info().name, file.path));
+  }
+}
+
+const std::string& Variable::path_at(const Coords& cell) const {
+  return layout_->segments_in(box_of(cell))[0].array->file().path;
+}
+
 const Encoding& Variable::encoding_at(const Coords& cell) const {
   return layout_->segments_in(box_of(cell))[0].array->encoding();
 }
@@ -178,6 +208,15 @@ Variable Variable::join(const std::vector<Variable>& variables, int axis) {
     layout.shape[axis] += part.shape[axis];
   }
   if (layout.segments.empty()) layout.segments.push_back(first.segments[0]);
+  return make_variable(std::move(layout));
+}
+
+Variable io::converted(const Variable& variable, Conversion conversion) {
+  if (conversion == Conversion()) return variable;
+  VariableLayout layout = variable.layout();
+  Segment& only = layout.segments.at(0);
+  only.array =
+      std::make_shared<const StoredArray>(layout.first_file, only.array->variable(), conversion);
   return make_variable(std::move(layout));
 }
 

@@ -50,4 +50,7 @@ struct VariableLayout {
   std::vector<ChunkPart> chunks_in(const Box& box) const;
 };
 
+// A view of one file's variable, whose values are converted as they are unpacked.
+Variable converted(const Variable& variable, Conversion conversion);
+
 }  // namespace bw::io

@@ -89,7 +89,10 @@ void Variable::read_stored(const detail::Cells& values, const Box& box, DataType
     throw std::invalid_argument("the array's cells do not have the size of that type");
   }
   for (const io::Segment& segment : layout_->segments_in(box)) {
-    if (segment.array->encoding().type() == type) continue;
+    const Encoding& encoding = segment.array->encoding();
+    // In DataType, each signed type is followed by the unsigned one.
+    const auto meant = static_cast<int>(encoding.type()) + (encoding.is_unsigned ? 1 : 0);
+    if (type == encoding.type() || type == static_cast<DataType>(meant)) continue;
     io::refuse(segment.array->file().path,
                fmt::format("'{}' is stored in another type than was asked for; read it as double",
                            info().name));

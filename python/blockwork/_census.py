@@ -31,7 +31,8 @@ def _command() -> str:
 
 def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Dataset" = (), *,
            u: str | None = None, v: str | None = None, blocks: Sequence[int] | None = None,
-           output: str | os.PathLike | None = None, **options: Any) -> "pandas.DataFrame":
+           output: str | os.PathLike | None = None, ignore_dates: bool = False,
+           **options: Any) -> "pandas.DataFrame":
     """Lists every eddy core in an ocean's currents, and links them into tracks.
 
     Args:
@@ -41,6 +42,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         u, v: the names of the velocities along x and y, if they are not the usual ones.
         blocks: how many along time, depth, y and x; chosen if left out.
         output: a .csv, .nc or .zarr file in which to keep the catalog as well.
+        ignore_dates: take the snapshots as given, although their dates fall or repeat, or those of u
+            and v differ.
         options: any other option of `blockwork census`, such as `smooth=8`, `ssh="adt"`,
             `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"` or `machines=3`. Run options on
             a script's command line take precedence.
@@ -53,7 +56,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     Example:
         >>> catalog = census(["run_U.nc", "run_V.nc", "mesh_mask.nc"], smooth=4)  # doctest: +SKIP
     """
-    options |= dict(u=u, v=v, blocks=blocks)
+    options |= dict(u=u, v=v, blocks=blocks, ignore_dates=bool(ignore_dates))
     files = files if hasattr(files, "dims") or isinstance(files, (str, os.PathLike)) else list(files)
     _check_arguments(files, options)
     output = output and os.path.expanduser(output)

@@ -74,11 +74,14 @@ class Variable:
         self.name: str = raw.name()
         self.dims: tuple[str, ...] = tuple(dims)
         self.shape: tuple[int, ...] = tuple(raw.shape()[:len(dims)])
-        self.dtype = np.dtype(dtype or np.result_type(raw.type(), np.float32))
-        """By default float32 where that holds the stored type, and else float64."""
-        if self.dtype not in (np.float32, np.float64, raw.type()):
-            raise BadInput(f"{self.name} can be read as float32, float64 or its stored {raw.type()}, "
+        self.dtype = np.dtype(dtype or (np.float32 if raw.fits_float() else np.float64))
+        """By default float32 where that holds the stored type of every file, and else float64."""
+        stored = "u" + raw.type() if raw.is_marked_unsigned() else raw.type()
+        if self.dtype not in (np.float32, np.float64, raw.type(), stored):
+            raise BadInput(f"{self.name} can be read as float32, float64 or its stored {stored}, "
                            f"and not as {self.dtype}")
+        if self.dtype.kind != "f":
+            raw.check_stored_alike()
 
     def __repr__(self) -> str:
         return f"<blockwork.Variable {self.name} {self.sizes} {self.dtype}>"
@@ -129,14 +132,8 @@ class Variable:
             return self
         return Variable(self._raw.with_axes(order), [self.dims[axis] for axis in order], self.dtype, self._selections)
 
-    @functools.cached_property
-    def _is_marked_unsigned(self) -> bool:
-        return np.dtype(self._raw.type()).kind == "i" and str(self.attrs.get("_Unsigned")).lower() == "true"
-
     def _read_into(self, array: np.ndarray, first: Sequence[int], lower: Sequence[int],
                    upper: Sequence[int]) -> None:
-        if self.dtype.kind == "f" and self._is_marked_unsigned:
-            raise BadInput(f"{self.name} holds unsigned numbers in a signed type (_Unsigned): open it with xarray")
         read = self._raw.read_unpacked if self.dtype.kind == "f" else self._raw.read_stored
         read(array, first, lower, upper)
 
@@ -144,10 +141,10 @@ class Variable:
 class Dataset(Mapping[str, Variable]):
     """The variables of some files, by name. See `open`."""
 
-    def __init__(self, paths: Paths) -> None:
+    def __init__(self, paths: Paths, *, ignore_dates: bool = False) -> None:
         self.paths: list[str] = expanded_paths(paths)
         self._raw = _engine.Dataset(self.paths)
-        self._variable = functools.cache(self._raw.variable)
+        self._variable = functools.cache(lambda name, raw=self._raw: raw.variable(name, bool(ignore_dates)))
 
     def __repr__(self) -> str:
         return f"<blockwork.Dataset of {len(self.paths)} files: {', '.join(self)}>"
@@ -167,7 +164,7 @@ class Dataset(Mapping[str, Variable]):
         return name in self._raw.variable_names()
 
     def __getitem__(self, name: str) -> Variable:
-        """Joined along time over the files that have it. Raises BadInput if there is none."""
+        """Joined along time over the files that have it. Raises BadInput if there is none, or they do not fit."""
         return _whole(self._variable(name))
 
     def get(self, name: str, default: Any = None) -> Any:
@@ -195,12 +192,12 @@ def expanded_paths(paths: Paths) -> list[str]:
 
 
 @overload
-def open(paths: Paths) -> Dataset: ...
+def open(paths: Paths, *, ignore_dates: bool = False) -> Dataset: ...
 @overload
-def open(paths: Paths, name: str) -> Variable: ...
+def open(paths: Paths, name: str, *, ignore_dates: bool = False) -> Variable: ...
 
 
-def open(paths: Paths, name: str | None = None) -> Dataset | Variable:
+def open(paths: Paths, name: str | None = None, *, ignore_dates: bool = False) -> Dataset | Variable:
     """Opens NetCDF files or Zarr stores, and reads only their headers.
 
         sst = bw.open("sst-*.nc", "sst")
@@ -211,8 +208,11 @@ def open(paths: Paths, name: str | None = None) -> Dataset | Variable:
         paths: a path, a pattern, or several paths. Files are joined along time in this order, and
             one without a time axis is one snapshot.
         name: the variable to return. Without it, the result is the whole `Dataset`.
+        ignore_dates: take the snapshots as given, although their dates fall or repeat, as those of
+            an ensemble's members do.
 
-    Raises BadInput, which names the file, for one that is absent or damaged or does not fit.
+    Raises BadInput, which names the file, for one that is absent or damaged, or that contradicts an
+    earlier one in its axes, coordinates, units or dates. Times are converted to the first file's units.
     """
-    dataset = Dataset(paths)
+    dataset = Dataset(paths, ignore_dates=ignore_dates)
     return dataset if name is None else dataset[name]

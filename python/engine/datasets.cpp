@@ -58,6 +58,9 @@ void bind_variable(nb::module_& module) {
   nb::class_<Self>(module, "Variable")
       .def("name", [](const Self& self) { return self.info().name; })
       .def("type", [](const Self& self) { return type_names[static_cast<int>(self.info().type)]; })
+      .def("is_marked_unsigned", [](const Self& self) { return self.info().is_marked_unsigned(); })
+      .def("fits_float", &Self::fits_float)
+      .def("check_stored_alike", &Self::check_stored_alike)
       .def("attributes", [](const Self& self) { return to_python(self.info().attributes); })
       .def("dimensions", &Self::dimensions)
       .def("shape", [](const Self& self) { return numbers_of(self.shape()); })
@@ -92,7 +95,10 @@ void bind_dataset(nb::module_& module) {
       .def(nb::init<const Names&>())
       .def("files", [](const bw::Dataset& self) { return self.files(); })
       .def("variable_names", &bw::Dataset::variable_names)
-      .def("variable", &bw::Dataset::variable)
+      .def("variable",
+           [](const bw::Dataset& self, const std::string& name, bool ignore_dates) {
+             return self.variable(name, {.ignore_dates = ignore_dates});
+           })
       .def("shape_in_first_file",
            [](const bw::Dataset& self, const std::string& name) {
              return self.files_with(name).at(0).find(name)->shape;

@@ -1,5 +1,7 @@
 #include "census/input/file_source.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "census/input/model_readers.hpp"
@@ -115,15 +117,38 @@ class FileSource : public Source {
     }
   }
 
-  // A face beyond the last cell goes with that cell.
+  InvalidValues find_invalid(const bw::Box& box) override {
+    InvalidValues invalid;
+    for (std::int64_t c = 0; c < std::ssize(model_.fields); ++c) {
+      const bw::Variable& values = model_.fields[c].values;
+      const bw::Box own = stored_box(values, box);
+      for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis];
+           ++t) {
+        if (!values.encoding_at({t, 0, 0, 0}).has_valid_range()) continue;
+        for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k) {
+          const std::int64_t count =
+              count_invalid(values, {{t, k, own.lower[y_axis], own.lower[x_axis]},
+                                     {t + 1, k + 1, own.upper[y_axis], own.upper[x_axis]}});
+          if (count > 0) invalid.add({count, t, c});
+        }
+      }
+    }
+    return invalid;
+  }
+
+  std::string warning_about(const InvalidValues& invalid) const override {
+    const ModelField& field = model_.fields.at(invalid.field);
+    return fmt::format(
+        "warning: {}: '{}' has values outside its valid_range, valid_min or valid_max ({} in all "
+        "of "
+        "the input), and the census used them; if they are not real, set them to the _FillValue",
+        field.values.path_at({invalid.snapshot, 0, 0, 0}), field.name, invalid.count);
+  }
+
   void release(const bw::Box& box) override {
     for (const ModelField& field : model_.fields) {
-      bw::Box own = box;
-      for (const Axis axis : {y_axis, x_axis}) {
-        if (box.upper[axis] == model_.axes.shape()[axis]) ++own.upper[axis];
-      }
-      own = own.intersect(field.values.box());
-      if (box.cells() > 0 && own.cells() > 0) field.values.release(own);
+      const bw::Box own = stored_box(field.values, box);
+      if (own.cells() > 0) field.values.release(own);
     }
   }
 
@@ -150,6 +175,27 @@ class FileSource : public Source {
  private:
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
+
+  // The values that belong to a box of cells. A face beyond the last cell goes with that cell.
+  bw::Box stored_box(const bw::Variable& values, bw::Box box) const {
+    if (box.cells() == 0) return box;
+    for (const Axis axis : {y_axis, x_axis}) {
+      if (box.upper[axis] == model_.axes.shape()[axis]) ++box.upper[axis];
+    }
+    return box.intersect(values.box());
+  }
+
+  static std::int64_t count_invalid(const bw::Variable& values, const bw::Box& slice) {
+    std::int64_t count = 0;
+    for (const bw::ChunkView& view : values.view(slice)) {
+      const Rect rect = Rect::of(view.box);
+      const Plane plane{view.first, view.strides[y_axis]};
+      for (std::int64_t j = 0; j < rect.rows; ++j) {
+        count += view.encoding->count_invalid(plane.row(j), rect.columns);
+      }
+    }
+    return count;
+  }
 
   // Land takes next to no room once it is compressed, and a chunk's size is known without reading
   // it.

@@ -1,5 +1,7 @@
 #include "census/input/input.hpp"
 
+#include <algorithm>
+
 #include "census/input/file_source.hpp"
 
 namespace census {
@@ -7,13 +9,9 @@ namespace census {
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options) {
   const bw::Dataset dataset(paths);
   ModelGrid model = bw::find_model_grid(dataset, options);
-  Input input{.zero_is_land = model.is_plain && options.zero_is_land, .summary = model.summary};
-  for (const ModelField& field : model.fields) {
-    if (!field.values.info().is_marked_unsigned()) continue;
-    input.warning = "warning: '" + field.name +
-                    "' is marked _Unsigned, but the census reads it as signed, so large values "
-                    "come out wrong. Give bw.census the Dataset that xarray opens instead";
-  }
+  Input input{.zero_is_land = model.is_plain && options.zero_is_land,
+              .announcements = {model.summary}};
+  std::ranges::copy(model.warnings, std::back_inserter(input.announcements));
   // A made-up ocean has no real dates, and so gives the same catalog as --synthetic.
   for (const bw::DataFile& file : dataset.files_with(model.fields[0].name)) {
     const auto source = file.attributes().find("source");

@@ -9,8 +9,8 @@ struct Input {
   // Whether the census has still to apply --zero-is-land. A model's zeros are its own, and must be
   // found before its velocities are turned.
   bool zero_is_land = false;
-  std::string summary;  // one line for the user, on what the grid was taken to be
-  std::string warning;  // another, if the values may not be what the files mean
+  // Lines for the user: what the grid was taken to be, and any warnings.
+  std::vector<std::string> announcements{};
 };
 
 // NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.

@@ -113,7 +113,7 @@ Components<int> define_field(NetcdfFile& file, const Axes& axes, SynthGrid grid,
 
 void write_field(Source& source, SynthGrid grid, std::int64_t first, std::int64_t end,
                  const std::string& path) {
-  NetcdfFile file(path, NetcdfFile::Mode::create);
+  NetcdfFile file(path);
   const Components<int> variables = define_field(file, source.axes(), grid, first, end);
   InOrder<Band> bands([&](const Band& band) {
     std::array<std::size_t, bw::max_axes> start{};

@@ -36,6 +36,7 @@ struct ModelOptions {
   std::optional<Stagger> stagger;
   std::optional<Orientation> components;
   bool zero_is_land = false;
+  bool ignore_dates = false;  // see JoinOptions
 
   // With any of these, even a plain grid is read as a model's.
   bool describes_grid() const { return ssh || x || stagger || components || mask; }
@@ -56,7 +57,7 @@ struct ModelAxes {
   enum Axis : int { time_axis, depth_axis, y_axis, x_axis };
 
   std::int64_t snapshots = 0;
-  Coordinate1D time;  // has no values unless every snapshot has one, in the same units
+  Coordinate1D time;  // has no values unless every snapshot has one
   Coordinate1D depth{.values = {0}};
   Coordinate1D y;
   Coordinate1D x;
@@ -91,8 +92,9 @@ struct ModelGrid {
   Stagger stagger = Stagger::none;
   Orientation components = Orientation::east;
   bool zero_is_land = false;
-  Rereadable rereadable;  // for Job::load
-  std::string summary;    // one line for the user, on what was chosen
+  Rereadable rereadable;              // for Job::load
+  std::string summary;                // one line for the user, on what was chosen
+  std::vector<std::string> warnings;  // more of them, as on a gap in the dates
 
   bool has_heights() const { return fields.size() == 1; }
   // The cells or faces of a field that a box of cells is made from. They may lie outside the grid.

@@ -9,7 +9,9 @@
 // Open datasets before the job runs, not in a callback. Every failure that may be the input's fault
 // throws BadInput, with one line that names the file.
 
+#include <blockwork/io/series.hpp>
 #include <blockwork/io/variable.hpp>
+#include <optional>
 
 namespace bw {
 namespace io {
@@ -34,6 +36,9 @@ class DataFile {
   // Whether a dimension is time: its name starts with "time" in any case, or its coordinate has
   // units with "since" or `axis = "T"`.
   bool is_time(const std::string& dimension) const;
+  // The axis along which files of this variable are joined: time, or else the first if it is
+  // unlimited.
+  std::optional<int> time_axis(const VariableInfo& variable) const;
 
   const io::FileIndex& index() const { return *index_; }  // for the library's own use
 
@@ -56,8 +61,8 @@ class Dataset {
   // have none, each file is one snapshot along a new first axis "time". A variable that only one
   // file has keeps its axes. Each file may have its own type, packing and chunks. For a variable
   // that is merely repeated in each file, such as a mask, use DataFile::variable.
-  // Throws BadInput if no file has it, or if the files do not fit together.
-  Variable variable(const std::string& name) const;
+  // Throws BadInput if no file has it, or if the files contradict each other: see Series.
+  Variable variable(const std::string& name, const JoinOptions& options = {}) const;
 
   // For Job::load.
   Rereadable rereadable() const;
@@ -66,7 +71,8 @@ class Dataset {
   std::vector<DataFile> files_;
 };
 
-// Short for Dataset(paths).variable(name).
-Variable open(const std::vector<std::string>& paths, const std::string& name);
+// Short for Dataset(paths).variable(name, options).
+Variable open(const std::vector<std::string>& paths, const std::string& name,
+              const JoinOptions& options = {});
 
 }  // namespace bw

@@ -37,7 +37,7 @@ struct VariableInfo {
   std::string text(const std::string& attribute) const;
   // The attribute's first number, also if that is written as text; else `otherwise`.
   double number_or(const std::string& attribute, double otherwise) const;
-  // Whether `_Unsigned` says that its signed type holds unsigned numbers. Unpacking ignores that.
+  // Whether `_Unsigned` says that its signed type holds unsigned numbers.
   bool is_marked_unsigned() const;
 };
 
@@ -84,8 +84,13 @@ class Variable {
   std::vector<std::int64_t> chunk_boundaries(int axis) const;
   // Whether any file's chunks have to be decoded, so that they can only be read whole.
   bool is_compressed() const;
-  // The encoding of the file that holds a cell. It lives as long as the variable.
+  // The encoding and the path of the file that holds a cell. They live as long as the variable.
   const Encoding& encoding_at(const Coords& cell) const;
+  const std::string& path_at(const Coords& cell) const;
+  // Whether float holds the stored type of every file, and none has times that are converted.
+  bool fits_float() const;
+  // Throws BadInput unless a stored number means the same in every file.
+  void check_stored_alike() const;
   // The stored size of the chunk that holds a cell, over its number of cells. It reads no cells.
   double stored_bytes_per_cell(const Coords& cell) const;
 
@@ -96,12 +101,13 @@ class Variable {
   Variable with_dimensions(const std::vector<std::string>& names) const;
   // A view of the cells in a box, counted from the box's lower corner.
   Variable slice(const Box& box) const;
-  // The variables one after another along an axis. Throws BadInput if their other axes differ.
+  // The variables one after another along an axis. Throws BadInput if their other axes differ
+  // in length, and compares nothing else: files are joined by Series.
   static Variable join(const std::vector<Variable>& variables, int axis);
 
   // The values in a box. As float or double they are unpacked, with NaN where they are missing. An
-  // integer type must be the stored one, and gives the stored values. Only those can be read of a
-  // variable that is marked unsigned.
+  // integer type must be the stored one, and gives the stored values, if all the files pack them
+  // alike. For a variable that is marked unsigned, it may also be the unsigned type of that size.
   template <class T = float>
   Array<T> read(const Box& box) const {
     Array<T> values(box);
@@ -123,11 +129,9 @@ class Variable {
   template <class T>
   void read_into(Array<T>& values, const Box& box) const {
     if constexpr (std::is_floating_point_v<T>) {
-      if (info().is_marked_unsigned()) {
-        throw BadInput(info().name + " holds unsigned numbers in a signed type (_Unsigned)");
-      }
       read_unpacked(values.cells(), box);
     } else {
+      check_stored_alike();
       read_stored(values.cells(), box, integer_type<T>());
     }
   }

@@ -1,0 +1,27 @@
+#pragma once
+
+// Joins a model's velocities over its files. Series compares each field's files with each other,
+// and this adds what must agree between u and v. Each call throws BadInput for what does not.
+
+#include <blockwork/grids/model_grid.hpp>
+#include <span>
+
+#include "grids/file_variable.hpp"
+
+namespace bw::grids {
+
+void refuse_tiles(const FileVariable& field);
+// That they are ([time,] [depth,] y, x).
+void check_axes(const FileVariable& field);
+
+bool in_centimetres(const FileVariable& field);
+
+// Where u points, by its `standard_name`.
+Orientation orientation_by_name(std::span<const FileVariable> us);
+
+// Sets `fields` and `warnings`, and the axes of time and depth, once `is_plain` is set.
+void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
+                std::span<const FileVariable> vs, const CoordinatePair& cells,
+                const ModelOptions& options, ModelGrid& model);
+
+}  // namespace bw::grids

@@ -1,0 +1,160 @@
+#include "io/coordinates.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "io/variable_layout.hpp"
+
+namespace bw::io {
+namespace {
+
+bool contains(const std::string& text, const char* part) {
+  return text.find(part) != std::string::npos;
+}
+
+bool is_named_as_coordinate(const FileIndex& file, const std::string& name) {
+  return std::ranges::any_of(file.variables, [&](const VariableInfo& other) {
+    return (' ' + other.text("coordinates") + ' ').find(' ' + name + ' ') != std::string::npos;
+  });
+}
+
+Variable without_single_axes(const Variable& variable) {
+  std::vector<int> kept;
+  for (int axis = 0; axis < variable.shape().size(); ++axis) {
+    if (variable.shape()[axis] != 1) kept.push_back(axis);
+  }
+  return variable.with_axes(kept.empty() ? std::vector{0} : kept);
+}
+
+// Models leave out the tiles that are all land, and write a fill value or a run of 0 or -1 for
+// their positions. Which tiles those are changes whenever a run is restarted on other processors.
+bool is_left_out(std::span<const double> values, std::size_t i) {
+  const double value = values[i];
+  return std::isnan(value) ||
+         ((value == 0 || value == -1) &&
+          ((i > 0 && values[i - 1] == value) || (i + 1 < values.size() && values[i + 1] == value)));
+}
+
+bool holds_whole_numbers(const Variable& variable) {
+  const Encoding& encoding = variable.layout().segments[0].array->encoding();
+  return encoding.type() >= DataType::int8 && encoding.scale == 1;
+}
+
+}  // namespace
+
+bool may_be_time(const VariableInfo& variable) {
+  return is_number(variable.type) && variable.shape.size() <= 1 &&
+         (variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
+          lowered(variable.name) == "time" || variable.name == "ocean_time");
+}
+
+const VariableInfo* time_coordinate(const DataFile& file, const std::string& dimension) {
+  const VariableInfo* own = file.find(dimension);
+  if (own != nullptr && (own->dimensions != std::vector{dimension} || !is_number(own->type))) {
+    own = nullptr;
+  }
+  if (own != nullptr && !units_of(file, *own).units.empty()) return own;
+  for (const VariableInfo& other : file.variables()) {
+    if (!may_be_time(other) || units_of(file, other).units.empty()) continue;
+    const bool is_single = other.shape.empty() || other.shape[0] == 1;
+    if (dimension.empty() ? is_single : other.dimensions == std::vector{dimension}) return &other;
+  }
+  return own;
+}
+
+TimeUnits units_of(const DataFile& file, const VariableInfo& variable) {
+  const auto own = [](const VariableInfo& info) {
+    const std::string units = info.text("units");
+    return TimeUnits{units.empty() ? info.text("Unit") : units, info.text("calendar")};
+  };
+  if (own(variable).units.empty()) {
+    for (const VariableInfo& other : file.variables()) {
+      if (other.text("bounds") == variable.name || other.text("climatology") == variable.name) {
+        return own(other);
+      }
+    }
+  }
+  return own(variable);
+}
+
+bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable) {
+  if (!is_number(variable.type) || variable.dimensions == std::vector{variable.name}) return false;
+  const std::string name = lowered(variable.name);
+  const std::string units = lowered(variable.text("units"));
+  if (variable.shape.empty()) {  // a depth or a place, but not a model's count of its steps
+    return (units.starts_with("degree") || variable.attributes.contains("positive") ||
+            variable.text("axis") == "Z" || name.starts_with("depth") || name.starts_with("lev")) &&
+           is_named_as_coordinate(file, variable.name);
+  }
+  static const std::set<std::string> of_models{
+      "lon",   "lat",   "longitude", "latitude", "nav_lon", "nav_lat", "lon_rho", "lat_rho",
+      "x_rho", "y_rho", "glamt",     "gphit",    "geolon",  "geolat",  "xc",      "yc"};
+  return of_models.contains(name) ||
+         (units.starts_with("degree") && (contains(name, "lon") || contains(name, "lat"))) ||
+         is_named_as_coordinate(file, variable.name);
+}
+
+std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable) try {
+  constexpr std::int64_t max_whole_bytes = 1 << 20;
+  constexpr std::int64_t max_whole_chunks = 16;
+  // The end of a deflated chunk is a checksum of all of it.
+  constexpr std::int64_t sampled_tail_bytes = 32 << 10;
+
+  const StoredArray array(file, variable);
+  const Bytes header = to_bytes(array.encoding(), array.shape(), array.chunk_shape());
+  std::uint64_t digest = XXH3_64bits(header.data(), header.size());
+  const auto add = [&](std::string_view bytes, std::int64_t number) {
+    digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest + number);
+  };
+  if (const auto* memory = std::get_if<InMemory>(&file->storage[variable].chunks)) {
+    add(memory->cells.text(), 0);
+    return digest;
+  }
+  const std::int64_t chunks = array.chunk_counts().product();
+  const bool is_small =
+      chunks <= max_whole_chunks && chunks * array.decoded_bytes() <= max_whole_bytes;
+  const std::int64_t samples = is_small ? chunks : std::min<std::int64_t>(chunks, 3);
+  for (std::int64_t i = 0; i < samples; ++i) {
+    const ChunkLocation chunk =
+        array.locate((chunks - 1) / std::max<std::int64_t>(samples - 1, 1) * i);
+    if (!chunk.file) return 0;
+    const std::int64_t bytes = is_small ? chunk.bytes : std::min(chunk.bytes, sampled_tail_bytes);
+    add(chunk.file->read(chunk.offset + chunk.bytes - bytes, bytes), chunk.bytes);
+  }
+  return digest;
+} catch (const BadInput&) {  // which is an error only if someone goes on to use it
+  return 0;
+}
+
+bool same_values(const Variable& a, const Variable& b) {
+  const Variable first = without_single_axes(a);
+  const Variable second = without_single_axes(b);
+  if (first.shape() != second.shape()) return false;
+  if (first.box().cells() == 0) return true;
+  const bool is_map = first.shape().size() > 1;
+  const double precision = holds_whole_numbers(a) && holds_whole_numbers(b) ? 0 : 0x1p-22;
+  const std::int64_t step =
+      is_map ? std::max(first.chunk_shape()[0], second.chunk_shape()[0]) : first.shape()[0];
+  for (Box slab = first.box(); slab.lower[0] < first.shape()[0]; slab.lower[0] += step) {
+    slab.upper[0] = std::min(slab.lower[0] + step, first.shape()[0]);
+    const Array<double> ours = first.sample<double>(slab);
+    const Array<double> theirs = second.sample<double>(slab);
+    const std::span<const double> p = ours.values();
+    const std::span<const double> q = theirs.values();
+    double largest = 0;
+    for (const double value : p) largest = std::fmax(largest, std::abs(value));
+    for (std::size_t i = 0; i < p.size(); ++i) {
+      if (p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * std::min(largest, 1e10)) continue;
+      if (is_map ? is_left_out(p, i) || is_left_out(q, i) : std::isnan(p[i]) && std::isnan(q[i])) {
+        continue;
+      }
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace bw::io

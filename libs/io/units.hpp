@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace bw::io {
+
+// From one unit to another: `value * scale + offset`.
+struct Conversion {
+  double scale = 1;
+  double offset = 0;
+
+  double operator()(double value) const { return value * scale + offset; }
+  friend bool operator==(const Conversion&, const Conversion&) = default;
+};
+
+struct TimeUnits {
+  std::string units;  // such as "hours since 1950-01-01"
+  std::string calendar{};
+
+  std::string describe() const {
+    return "'" + units + "'" + (calendar.empty() ? "" : " (" + calendar + " calendar)");
+  }
+};
+
+// Nothing if the calendars differ, or if the units do and either of them names no dates.
+std::optional<Conversion> time_conversion(const TimeUnits& from, const TimeUnits& to);
+
+// Whether times in these units are proportional to the time that passes. Those in CDO's
+// "day as %Y%m%d.%f" are not.
+inline bool is_even(const TimeUnits& time) { return time.units.find('%') == std::string::npos; }
+
+std::string lowered(std::string text);
+
+}  // namespace bw::io
