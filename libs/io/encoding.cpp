@@ -1,12 +1,11 @@
 #include <algorithm>
 #include <bit>
 #include <blockwork/io/encoding.hpp>
+#include <blockwork/kernel.hpp>
 #include <cmath>
 #include <cstring>
 #include <limits>
 #include <span>
-
-#include "io/kernel.hpp"
 
 namespace bw {
 namespace {
@@ -27,9 +26,9 @@ template <class T, bool Swapped>
 }
 
 template <class T, bool Swapped, class Real>
-BW_IO_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset,
-                            const std::byte* __restrict stored, std::int64_t count,
-                            Real* __restrict values) {
+BW_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset,
+                         const std::byte* __restrict stored, std::int64_t count,
+                         Real* __restrict values) {
   if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
     for (std::int64_t i = 0; i < count; ++i) {
       values[i] = static_cast<Real>(load<T, Swapped>(stored, i));
@@ -50,8 +49,8 @@ BW_IO_KERNEL void unpack_as(std::span<const T> missing, double scale, double off
 }
 
 template <class T, bool Swapped>
-BW_IO_KERNEL std::int64_t count_outside(std::span<const T> missing, T least, T greatest,
-                                        const std::byte* __restrict stored, std::int64_t count) {
+BW_KERNEL std::int64_t count_outside(std::span<const T> missing, T least, T greatest,
+                                     const std::byte* __restrict stored, std::int64_t count) {
   // Nearly every row has none, and for those it is enough to know that.
   const T fill = missing.empty() ? least : missing[0];
   std::conditional_t<sizeof(T) <= 2, std::uint16_t, std::uint32_t> any = 0;

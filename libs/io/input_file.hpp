@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <blockwork/input.hpp>
 #include <cstddef>
@@ -9,18 +10,21 @@
 #include <span>
 #include <string>
 
+#include "base/fd.hpp"
+
 namespace bw::io {
 
 // Throws BadInput with the line "PATH: REASON".
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
 [[noreturn]] void refuse_as_changed(const std::string& path);
 
-// A file that is open for reading. Any thread may use it. Failures throw BadInput.
+// A file that is open for reading. Any thread may use it. Failures throw BadInput, or JobFailed
+// if its storage does not answer (see deadline.hpp).
 //
 // No cell of a file that has changed may reach an answer. If all machines see the same file, it is
 // enough that one of them checks it before the output is written. If each may have its own copy,
 // every read is checked, which on a local disk costs next to nothing.
-class InputFile {
+class InputFile : public std::enable_shared_from_this<InputFile> {
  public:
   static std::shared_ptr<const InputFile> open(const std::string& path);
   static std::shared_ptr<const InputFile> open_if_present(const std::string& path);  // or null
@@ -33,15 +37,12 @@ class InputFile {
   static std::shared_ptr<const InputFile> open_and_cache(const std::string& path);
 
   InputFile(std::string path, int descriptor);
-  InputFile(const InputFile&) = delete;
-  InputFile& operator=(const InputFile&) = delete;
-  ~InputFile();
 
   const std::string& path() const { return path_; }
   FileStamp stamp() const { return stamp_; }
   std::int64_t size() const { return stamp_.bytes; }
   bool is_directory() const { return is_directory_; }
-  bool is_on_shared_file_system() const;  // of a kind that is known to be
+  bool is_on_shared_file_system() const { return is_shared_; }  // of a kind that is known to be
   // Whether the job has several hosts, and this is not on a file system that is known to be shared.
   bool may_be_a_copy() const { return may_be_a_copy_; }
 
@@ -55,20 +56,25 @@ class InputFile {
   bool is_cached(std::int64_t offset) const;
 
   // For FileMapping. The second is safe in a signal handler.
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return fd_.get(); }
   bool has_changed() const;
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   void check_unchanged() const;
-  // Reports damage, unless the file has changed, which is then the better explanation.
+  // Throws if a program has it open for writing, as far as the system can tell.
+  void check_not_being_written() const;
+  // Reports damage, unless one of those two is the better explanation.
   [[noreturn]] void damaged(const std::string& what) const;
 
  private:
+  std::int64_t read_some(std::int64_t offset, std::span<const iovec> buffers) const;
+  FileStamp present_stamp() const;
+
   std::string path_;
-  int descriptor_;
+  Fd fd_;
   FileStamp stamp_;
-  dev_t device_ = 0;
   ino_t inode_ = 0;
+  bool is_shared_ = false;
   bool is_directory_ = false;
   bool may_be_a_copy_ = false;
 };

@@ -1,6 +1,6 @@
 #include "io/inspection.hpp"
 
-#include <sched.h>
+#include <fmt/format.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -9,10 +9,12 @@
 #include <filesystem>
 #include <unordered_map>
 
+#include "base/arithmetic.hpp"
+#include "base/threads.hpp"
 #include "io/coordinates.hpp"
+#include "io/deadline.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
-#include "io/kernel.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
@@ -24,18 +26,21 @@ constexpr std::int64_t max_coordinate_bytes = 4 << 20;
 // census. On remote storage most of that is waiting, so even a few cores get several processes.
 std::size_t count_processes(std::size_t files) {
   constexpr std::int64_t min_files_for_a_process = 2;
-  cpu_set_t allowed;
-  const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
   return std::min<std::int64_t>(divide_up(files, min_files_for_a_process),
-                                std::clamp(cores, 8, 32));
+                                std::clamp(usable_cores(), 8, 32));
 }
 
 FileIndex inspect_header(const std::string& path) {
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
   if (file->is_directory()) return inspect_zarr(path);
-  if (file->size() < 4) refuse(path, "is empty or truncated; copy it again");
-  return file->read(0, 3) == "CDF" ? inspect_netcdf_classic(*file) : inspect_netcdf4(*file);
+  try {
+    if (file->size() < 4) refuse(path, "is empty or truncated; copy it again");
+    return file->read(0, 3) == "CDF" ? inspect_netcdf_classic(*file) : inspect_netcdf4(*file);
+  } catch (const BadInput&) {
+    file->check_not_being_written();
+    throw;
+  }
 }
 
 // Nothing if it is too large, or cannot be read. That is an error only if someone goes on to use
@@ -78,8 +83,32 @@ class CoordinatePool {
   std::unordered_map<std::string_view, Bytes> known_;
 };
 
+struct Failure {
+  std::string message;
+  bool is_bad_input = false;
+};
+using Outcome = std::variant<FileIndex, Failure>;
+
+FileIndex receive_index(const Forked& child, const std::string& path) {
+  const auto received = child.receive();
+  if (const auto* failure = std::get_if<Forked::Failure>(&received)) {
+    if (*failure == Forked::Failure::ended) {
+      refuse(path, "is so damaged that reading its header crashed; copy it again");
+    }
+    refuse(path,
+           fmt::format(
+               "reading its header made {}; copy it again if it is damaged, or see to its storage",
+               describe_timeout()));
+  }
+  auto outcome = from_bytes<Outcome>(std::get<Bytes>(received));
+  if (const auto* failure = std::get_if<Failure>(&outcome)) {
+    if (failure->is_bad_input) throw BadInput(failure->message);
+    throw JobFailed(failure->message);
+  }
+  return std::get<FileIndex>(std::move(outcome));
+}
+
 std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
-  using Outcome = std::variant<FileIndex, std::string>;  // or the error
   const std::size_t processes = count_processes(paths.size());
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
@@ -88,7 +117,9 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
         try {
           send(to_bytes(Outcome(inspect_file(paths[i]))));
         } catch (const BadInput& error) {
-          return send(to_bytes(Outcome(std::string(error.what()))));
+          return send(to_bytes(Outcome(Failure{error.what(), true})));
+        } catch (const JobFailed& error) {
+          return send(to_bytes(Outcome(Failure{error.what(), false})));
         }
       }
     });
@@ -96,11 +127,7 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
   CoordinatePool pool;
   std::vector<FileIndex> indexes;
   for (std::size_t i = 0; i < paths.size(); ++i) {
-    const std::optional<Bytes> bytes = children[i % processes].receive();
-    if (!bytes) refuse(paths[i], "is so damaged that reading its header crashed; copy it again");
-    auto outcome = from_bytes<Outcome>(*bytes);
-    if (const auto* error = std::get_if<std::string>(&outcome)) throw BadInput(*error);
-    pool.share(indexes.emplace_back(std::get<FileIndex>(std::move(outcome))));
+    pool.share(indexes.emplace_back(receive_index(children[i % processes], paths[i])));
   }
   return indexes;
 }
