@@ -63,7 +63,7 @@ Two of these were narrowed after the review. A replaced NetCDF file is now refus
   ```
 - **`_Unsigned` in a file that the census or a C++ program reads (12).** [The census's definition](../../docs/spec/census.md#input) and its reference
   ignore that attribute, so the reader does too. Write `u` with `dtype="i2", _Unsigned="true"`, and `bw.census(path)` differs from
-  `bw.census(xr.open_dataset(path))`, which is right. The definition should change first.
+  `bw.census(xr.open_dataset(path))`, which is right. The definition should change first. *It since has, and [the reader heeds the attribute](../joining-files.md).*
 - **The fingerprint** does not cover the slices and functions of a graph that is left to Dask, nor the variables that a callback uses, such as a
   threshold in the function of `map_overlap`. [The API](../../docs/api.md#running) says so.
 - **Small losses in outputs.** An integer attribute beyond 2^53 is rounded, a list of words as an attribute becomes one text, and so does a

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
-#include <blockwork/io/calendar.hpp>
 #include <cmath>
 #include <numeric>
 
@@ -94,14 +93,10 @@ Coordinate1D read_depth(const FileVariable& field) {
 }
 
 void set_times(const Series& series, ModelAxes& axes) {
+  axes.dates = series.dates();
   if (std::ranges::any_of(series.times(), [](double time) { return std::isnan(time); })) return;
   axes.time = {series.times(), series.time_units()};
   axes.calendar = series.calendar();
-  for (const double time : series.times()) {
-    std::optional<std::string> date = format_date(time, series.time_units(), series.calendar());
-    if (!date) return axes.dates.clear();
-    axes.dates.push_back(std::move(*date));
-  }
 }
 
 }  // namespace bw::grids

@@ -144,10 +144,14 @@ bool same_values(const Variable& a, const Variable& b) {
     const Array<double> theirs = second.sample<double>(slab);
     const std::span<const double> p = ours.values();
     const std::span<const double> q = theirs.values();
+    constexpr double least_fill = 1e10;  // some files have a fill value that they do not declare
     double largest = 0;
-    for (const double value : p) largest = std::fmax(largest, std::abs(value));
+    for (const double value : p) {
+      if (std::abs(value) < least_fill) largest = std::max(largest, std::abs(value));
+    }
     for (std::size_t i = 0; i < p.size(); ++i) {
-      if (p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * std::min(largest, 1e10)) continue;
+      const double magnitude = std::max(largest, std::min(std::abs(p[i]), std::abs(q[i])));
+      if (p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * magnitude) continue;
       if (is_map ? is_left_out(p, i) || is_left_out(q, i) : std::isnan(p[i]) && std::isnan(q[i])) {
         continue;
       }

@@ -82,12 +82,23 @@ void Series::read_times(const std::vector<Variable>& parts) {
                       own.units.describe(), parts[dated - all.begin()].layout().first_file->path,
                       wanted.describe(), or_ignore_dates));
     }
+    of_files_.push_back({own.values, own.units.units, own.units.calendar});
     const bool are_known = conversion && std::ssize(own.values) == parts[i].shape()[axis_];
     for (std::int64_t step = 0; step < parts[i].shape()[axis_]; ++step) {
       times_.push_back(are_known ? (*conversion)(own.values[step]) : NAN);
       errors_.push_back(are_known ? own.error(own.values[step], *conversion) : 0);
     }
   }
+}
+
+std::vector<std::string> Series::dates() const {
+  std::vector<std::string> dates;
+  for (const auto& [values, units, calendar] : of_files_) {
+    for (const double value : values) {
+      if (auto text = format_date(value, units, calendar)) dates.push_back(std::move(*text));
+    }
+  }
+  return dates.size() == times_.size() ? dates : std::vector<std::string>();
 }
 
 void Series::check_dates_rise() {

@@ -21,6 +21,7 @@ class Ocean:
     x: np.ndarray = None  # by default, once around the globe
     y: np.ndarray = None
     depth: np.ndarray = None
+    first_day: int = 0
     units: tuple = ("degrees_east", "degrees_north")
     axes: tuple = ("time", "depth", "y", "x")
     format: str = "NETCDF4"
@@ -37,7 +38,7 @@ class Ocean:
         self.depth = 3 + np.arange(nz) ** 1.5 if self.depth is None else self.depth
 
     def write(self, path):
-        coordinates = {"time": (np.arange(len(self.u)), "days since 2001-01-01"),
+        coordinates = {"time": (self.first_day + np.arange(len(self.u)), "days since 2001-01-01"),
                        "depth": (self.depth, "m"),
                        "y": (self.y, self.units[1]), "x": (self.x, self.units[0])}
         with netCDF4.Dataset(path, "w", format=self.format) as file:

@@ -49,7 +49,7 @@ def test_smoothing_in_stages(jobs, options):
 def test_a_fine_decomposition_goes_in_batches_across_files_of_different_kinds(jobs):
     whole = swirls((5, 3, 200, 300), size=4)
     whole.u[..., 50:90, 50:90] = whole.v[..., 50:90, 50:90] = 0
-    paths = [Ocean(whole.u[a:b], whole.v[a:b], **FILES[kind]).write(jobs.folder / f"{kind}.nc")
+    paths = [Ocean(whole.u[a:b], whole.v[a:b], first_day=a, **FILES[kind]).write(jobs.folder / f"{kind}.nc")
              for a, b, kind in [(0, 2, "classic"), (2, 5, "shuffled doubles")]]
     for options in "--smooth 3 --zero-is-land", "--smooth 9":
         assert check(census(jobs, *paths, options, "--blocks 1,1,40,30"), *paths, options)
@@ -151,7 +151,7 @@ def test_attributes_written_as_text(jobs):
 def test_files_of_different_kinds_are_joined(jobs):
     whole = swirls((7, 3, 30, 44))
     parts = zip([0, 2, 3, 3, 6], [2, 3, 3, 6, 7], ["shuffled", "classic", "records", "cdf5", "nan"])
-    paths = [Ocean(whole.u[a:b], whole.v[a:b], **FILES[kind]).write(jobs.folder / f"{kind}.nc")
+    paths = [Ocean(whole.u[a:b], whole.v[a:b], first_day=a, **FILES[kind]).write(jobs.folder / f"{kind}.nc")
              for a, b, kind in parts]
     for decomposition in "", "--blocks 1,1,2,2", "--blocks 3,2,2,1":
         assert {row["snapshot"] for row in check(census(jobs, *paths, decomposition), *paths)} == set("0123456")
@@ -204,8 +204,8 @@ def test_many_files_keep_their_order_encodings_and_times(jobs):
     kinds = [kind for kind in FILES if "chunksizes" not in FILES[kind].get("storage", {})]
     paths = [Ocean(whole.u[2 * i:][:2], whole.v[2 * i:][:2], **FILES[kind])
              .write(jobs.folder / f"{i}.nc") for i, kind in enumerate(kinds)]
-    rows = check(census(jobs, *paths), *paths)
-    with netCDF4.Dataset(census(jobs, *paths, name="catalog.nc")) as file:
+    rows = check(census(jobs, *paths, "--ignore-dates"), *paths)
+    with netCDF4.Dataset(census(jobs, *paths, "--ignore-dates", name="catalog.nc")) as file:
         assert list(file["time"][:]) == [int(row["snapshot"]) % 2 for row in rows]
 
 

@@ -149,7 +149,8 @@ def test_files_of_u_and_v_are_joined_each_in_their_own_order(jobs):
     for path in later:
         with netCDF4.Dataset(path, "a") as file:
             file["time"].setncatts(dict(units="hours since 0001-02-30 06:00", calendar="360_day"))
-    rows = checked(jobs, [u, later[0], v, later[1]], decomposition="3,1,2,2")
+    files = [u, later[0], v, later[1]]
+    rows = check(census(jobs, *files, "--ignore-dates --blocks 3,1,2,2", layout=LAYOUT), *files)
     assert rows[-1]["date"] == "0001-02-30T07:00:00"
 
 

@@ -202,4 +202,4 @@ def test_unsigned_numbers_in_a_signed_type_are_not_unpacked_as_signed(jobs):
         file.createVariable("ice", "i1", ("x",))[:] = -56
         file["ice"]._Unsigned = "true"
     job = jobs.start("ice ice.nc --processes 2", program=JOB)
-    assert "ice holds unsigned numbers" in job.outcome(exit_status=2)["reason"]
+    assert job.outcome()["sum"] == 40 * 200

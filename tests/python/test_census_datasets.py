@@ -128,9 +128,9 @@ def test_a_dataset_of_unsigned_values_in_a_signed_type(tmp_path, mask_and_scale)
                                   census(xr.load_dataset(path)))
 
 
-def test_the_census_of_such_a_file_warns(tmp_path, capsys):
-    census(write_unsigned(tmp_path))
-    assert "'u' is marked _Unsigned" in capsys.readouterr().err
+def test_the_census_of_such_a_file_is_that_of_its_values(tmp_path):
+    path = write_unsigned(tmp_path)
+    pd.testing.assert_frame_equal(census(path), census(xr.load_dataset(path).drop_encoding()))
 
 
 def test_a_slice_and_an_expression(tmp_path):

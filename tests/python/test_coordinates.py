@@ -70,8 +70,7 @@ def test_bins_of_a_coordinate_with_a_fill_value_can_be_read_back(output):
 
 def test_unsigned_numbers_in_a_signed_type_are_not_unpacked_as_signed():
     xr.DataArray(np.int8([-56]), name="ice", attrs={"_Unsigned": "true"}).to_netcdf("ice.nc")
-    with pytest.raises(bw.BadInput, match="_Unsigned"):
-        bw.open("ice.nc", "ice").values
+    assert bw.open("ice.nc", "ice").values[0] == 200
     assert bw.top(xr.open_dataarray("ice.nc"), 1, **SMALL).value[0] == 200
 
 

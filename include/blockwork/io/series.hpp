@@ -41,6 +41,9 @@ class Series {
   const std::vector<double>& times() const { return times_; }
   const std::string& time_units() const { return time_units_; }
   const std::string& calendar() const { return calendar_; }
+  // The date of each snapshot by its own file's calendar, as format_date gives it. There are none
+  // unless every snapshot has one.
+  std::vector<std::string> dates() const;
 
   // Throws BadInput unless each snapshot has the date of the other series' snapshot in its place.
   void check_same_dates(const Series& other);
@@ -49,6 +52,12 @@ class Series {
   const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
+  struct FileDates {
+    std::vector<double> values;
+    std::string units;
+    std::string calendar;
+  };
+
   void read_times(const std::vector<Variable>& parts);
   void check_dates_rise();
   void look_for_gaps();
@@ -59,6 +68,7 @@ class Series {
   int axis_;
   bool ignore_dates_;
   Variable values_;
+  std::vector<FileDates> of_files_;
   std::vector<double> times_;
   std::vector<double> errors_;  // by how much rounding may have changed each time
   std::string time_units_;

@@ -1,0 +1,147 @@
+"""The census compares what its files say about themselves, and refuses those that contradict each other."""
+
+import netCDF4
+import numpy as np
+import pytest
+from harness import blockwork
+from oceans import census, check, read_rows, swirls
+
+pytestmark = pytest.mark.sanitized
+
+ROWS, COLUMNS = np.mgrid[0:21, 0:41]
+
+
+@pytest.fixture
+def write(tmp_path):
+    def file_of(path, days, names="uv", since="days since 2000-01-01", south=None, west=0, levels=(5, 10), **attributes):
+        """An eddy that drifts east. With `south`, the coordinates are 2-D and begin at that latitude."""
+        with netCDF4.Dataset(tmp_path / path, "w") as file:
+            for axis, values, units in [("time", days, since), ("depth", levels, "m"),
+                                        ("y", 30 + ROWS[:, 0] / 10, "degrees_north"),
+                                        ("x", west + COLUMNS[0] / 10, "degrees_east")]:
+                file.createDimension(axis, len(values))
+                if south is None or axis in ("time", "depth"):
+                    file.createVariable(axis, "f8", axis)[:] = values
+                    file[axis].units = units
+            if south is not None:
+                file.createVariable("east", "f8", ("y", "x"))[:] = COLUMNS / 10 + ROWS / 100
+                file.createVariable("north", "f8", ("y", "x"))[:] = south + ROWS / 10
+                file["east"].units, file["north"].units = "degrees_east", "degrees_north"
+            for name in names:
+                velocity = file.createVariable(name, "f4", ("time", "depth", "y", "x"))
+                velocity[:] = ((10 - ROWS if name == "u" else COLUMNS - 20)
+                               * np.exp(-((COLUMNS - 20) ** 2 + (ROWS - 10) ** 2) / 12) * np.ones(velocity.shape))
+                velocity.setncatts({"units": "m s-1"} | attributes)
+        return path
+
+    return file_of
+
+
+@pytest.fixture
+def run(tmp_path):
+    return lambda files, options="": blockwork(f"census {' '.join(files)} -o c.csv --processes 1 {options}", cwd=tmp_path)
+
+
+OF_DATES = {
+    "u and v": (lambda write: [write("u.nc", [0, 1, 2], "u"), write("v.nc", [0, 2, 3], "v")],
+                "u.nc: 'u' of 2000-01-02T00:00:00 would be paired with 'v' of 2000-01-03T00:00:00 in v.nc"),
+    "u and v by their epochs": (lambda write: [write("u.nc", [0], "u"), write("v.nc", [0], "v", "days since 2000-01-02")],
+                                "would be paired"),
+    "a pattern": (lambda write: sorted(write(f"day_{day}.nc", [day]) for day in (1, 2, 10)),
+                  "day_2.nc: the dates of 'u' fall"),
+    "a restart": (lambda write: [write("a.nc", [0, 1]), write("b.nc", [24, 48], since="hours since 2000-01-01")],
+                  "b.nc: the dates of 'u' repeat"),
+    "within a file": (lambda write: [write("a.nc", [0, 2, 1])], "a.nc: the dates of 'u' fall"),
+    "a model's own clock": (lambda write: [write("a.nc", [9], since="s"), write("b.nc", [3], since="seconds")], "fall"),
+    "a file of neither": (lambda write: [write("a.nc", [0]), write("b.nc", [1], "w"), write("c.nc", [2])],
+                          "b.nc: has no variable 'u'"),
+}
+
+
+@pytest.mark.parametrize("case", OF_DATES)
+def test_dates_that_contradict_each_other_are_refused_unless_ignored(write, run, tmp_path, case):
+    make, says = OF_DATES[case]
+    done = run(files := make(write))
+    assert done.returncode == 2 and says in done.stderr and "--ignore-dates" in done.stderr, done.stderr
+    assert not (tmp_path / "c.csv").exists()
+    done = run(files, "--ignore-dates")
+    assert done.returncode == 0 and "warning" not in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("first, later, says", [
+    (dict(south=30), dict(south=-32), "b.nc does not match a.nc: its east coordinate|its north coordinate"),
+    ({}, dict(units="cm/s"), "b.nc does not match a.nc: its 'u' is in 'cm/s'"),
+    (dict(south=30, units="cm/s"), dict(south=30, units=""), "b.nc: 'u' has the units ''"),
+    (dict(south=30), dict(south=30, standard_name="eastward_sea_water_velocity"), "b.nc: 'u' has the standard_name"),
+    (dict(names="u"), dict(names="v", days=[0], units="knots"), "b.nc: 'v' is in 'knots'"),
+    (dict(names="u"), dict(names="v", days=[0], levels=(5, 20)), "b.nc: 'v' is on other levels"),
+    (dict(names="u"), dict(names="v", days=[0], west=3), "b.nc: the points of v lie"),
+])
+def test_other_contradictions_cannot_be_ignored(write, run, first, later, says):
+    done = run([write("a.nc", [0], **first), write("b.nc", **dict(days=[1]) | later)], "--ignore-dates")
+    assert done.returncode == 2 and any(part in done.stderr for part in says.split("|")), done.stderr
+
+
+@pytest.mark.parametrize("days, since, says", [
+    ([0, 1, 3, 4], "days since 2000-01-01", "b.nc: the dates of 'u' have a gap from 2000-01-02T00:00:00 to 2000-01-04"),
+    ([0, 1, 0, 1], "", "b.nc: the dates of 'u' fall"),
+    ([15, 46, 74, 105], "days since 2001-01-01", None),
+    ([20010130, 20010131, 20010201, 20010202], "day as %Y%m%d.%f", None),
+])
+def test_a_gap_and_a_count_that_starts_again_get_a_warning(write, run, days, since, says):
+    done = run([write("a.nc", days[:2], since=since), write("b.nc", days[2:], since=since)])
+    assert done.returncode == 0 and (f"warning: {says}" in done.stderr if says else "warning" not in done.stderr)
+
+
+def test_files_with_epochs_of_their_own_give_the_catalog_its_times(write, tmp_path):
+    files = [write("a.nc", [0]), write("b.nc", [0], since="hours since 2000-01-02", units="meter/second")]
+    assert blockwork(f"census {' '.join(files)} -o c.nc --processes 1", cwd=tmp_path).returncode == 0
+    with netCDF4.Dataset(tmp_path / "c.nc") as catalog:
+        assert set(catalog["time"][:]) == {0, 1} and catalog["time"].units == "days since 2000-01-01"
+
+
+def test_a_dated_mask_file_is_no_missing_snapshot(write, run):
+    assert run([write("a.nc", [5, 6]), write("mask.nc", [0], ["wet"])], "--mask wet").returncode == 0
+
+
+PACKED = dict(dtype="i2", fill=-32768)
+
+
+@pytest.mark.parametrize("how, attributes, outlier", [
+    (dict(fill=9e9), dict(valid_range=np.float32([-1, 1])), 1.5),
+    (dict(format="NETCDF3_CLASSIC"), dict(valid_max=1.0, missing_value=np.float32(99)), 1.5),
+    (PACKED, dict(scale_factor=1e-4, valid_min=np.int16(-10000)), -10001),
+    (PACKED, dict(scale_factor=-1e-4, valid_max=np.float32(1)), -10001),
+])
+@pytest.mark.parametrize("options", ["--blocks 2,1,2,3", "--blocks 1,2,2,2 --smooth 60"])
+def test_each_value_outside_the_valid_range_is_counted_and_used(jobs, how, attributes, outlier, options):
+    path = swirls((2, 2, 30, 40), attributes=attributes, **how).write(jobs.folder / "ocean.nc")
+    command = f"census ocean.nc -o c.csv --processes 2 {options}"
+    assert "warning" not in blockwork(command, cwd=jobs.folder).stderr
+    with netCDF4.Dataset(path, "a") as file:
+        file["v"].set_auto_maskandscale(False)
+        file["v"][1, 1, -1, -1] = file["v"][1, 0, 15, 20] = outlier
+    said = blockwork(command, cwd=jobs.folder).stderr
+    assert "warning: ocean.nc: 'v' has values outside its valid_range" in said and "(2 in all" in said
+    check(jobs.folder / "c.csv", path, options.partition(" ")[2].partition(" ")[2])
+
+
+def test_unsigned_numbers_in_a_signed_type(jobs):
+    packing = dict(scale_factor=2.0 ** -15, add_offset=-1.0001)
+    ocean = swirls((2, 1, 60, 80), dtype="u2", fill=65535, attributes=packing)
+    ocean.u, ocean.v = 0.9 * ocean.u, 0.9 * ocean.v
+    expected = read_rows(census(jobs, ocean.write(jobs.folder / "u2.nc")))
+    ocean.dtype, ocean.fill, ocean.attributes = "i2", -1, packing | {"_Unsigned": "true"}
+    with netCDF4.Dataset(jobs.folder / "u2.nc") as old, netCDF4.Dataset(ocean.write(path := jobs.folder / "i2.nc"), "a") as new:
+        for name in "uv":
+            old[name].set_auto_maskandscale(False)
+            new[name].set_auto_maskandscale(False)
+            new[name][:] = old[name][:].view("i2")
+    assert check(census(jobs, path, "--blocks 1,1,2,3"), path) == expected != []
+
+
+def test_a_height_with_levels_uses_the_first_level_of_a_mask(jobs):
+    ocean = swirls((1, 2, 60, 80), size=3, land=0)
+    with netCDF4.Dataset(path := ocean.write(jobs.folder / "ocean.nc"), "a") as file:
+        file.createVariable("wet", "i1", ("depth", "y", "x"))[:] = np.array([1, 0])[:, None, None] * np.ones((60, 80))
+    assert any(float(row["bottom"]) > 3 for row in read_rows(census(jobs, path, "--ssh u --mask wet")))
