@@ -13,7 +13,8 @@ ROWS, COLUMNS = np.mgrid[0:21, 0:41]
 
 @pytest.fixture
 def write(tmp_path):
-    def file_of(path, days, names="uv", since="days since 2000-01-01", south=None, west=0, levels=(5, 10), **attributes):
+    def file_of(path, days, names="uv", since="days since 2000-01-01", south=None, west=0, levels=(5, 10),
+                **attributes):
         """An eddy that drifts east. With `south`, the coordinates are 2-D and begin at that latitude."""
         with netCDF4.Dataset(tmp_path / path, "w") as file:
             for axis, values, units in [("time", days, since), ("depth", levels, "m"),
@@ -39,13 +40,13 @@ def write(tmp_path):
 
 @pytest.fixture
 def run(tmp_path):
-    return lambda files, options="": blockwork(f"census {' '.join(files)} -o c.csv --processes 1 {options}", cwd=tmp_path)
+    return lambda files, more="": blockwork(f"census {' '.join(files)} -o c.csv --processes 1 {more}", cwd=tmp_path)
 
 
 OF_DATES = {
     "u and v": (lambda write: [write("u.nc", [0, 1, 2], "u"), write("v.nc", [0, 2, 3], "v")],
                 "u.nc: 'u' of 2000-01-02T00:00:00 would be paired with 'v' of 2000-01-03T00:00:00 in v.nc"),
-    "u and v by their epochs": (lambda write: [write("u.nc", [0], "u"), write("v.nc", [0], "v", "days since 2000-01-02")],
+    "their epochs": (lambda write: [write("u.nc", [0], "u"), write("v.nc", [0], "v", "days since 2000-01-02")],
                                 "would be paired"),
     "a pattern": (lambda write: sorted(write(f"day_{day}.nc", [day]) for day in (1, 2, 10)),
                   "day_2.nc: the dates of 'u' fall"),
@@ -69,7 +70,7 @@ def test_dates_that_contradict_each_other_are_refused_unless_ignored(write, run,
 
 
 @pytest.mark.parametrize("first, later, says", [
-    (dict(south=30), dict(south=-32), "b.nc does not match a.nc: its east coordinate|its north coordinate"),
+    (dict(south=30), dict(south=-32), "b.nc does not match a.nc: its north coordinate"),
     ({}, dict(units="cm/s"), "b.nc does not match a.nc: its 'u' is in 'cm/s'"),
     (dict(south=30, units="cm/s"), dict(south=30, units=""), "b.nc: 'u' has the units ''"),
     (dict(south=30), dict(south=30, standard_name="eastward_sea_water_velocity"), "b.nc: 'u' has the standard_name"),
@@ -79,7 +80,7 @@ def test_dates_that_contradict_each_other_are_refused_unless_ignored(write, run,
 ])
 def test_other_contradictions_cannot_be_ignored(write, run, first, later, says):
     done = run([write("a.nc", [0], **first), write("b.nc", **dict(days=[1]) | later)], "--ignore-dates")
-    assert done.returncode == 2 and any(part in done.stderr for part in says.split("|")), done.stderr
+    assert done.returncode == 2 and says in done.stderr, done.stderr
 
 
 @pytest.mark.parametrize("days, since, says", [
@@ -132,7 +133,8 @@ def test_unsigned_numbers_in_a_signed_type(jobs):
     ocean.u, ocean.v = 0.9 * ocean.u, 0.9 * ocean.v
     expected = read_rows(census(jobs, ocean.write(jobs.folder / "u2.nc")))
     ocean.dtype, ocean.fill, ocean.attributes = "i2", -1, packing | {"_Unsigned": "true"}
-    with netCDF4.Dataset(jobs.folder / "u2.nc") as old, netCDF4.Dataset(ocean.write(path := jobs.folder / "i2.nc"), "a") as new:
+    path = ocean.write(jobs.folder / "i2.nc")
+    with netCDF4.Dataset(jobs.folder / "u2.nc") as old, netCDF4.Dataset(path, "a") as new:
         for name in "uv":
             old[name].set_auto_maskandscale(False)
             new[name].set_auto_maskandscale(False)

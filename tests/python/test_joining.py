@@ -95,7 +95,7 @@ def test_files_that_say_the_same_in_other_ways_are_joined(change):
     np.testing.assert_array_equal(bw.open(write(change), "sst").values, DAYS.sst)
 
 
-@pytest.mark.parametrize("how", [dict(zlib=True), dict(zlib=True, chunksizes=(100, 100)), dict(contiguous=True)], ids=str)
+@pytest.mark.parametrize("how", [dict(zlib=True), dict(zlib=True, chunksizes=(100, 100)), {}], ids=str)
 def test_large_maps_of_coordinates_are_compared(how):
     latitudes = np.random.default_rng(0).uniform(-80, 80, (700, 800))
     for day, sign in enumerate([1, 1, -1]):
