@@ -47,7 +47,7 @@ OF_DATES = {
     "u and v": (lambda write: [write("u.nc", [0, 1, 2], "u"), write("v.nc", [0, 2, 3], "v")],
                 "u.nc: 'u' of 2000-01-02T00:00:00 would be paired with 'v' of 2000-01-03T00:00:00 in v.nc"),
     "their epochs": (lambda write: [write("u.nc", [0], "u"), write("v.nc", [0], "v", "days since 2000-01-02")],
-                                "would be paired"),
+                     "would be paired"),
     "a pattern": (lambda write: sorted(write(f"day_{day}.nc", [day]) for day in (1, 2, 10)),
                   "day_2.nc: the dates of 'u' fall"),
     "a restart": (lambda write: [write("a.nc", [0, 1]), write("b.nc", [24, 48], since="hours since 2000-01-01")],
