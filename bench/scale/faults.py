@@ -127,7 +127,7 @@ class Faults:
         outside = [host for index, host in enumerate(self.options.hosts) if index not in rack] + self.options.ledger
         listed = ", ".join(addresses_of(outside))
         chains = [f"chain {hook} {{\ntype filter hook {hook} priority 0\n"
-                  f"ip {field} {{ {listed} }} ip protocol tcp drop\n}}"
+                  f"ip {field} {{ {listed} }} ip protocol {{ tcp, udp }} drop\n}}"
                   for hook, field in [("input", "saddr"), ("postrouting", "daddr")]]
         with firewall("cut", "\n".join(chains)):
             self.note("cut-off")

@@ -32,11 +32,21 @@ struct NodeContext {
     constexpr Duration usual = Timeouts::default_failure;
     return timeouts().failure + (congestion().scaled_for_congestion(usual) - usual);
   }
+  // For what only heartbeats or their replies can show, which are rare in a large job.
+  Duration heartbeat_timeout() const {
+    return std::max(scaled_failure_timeout(), timeouts().heartbeat() * 15 / 2);
+  }
 
   void advance_clock() {
     const Time latest = host.now();
-    now += std::clamp<Duration>(latest - host_time, Duration::zero(), timeouts().heartbeat());
+    now +=
+        std::clamp<Duration>(latest - host_time, Duration::zero(), 2 * timeouts().probe_interval());
     host_time = latest;
+  }
+
+  void probe_by_tcp(const NodeInfo& node) const {
+    host.send(node.address, Lane::control,
+              TcpProbe{self.address, {self.instance, node.instance, now}});
   }
 
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }

@@ -22,6 +22,8 @@ class Coordinator {
 
   void on_record(const Record& before);
   void on_heartbeat(Heartbeat heartbeat);
+  void on_suspicion(const Suspicion& suspicion);
+  void on_answer(NodeInstanceId from) { failure_detector_.on_answer(from); }
   void on_broken(const Address& node) { failure_detector_.on_broken(node); }
   void on_pong(const Pong& pong);
   void tick();

@@ -168,6 +168,9 @@ class NodeHost : public Host {
   // What the host is to say from now on when it answers probes.
   virtual void set_idle(bool /*is_idle*/) {}
 
+  // Whether part of a large message has reached this machine since the last call.
+  virtual bool take_arrival() { return false; }
+
   // The worst congestion that this machine's connections have met since the last call.
   virtual Congestion take_measured_congestion() = 0;
   // Lengthens the connections' timeouts to suit this much congestion.

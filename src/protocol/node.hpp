@@ -25,7 +25,7 @@ class Node {
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
-  void on_probe(const Probe& /*probe*/) {}
+  void on_probe(const Probe& probe);  // a datagram, which the host has answered if it asks
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
@@ -40,9 +40,11 @@ class Node {
  private:
   void on_record(const Record& before);
   void on_reply(HeartbeatReply reply);
+  void on_tcp_probe(const TcpProbe& message);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
+  bool is_idle() const;
   void watch_workers();
   void begin_incarnation();
   void configure_workers();
@@ -51,6 +53,7 @@ class Node {
 
   NodeContext context_;
   LedgerView ledger_;
+  Prober prober_{context_};
   LeaderElection election_;
   ReplicaManager replica_manager_;
   Saver saver_;
@@ -76,7 +79,8 @@ class Node {
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
   CongestionTracker congestion_;
-  Heartbeat sent_;  // the last heartbeat
+  Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
+  Heartbeat sent_;    // the last heartbeat
   Time sent_at_{};
 };
 

@@ -18,6 +18,14 @@ std::optional<MachineId> View::find_alive(IncarnationId incarnation) const {
   return std::nullopt;
 }
 
+std::vector<const Member*> View::sample() const {
+  constexpr std::size_t max_size = 16;
+  std::vector<const Member*> sample(std::min(members.size(), max_size));
+  for (std::size_t i = 0; i < sample.size(); ++i)
+    sample[i] = &members[i * members.size() / sample.size()];
+  return sample;
+}
+
 std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
 
 void validate(const Record& record) {

@@ -30,23 +30,30 @@ struct Timeouts {
   Duration failure = default_failure;
   // A disk that has answered no request for this long has failed.
   Duration disk = 30s;
-  // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
-  Duration max_heartbeat = default_failure * 2 / 15;
+  std::uint32_t machines = 1;  // in the job
 
-  // One core can answer only a few thousand heartbeats a second. So in a job of more than 300
-  // machines they become rarer, and the failure timeout grows with them.
   static constexpr Timeouts for_job(std::uint32_t machines, Duration failure = default_failure) {
-    const Duration needed = heartbeat_per_machine * machines * 15 / 2;
-    if (needed <= default_failure) return {.failure = failure};
-    return {.failure = std::max(failure, needed), .max_heartbeat = needed * 2 / 15};
+    return {.failure = failure, .machines = machines};
   }
 
-  // ---- Heartbeats and failure detection
+  // ---- Failure detection
 
   // The host calls Node::tick this often.
   static constexpr Duration tick = 25ms;
-  constexpr Duration heartbeat() const { return std::min(failure * 2 / 15, max_heartbeat); }
-  // The coordinator gets a heartbeat no more often than this on average, unless there is news.
+  // An observer probes a machine this often while it answers, and at every tick once it does not.
+  constexpr Duration probe_interval() const { return std::clamp(failure / 15, tick, 4 * tick); }
+  // The shortest silence for which a machine is evicted while the others are idle. A longer failure
+  // timeout says that healthy machines may stall for so much longer, so it is added here too.
+  constexpr Duration min_patience() const {
+    return 6 * tick + std::max(failure, default_failure) - default_failure;
+  }
+
+  // ---- Heartbeats, which report progress
+
+  // One core can answer only a few thousand a second, so beyond 300 machines they become rarer.
+  constexpr Duration heartbeat() const {
+    return std::max(std::min(failure, default_failure) * 2 / 15, heartbeat_per_machine * machines);
+  }
   static constexpr Duration heartbeat_per_machine = Duration(2ms) / 3;
   // While its blocks advance, a node sends heartbeats this often, and a worker reports to its node
   // more often still.
@@ -56,31 +63,14 @@ struct Timeouts {
   static constexpr Duration worker_progress_interval = 40ms;
   // Once the connection to a machine has broken, this takes the place of the failure timeout.
   constexpr Duration after_break() const { return failure / 5; }
-  // A new coordinator waits this long for a member's first heartbeat. That may need a new
-  // connection or a retransmission, and neither gets quicker with a short failure timeout.
-  constexpr Duration first_heartbeat() const { return std::max(failure, default_failure); }
   // How long a coordinator waits for machines at the start, and after everything has stopped.
   constexpr Duration wait_for_members() const { return std::max<Duration>(10s, failure); }
-  // A report of a broken link counts once both ends have been heard this long after it. An earlier
-  // heartbeat may have been on its way since before its sender's workers died.
-  constexpr Duration link_report_confirm_delay() const { return 2 * max_heartbeat; }
-  // When most machines go unheard at once, the fault is probably the coordinator's. It gives them
-  // this much longer, so that they can replace it before it evicts them.
-  constexpr Duration grace_for_majority() const { return scaled(2s); }
 
   // ---- The coordinator and its election
 
   // The coordinator writes its status to the ledger this often, and reads the record this often.
   static constexpr Duration status_interval = 100ms;
   static constexpr Duration ledger_read_interval = 500ms;
-  // A coordinator whose status has not changed for this long may be replaced.
-  static constexpr Duration status_stalled = 4 * status_interval;
-  // The first candidate may take over at once, the second after one turn, the next two after two
-  // turns, the next four after three, and so on.
-  static constexpr Duration election_turn = 200ms;
-  // In a large job, a candidate that misses the coordinator reads the ledger only after this long
-  // for each candidate before it, and no more often. Otherwise their reads would overwhelm etcd.
-  static constexpr Duration election_read_per_rank = 10ms;
   // The other nodes leave the writing of the first record to the bootstrap node for this long.
   static constexpr Duration bootstrap_head_start = 2s;
   // A node that the relay tree has not given a new record in this time gets it directly.
@@ -309,11 +299,11 @@ struct Timeouts {
   constexpr bool are_ordered() const {
     return min_failure <= failure && failure <= max_failure &&
            // A machine that is alive is heard again before a broken connection evicts it, and
-           // losing two heartbeats does not evict it either.
-           tick < heartbeat() && heartbeat() < after_break() && 3 * heartbeat() < failure &&
-           2 * heartbeat() <= link_report_confirm_delay() &&
+           // losing two probes does not evict it either.
+           tick < heartbeat() && probe_interval() < after_break() &&
+           3 * probe_interval() < failure && min_patience() < failure &&
            // A connection outlasts any pause that the failure detector tolerates.
-           failure <= control_unacknowledged() && failure < grace_for_majority() &&
+           failure <= control_unacknowledged() &&
            // Successive breaks of a bulk connection belong to one outage.
            bulk_unacknowledged() < first_contact() && first_contact() < outage_gap() &&
            // After a partition, a node that was in the middle of connecting has time to try again.

@@ -88,7 +88,9 @@ ssize_t Channel::read_once() {
   if (count <= 0) return count;
   if (!handlers_.on_body) throw Malformed("the receiving end of a one-way connection sent data");
 
-  const FrameParser::OnBody deliver = [this](const Bytes& whole) {
+  bool is_part = true;
+  const FrameParser::OnBody deliver = [&](const Bytes& whole) {
+    is_part = false;
     if (socket_.is_open()) handlers_.on_body(whole);
   };
   if (tls_) {
@@ -98,6 +100,7 @@ ssize_t Channel::read_once() {
     parser_.filled(in_place, deliver);
     parser_.feed(buffer.first(count - in_place), deliver);
   }
+  if (is_part && handlers_.on_part) handlers_.on_part();
   return count;
 }
 

@@ -7,14 +7,16 @@
 namespace bw {
 
 // The congestion that one machine's connections have measured, and the worst that its node has
-// heard of from the coordinator. It lies in memory that the machine's processes share. The
-// round-trip time is the round-trip time, and a link is backed up if its send queues are not
-// draining.
+// heard of from the coordinator. It lies in memory that the machine's processes share. A link is
+// backed up if its send queues are not draining.
 class CongestionGauge {
  public:
   void measure(Duration rtt);
   void measure_backlog() { backed_up_here_ = true; }
   Congestion take_measured() { return {rtt_here_ms_.exchange(0), backed_up_here_.exchange(false)}; }
+
+  void note_arrival() { has_arrived_ = true; }  // of part of a large message
+  bool take_arrival() { return has_arrived_.exchange(false); }
 
   void allow_for(Congestion congestion);
   Congestion worst() const;
@@ -22,6 +24,7 @@ class CongestionGauge {
  private:
   std::atomic<std::uint32_t> rtt_here_ms_{};  // the worst since the node last took it
   std::atomic<bool> backed_up_here_{};
+  std::atomic<bool> has_arrived_{};
   std::atomic<std::uint32_t> rtt_anywhere_ms_{};
   std::atomic<bool> backed_up_anywhere_{};
 };

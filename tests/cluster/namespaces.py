@@ -107,13 +107,14 @@ class Network:
         self.hosts.append(Host(self._hub, len(self.hosts) + 1, self.mount_point, disk_size))
         return self.hosts[-1]
 
-    def partition(self, these, those, one_way=False, workers_only=False, verdict="drop"):
+    def partition(self, these, those, one_way=False, workers_only=False, tcp_only=False, verdict="drop"):
         """Loses what `these` send to `those`, and the reverse. Returns the function that heals it."""
         table = f"partition{next(self._partition_numbers)}"
         # Two rules: nft 1.0.6 would merge two inequalities into one, which matches nearly all.
         spared = f"tcp sport {NODE_PORT} accept; tcp dport {NODE_PORT} accept" if workers_only else ""
         if verdict != "drop":
             spared += "\ntcp flags rst accept"  # or the resets would be lost too
+        protocols = "tcp" if tcp_only or workers_only else "{ tcp, udp }"
         deaf = [(host, these) for host in those] + [(host, those) for host in these if not one_way]
         for host, senders in deaf:
             addresses = ", ".join(sender.address for sender in senders)
@@ -121,7 +122,7 @@ class Network:
                 chain incoming {{
                     type filter hook input priority 0
                     {spared}
-                    ip saddr {{ {addresses} }} ip protocol tcp {verdict}
+                    ip saddr {{ {addresses} }} ip protocol {protocols} {verdict}
                 }}
             }}""")
 
@@ -130,6 +131,16 @@ class Network:
                 host.run("nft delete table ip", table)
 
         return heal
+
+    def lose_packets(self, hosts, percent, protocols="{ tcp, udp }"):
+        """Each of these hosts loses that share of what the others send it."""
+        for host in hosts:
+            host.run("nft -f -", input=f"""table ip lossy {{
+                chain incoming {{
+                    type filter hook input priority 0
+                    iif eth0 ip protocol {protocols} numgen random mod 100 <= {percent - 1} drop
+                }}
+            }}""")
 
     def slow_first_packets(self, hosts, seconds):
         """The first connection between two of these hosts takes twice `seconds`."""

@@ -11,5 +11,5 @@ def rules_for_slow_first_packets(peers, seconds):
              f"add @opening {{ ip saddr timeout {one}s }} add @in_use {{ ip saddr timeout 30s }}"
              for i, one in enumerate(seconds)]
     return "\n".join([*sets, "chain first_packets {", "type filter hook input priority 0",
-                      "ip protocol != tcp accept", f"ip saddr != {{ {', '.join(peers)} }} accept", *draws,
+                      "ip protocol != { tcp, udp } accept", f"ip saddr != {{ {', '.join(peers)} }} accept", *draws,
                       "update @in_use { ip saddr timeout 30s }", "ip saddr @opening drop", "}"])

@@ -8,15 +8,18 @@ from cluster import Cluster, alive
 from harness import send_signal, wait_until
 
 either_victim = pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
+# A firewall may let probes through and nothing else. Their answers must not keep a machine in the job.
+either_cut = pytest.mark.parametrize("tcp_only", [False, True], ids=["all", "tcp"])
 
 
 @either_victim
+@either_cut
 @pytest.mark.parametrize("way", ["both", "mute", "deaf"])
-def test_a_machine_is_partitioned_from_the_others_while_all_reach_the_ledger(cluster, load, victim, way):
+def test_a_machine_is_partitioned_from_the_others_while_all_reach_the_ledger(cluster, load, victim, way, tcp_only):
     cluster.build(load).start().wait_for_commit()
     alone = victim(cluster)
     sides = [[alone.host], cluster.hosts_besides(alone)]
-    cluster.network.partition(*(reversed(sides) if way == "deaf" else sides), one_way=way != "both")
+    cluster.network.partition(*(reversed(sides) if way == "deaf" else sides), one_way=way != "both", tcp_only=tcp_only)
     before = cluster.wait_for(lambda s: alone.name not in alive(s) and len(alive(s)) == 2 and
                               s["recoveries"] > 0)
     # Sides that kept evicting each other would never commit again.
@@ -24,10 +27,11 @@ def test_a_machine_is_partitioned_from_the_others_while_all_reach_the_ledger(clu
     assert cluster.finish()["coordinator"] != alone.name
 
 
-def test_two_halves_do_not_evict_each_other_for_ever(cluster, load):
+@either_cut
+def test_two_halves_do_not_evict_each_other_for_ever(cluster, load, tcp_only):
     m0, m1, m2, m3 = cluster.build(load, machines=4).start()
     cluster.wait_for_commit()
-    cluster.network.partition([m0.host, m1.host], [m2.host, m3.host])  # each half has every block
+    cluster.network.partition([m0.host, m1.host], [m2.host, m3.host], tcp_only=tcp_only)  # each half has every block
     assert alive(cluster.finish()) in [["m0", "m1"], ["m2", "m3"]]
 
 
@@ -102,6 +106,19 @@ def test_slow_first_connections_evict_nobody(cluster, drill):
     assert cluster.finish()["recoveries"] == 0
     assert evictions(cluster) == []
     assert cluster.events("epoch") == [], "the job began without some machines"
+
+
+@either_victim
+def test_a_network_that_blocks_datagrams_evicts_only_the_dead(cluster, drill, victim):
+    cluster.build(drill, machines=4)
+    cluster.network.lose_packets([machine.host for machine in cluster], 100, protocols="udp")
+    cluster.start().wait_for_commit()
+    dead = victim(cluster)
+    dead.signal(signal.SIGSTOP)
+    cluster.wait_until_lost(dead)
+    dead.kill()
+    assert cluster.finish()["recoveries"] == 1
+    assert evictions(cluster) == []
 
 
 def test_a_coordinator_that_loses_only_the_ledger_is_replaced(cluster, load):

@@ -229,6 +229,8 @@ Action connection_reset(World& world, Machine& victim) {
   return nothing;
 }
 
+Action datagram_filter(World& /*world*/, Machine& victim) { return raise(victim.blocks_datagrams); }
+
 Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
 
 // The queue at its link fills at once, or as senders speed up.
@@ -291,6 +293,7 @@ constexpr std::array fault_kinds{
     FaultKind{"pair-partition", 1, true, pair_partition},
     FaultKind{"worker-partition", 2, true, worker_partition},
     FaultKind{"connection-reset", 3, false, connection_reset},
+    FaultKind{"datagram-filter", 0, true, datagram_filter},
     FaultKind{"congestion", 2, false, congestion},
     FaultKind{"congested-link", 0, false, congested_link},
     FaultKind{"ledger-partition", 1, true, ledger_partition},

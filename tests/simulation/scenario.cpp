@@ -161,6 +161,11 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
                             .aim = random.pick({Aim::anyone, Aim::coordinator}),
                             .lasts = random.between(1s, 20s)});
   }
+  if (seed % 10 == 3) scenario.hardware.datagrams_lost_percent = seed % 20 == 3 ? 10 : 100;
+  if (seed % 50 == 9) {
+    scenario.faults.insert(scenario.faults.begin(),
+                           {.kind = "datagram-filter", .wait = scenario.job_time / 4});
+  }
   if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
   if (seed % 500'000'000 >= first_seed_with_spilling) add_spilling(random, scenario);
   if (seed % 50 == 13) add_deadlock(random, scenario);

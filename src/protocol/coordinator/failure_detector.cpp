@@ -1,21 +1,17 @@
 #include "protocol/coordinator/failure_detector.hpp"
 
 namespace bw {
+
 FailureDetector::FailureDetector(NodeContext& context, const View& view,
                                  const PreviousCoordinator& previous)
     : context_(context), began_at_(context.now), last_arrival_(context.now), epoch_(view.epoch) {
   on_view(view, {});
-  const Timeouts& timeouts = context.timeouts();
   for (auto& [name, peer] : peers_) {
-    peer.heard_at = context.now;
     if (std::ranges::count(previous.did_not_hear, peer.machine) > 0) peer.returned_at = context.now;
-    if (peer.node.instance == previous.instance) {
-      peer.heard_at -=
-          std::clamp(previous.silent_for, timeouts.failure, context.scaled_failure_timeout()) -
-          Timeouts::status_interval;
-    } else {
-      peer.heard_at += timeouts.first_heartbeat() - timeouts.failure;
-    }
+    if (peer.node.instance != previous.instance) continue;
+    peer.heard_at -=
+        std::min(previous.silent_for, context.scaled_failure_timeout() - Timeouts::status_interval);
+    peer.suspected_since = peer.heard_at;
   }
 }
 
@@ -29,8 +25,10 @@ void FailureDetector::on_view(const View& view, Generation generation) {
   }
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const NodeInfo& node = view.members[i].node;
-    peers_.try_emplace(node.name, PeerState{.node = node}).first->second.machine = MachineId(i);
+    peers_.try_emplace(node.name, PeerState{.node = node, .heard_at = context_.now})
+        .first->second.machine = MachineId(i);
   }
+  observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;
 }
 
 void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
@@ -41,44 +39,123 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
     return;  // Two nodes use the same name, and the first keeps it.
   } else {
     ++peer.processes;
+    if (peer.node.instance != heartbeat.node.instance) peer.suspicions.clear();
     // A restart is not counted as an arrival, or a node that keeps restarting could delay the start
     // for ever.
     if (!peer.heartbeat) last_arrival_ = peer.arrived_at = context_.now;
   }
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
     peer.incarnation_began_at = context_.now;
-  const bool was_admitted = !heartbeat.worker_group;
-  if (!was_admitted) peer.returned_at.reset();
-  if (was_admitted && !heartbeat.coordinator_unreachable && time_left(peer) <= Duration::zero()) {
+  peer.node = heartbeat.node;
+  peer.spoke_at = context_.now;
+  peer.heartbeat = std::move(heartbeat);
+  if (peer.heartbeat->worker_group) peer.returned_at.reset();
+  if (!peer.heartbeat->coordinator_unreachable) hear(peer);
+}
+
+void FailureDetector::on_answer(NodeInstanceId from) {
+  for (auto& [name, peer] : peers_) {
+    if (peer.node.instance == from) hear(peer);
+  }
+}
+
+void FailureDetector::hear(PeerState& peer) {
+  if (peer.silent_at && !(peer.heartbeat && peer.heartbeat->worker_group)) {
     peer.returned_at = context_.now;
     if (!first_return_) first_return_ = context_.now;
   }
-  peer.node = heartbeat.node;
-  peer.spoke_at = context_.now;
-  if (!heartbeat.coordinator_unreachable) {
-    peer.heard_at = context_.now;
-    peer.broken = false;
+  peer.heard_at = context_.now;
+  peer.first_probed_at = peer.broken_at = peer.silent_at = std::nullopt;
+  // An observer repeats its suspicion, unless it has itself gone.
+  std::erase_if(peer.suspicions, [&](const auto& entry) {
+    return context_.now - entry.second.second > context_.timeouts().failure;
+  });
+  if (peer.suspicions.empty()) peer.suspected_since.reset();
+}
+
+bool FailureDetector::on_suspicion(const Suspicion& suspicion) {
+  using Kind = Suspicion::Kind;
+  const auto found = peers_.find(suspicion.suspect);
+  if (found == peers_.end() || found->second.node.instance != suspicion.instance ||
+      suspicion.instance == context_.self.instance)
+    return false;
+  PeerState& peer = found->second;
+  peer.suspicions[suspicion.observer] = {suspicion.kind, context_.now};
+  if (suspicion.kind == Kind::withdrawn) peer.suspicions.erase(suspicion.observer);
+
+  const Duration interval = context_.timeouts().probe_interval();
+  bool has_fallen_silent = false;
+  std::size_t urgent = 0;
+  for (const auto& [observer, latest] : peer.suspicions) {
+    const auto& [kind, time] = latest;
+    has_fallen_silent = has_fallen_silent || kind >= Kind::silent;
+    // A heartbeat or an answer that came just before a suspicion, or since, refutes it.
+    if (kind == Kind::urgent && time - peer.heard_at >= interval &&
+        context_.now - time < 2 * interval)
+      ++urgent;
   }
-  peer.heartbeat = std::move(heartbeat);
+  if (!has_fallen_silent && peer.suspicions.size() < observers_) {
+    if (suspicion.kind == Kind::withdrawn) peer.suspected_since.reset();
+  } else if (!peer.suspected_since) {
+    // However late the suspicion comes, the suspect has half of the timeout left in which to
+    // answer.
+    peer.suspected_since =
+        context_.now - std::min(suspicion.silent_for, context_.timeouts().failure / 2);
+  }
+  if (urgent < 2 || peer.silent_at) return false;
+  peer.silent_at = context_.now;
+  return true;
 }
 
 void FailureDetector::on_broken(const Address& node) {
   for (auto& [name, peer] : peers_) {
-    if (peer.node.address != node || peer.broken) continue;
-    peer.broken = true;
-    // This shortens the timeout. A node that is alive will be heard again before it ends.
-    peer.heard_at = std::min(peer.heard_at, context_.now - context_.timeouts().failure +
-                                                context_.timeouts().after_break());
+    if (peer.node.address == node && !peer.broken_at) peer.broken_at = context_.now;
   }
 }
 
-Duration FailureDetector::time_left(const PeerState& peer) const {
-  if (peer.node.instance == context_.self.instance) return context_.timeouts().failure;
-  return peer.heard_at + context_.scaled_failure_timeout() - context_.now;
+void FailureDetector::review(const View& view) {
+  for (auto& [name, peer] : peers_) {
+    if (peer.node.instance == context_.self.instance) continue;
+    const bool is_member = peer.machine && view.member(*peer.machine).alive;
+    if (is_member) probe_if_in_doubt(peer);
+    if (!peer.silent_at && has_timed_out(peer, is_member)) peer.silent_at = context_.now;
+  }
 }
 
-bool FailureDetector::present(const PeerState& peer) const {
-  return peer.heartbeat && time_left(peer) > Duration::zero();
+void FailureDetector::probe_if_in_doubt(PeerState& peer) {
+  const Duration unheard = context_.now - peer.heard_at;
+  const Duration interval = context_.timeouts().heartbeat();
+  const bool is_in_doubt = peer.broken_at || unheard > 3 * interval ||
+                           (peer.suspected_since && unheard > context_.timeouts().probe_interval());
+  if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
+  peer.probed_at = context_.now;
+  if (!peer.first_probed_at) peer.first_probed_at = context_.now;
+  context_.probe_by_tcp(peer.node);
+}
+
+bool FailureDetector::has_timed_out(const PeerState& peer, bool is_member) const {
+  const Timeouts& timeouts = context_.timeouts();
+  const Time now = context_.now - (context_.scaled_failure_timeout() - timeouts.failure);
+  if (peer.broken_at && now - *peer.broken_at >= timeouts.after_break()) return true;
+  // A node that is not a member has no observers, and has nothing to lose.
+  if (!is_member) return context_.now - peer.heard_at >= context_.heartbeat_timeout();
+  if (peer.first_probed_at && now - *peer.first_probed_at >= timeouts.first_contact()) return true;
+  return time_left(peer) <= 0s;
+}
+
+Duration FailureDetector::time_left(const PeerState& peer) const {
+  if (!peer.suspected_since) return Duration::max();
+  const Time heard_at = peer.heard_at > began_at_ ? peer.heard_at : Time::min();
+  return std::max(*peer.suspected_since, heard_at) + context_.scaled_failure_timeout() -
+         context_.now;
+}
+
+std::uint32_t FailureDetector::count_reached(const View& view) const {
+  return std::ranges::count_if(view.sample(), [&](const Member* member) {
+    const PeerState& peer = of(*member);
+    const Duration unanswered = context_.now - peer.first_probed_at.value_or(context_.now);
+    return present(peer) && unanswered < context_.timeouts().failure / 2;
+  });
 }
 
 Congestion FailureDetector::worst_congestion() const {
@@ -93,46 +170,42 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
   Absences absences;
   std::size_t unheard = 0;
   bool any_survivor = false;
-  std::size_t quietly_silent = 0;
+  std::size_t newly_silent = 0;
+  Time last_verdict = Time::min();
+  Time oldest_doubt = Time::max();
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const Member& member = view.members[i];
     if (!member.alive) continue;
     const PeerState& peer = of(member);
-    const Duration left = time_left(peer);
     unheard += peer.heartbeat ? 0 : 1;
     any_survivor = any_survivor || (peer.heartbeat && peer.node.instance == member.node.instance);
-    if (left <= Duration::zero()) {
+    if (peer.silent_at) {
       absences.silent.emplace_back(i);
-      quietly_silent += !peer.broken && left > -context_.timeouts().grace_for_majority() ? 1 : 0;
-    } else if (!peer.heartbeat || left < context_.timeouts().heartbeat()) {
-      // Its timeout is about to end, and waiting for that lets a whole rack be evicted in one
-      // epoch.
+      last_verdict = std::max(last_verdict, *peer.silent_at);
+      const bool has_exited = peer.broken_at && *peer.broken_at < *peer.silent_at;
+      if (!has_exited && context_.now - *peer.silent_at < context_.timeouts().healing())
+        ++newly_silent;
+    } else if (!peer.heartbeat || time_left(peer) < 2 * context_.timeouts().probe_interval()) {
       absences.settled = false;
+    } else if (peer.suspected_since) {
+      oldest_doubt = std::min(oldest_doubt, peer.heard_at);
     }
   }
-  if (2 * quietly_silent > view.count_alive()) absences.settled = false;
+  // Waiting for the other suspects to answer or time out lets a whole rack be evicted in one epoch.
+  if (oldest_doubt < last_verdict) absences.settled = false;
+  // If most have just fallen silent the fault is probably here, and they get time to take over.
+  if (2 * newly_silent > view.count_alive()) absences.settled = false;
   // The whole job had stopped, and its machines are coming back one by one.
   if (unheard > 0 && !any_survivor &&
       context_.now - began_at_ < context_.timeouts().wait_for_members()) {
     absences.settled = false;
   }
-  if (are_still_connecting(unheard, view.count_alive())) absences.settled = false;
   // A partition has healed, and its machines do not all get through at the same moment.
   if (!absences.silent.empty() && first_return_ &&
       context_.now - *first_return_ < context_.timeouts().healing()) {
     absences.settled = false;
   }
   return absences;
-}
-
-// After a takeover, every member must open a connection to this machine. The coordinator waits
-// while most of them are missing, or while more keep arriving. If only a few are missing, replaying
-// their blocks is quicker than waiting for them.
-bool FailureDetector::are_still_connecting(std::size_t unheard, std::size_t members) const {
-  const Duration waited = context_.now - began_at_;
-  if (unheard < 2 || waited >= context_.timeouts().first_contact()) return false;
-  // One of those that have not been heard is the previous coordinator.
-  return 2 * (unheard - 1) > members || waited < 2 * (last_arrival_ - began_at_);
 }
 
 bool FailureDetector::is_any_connecting() const {
@@ -158,7 +231,7 @@ std::vector<LinkMonitor::Sample> FailureDetector::link_samples(const View& view)
                        .unreachable = is_stale   ? &none
                                       : is_heard ? &peer.heartbeat->unreachable
                                                  : nullptr,
-                       .heard_at = peer.heard_at,
+                       .heard_at = peer.spoke_at,
                        .has_blocks = is_heard && peer.heartbeat->progress.slowest,
                        .is_coordinator = peer.node.instance == context_.self.instance,
                        .returned_at = peer.returned_at});

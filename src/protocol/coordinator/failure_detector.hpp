@@ -1,6 +1,12 @@
 #pragma once
 
-// Keeps the latest heartbeat of each node, and decides which members have timed out.
+// Keeps the latest heartbeat of each node, and decides which members are silent.
+//
+// The lack of heartbeats never makes a member silent. It is silent if its observers suspect it, and
+// the coordinator's own probes then go unanswered too: for the failure timeout, or only briefly if
+// two observers say that the job is waiting for it. A member whose heartbeats are overdue is probed
+// as well, and is silent if that connection breaks or stays unanswered for far longer. This finds
+// the member that is cut off from the coordinator alone, or has died along with all its observers.
 
 #include "protocol/context.hpp"
 #include "protocol/coordinator/link_monitor.hpp"
@@ -11,16 +17,24 @@ struct PeerState {
   NodeInfo node;
   std::optional<MachineId> machine;    // once it has been admitted
   std::optional<Heartbeat> heartbeat;  // empty for a member that is known only from the record
-  // When it was last heard, or else when the wait for it began. A heartbeat from a node that does
-  // not hear the replies does not count here, but does in `spoke_at`.
+  // When it last answered a probe or sent a heartbeat, or else when the wait for it began. A
+  // heartbeat from a node that does not hear the replies counts only in `spoke_at`.
   Time heard_at{};
   Time spoke_at{};              // when its last heartbeat came
   Time incarnation_began_at{};  // when its present workers were first heard of
   Time arrived_at{};            // when its first heartbeat came
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
-  bool broken = false;          // The connection to it has broken since it was last heard.
   std::uint32_t processes = 0;  // how many node processes have been heard under this name
+
+  // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
+  std::map<NodeInstanceId, std::pair<Suspicion::Kind, Time>> suspicions{};
+  std::optional<Time> suspected_since{};
+  Time probed_at{};
+  // Since it was last heard: when it was first probed, its connection broke, and it became silent.
+  std::optional<Time> first_probed_at{};
+  std::optional<Time> broken_at{};
+  std::optional<Time> silent_at{};
 };
 
 // The previous coordinator, if there was one. The time for which it has already been silent counts
@@ -45,15 +59,22 @@ class FailureDetector {
 
   void on_view(const View& view, Generation generation);
   void on_heartbeat(Heartbeat heartbeat);
+  bool on_suspicion(const Suspicion& suspicion);  // Returns whether it has made the suspect silent.
+  void on_answer(NodeInstanceId from);
   void on_broken(const Address& node);
+  // Probes the members that are in doubt, and notes which have become silent. Call it before each
+  // decision.
+  void review(const View& view);
 
   const Peers& peers() const { return peers_; }
   const PeerState& of(const Member& member) const { return peers_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
   Congestion worst_congestion() const;
 
-  // Whether the node has sent a heartbeat, and has not timed out since.
-  bool present(const PeerState& peer) const;
+  // Whether the node has sent a heartbeat, and is not silent.
+  bool present(const PeerState& peer) const { return peer.heartbeat && !peer.silent_at; }
+  // See CoordinatorStatus::reached.
+  std::uint32_t count_reached(const View& view) const;
 
   struct Absences {
     std::vector<MachineId> silent;
@@ -69,14 +90,17 @@ class FailureDetector {
   std::vector<LinkMonitor::Sample> link_samples(const View& view) const;
 
  private:
-  Duration time_left(const PeerState& peer) const;
-  bool are_still_connecting(std::size_t unheard, std::size_t members) const;
+  void hear(PeerState& peer);
+  void probe_if_in_doubt(PeerState& peer);
+  bool has_timed_out(const PeerState& peer, bool is_member) const;
+  Duration time_left(const PeerState& peer) const;  // until a suspicion makes it silent
 
   NodeContext& context_;
   Peers peers_;
   Time began_at_;
   Time last_arrival_;
   Epoch epoch_;
+  std::size_t observers_ = 0;         // that each member has in the ring
   std::optional<Time> first_return_;  // the earliest `returned_at` of that epoch
   Generation rolled_back_in_;         // Reports of broken links from before this no longer matter.
 };

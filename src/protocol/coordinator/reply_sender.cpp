@@ -18,7 +18,7 @@ void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents)
   for (const auto& [name, peer] : cluster.detector.peers()) {
     const bool is_member = peer.machine && cluster.view.member(*peer.machine).alive;
     const bool is_waiting =
-        peer.heartbeat && cluster.now - peer.spoke_at <= context_.scaled_failure_timeout();
+        peer.heartbeat && cluster.now - peer.spoke_at <= context_.heartbeat_timeout();
     if (!is_member && !is_waiting) continue;
     Sent& sent = sent_[name];
     // A new process knows nothing of what the last one was told.
@@ -34,7 +34,8 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .to = peer.node.instance,
                        .checkpoint = contents.checkpoint,
                        .ledger_unreachable = contents.ledger_unreachable,
-                       .congestion = context_.congestion_anywhere};
+                       .congestion = context_.congestion_anywhere,
+                       .is_paused = contents.is_paused};
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;
@@ -65,8 +66,8 @@ void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& p
   const bool is_relayed = is_member && !record.outcome;
   if (is_relayed && known >= sent.reply.version) sent.record_at = cluster.now;
   const bool is_overdue =
-      peer.broken || cluster.now - sent.record_at >
-                         context_.congestion().scaled_for_congestion(Timeouts::resend_record);
+      peer.broken_at || cluster.now - sent.record_at >
+                            context_.congestion().scaled_for_congestion(Timeouts::resend_record);
   if (!is_overdue && (is_relayed || !is_new_version)) return;
 
   if (known >= cluster.versions.view || cluster.view.members.size() <= max_members_of_small_view)

@@ -17,6 +17,7 @@ class ReplySender {
     const ReplicaPlanner::Requests& requests;
     const OutputDriver& output;
     bool ledger_unreachable = false;
+    bool is_paused = false;
   };
 
   explicit ReplySender(NodeContext& context) : context_(context) {}

@@ -54,7 +54,6 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
   if (status_.full_stores.empty() && !situation.full_stores.empty())
     host_.note(Event::no_room, "the job is paused, since no store takes its result");
 
-  const auto is_present = [&](const auto& entry) { return cluster.detector.present(entry.second); };
   status_ = {.epoch = cluster.view.epoch,
              .sequence = status_.sequence + 1,
              .state = state,
@@ -64,8 +63,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .missing = situation.missing,
              .output_is_missing = !situation.missing.empty() && situation.is_output_missing,
              .silent = cluster.absences.silent,
-             .reached = static_cast<std::uint32_t>(
-                 std::ranges::count_if(cluster.detector.peers(), is_present)),
+             .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(situation.health.long_calls(cluster), cluster.plan),

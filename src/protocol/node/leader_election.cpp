@@ -1,6 +1,6 @@
 #include "protocol/node/leader_election.hpp"
 
-#include <bit>
+#include <cmath>
 
 namespace bw {
 namespace {
@@ -8,61 +8,50 @@ namespace {
 // In a job no larger than this, the bootstrap node writes the first record without reading the
 // ledger.
 constexpr std::uint32_t max_machines_to_bootstrap_unread = 16;
-constexpr int uneasy_after_heartbeats = 3;
-constexpr int vote_lasts_heartbeats = 4;
-constexpr std::size_t challengers = 5;
-// So many candidates can all read the ledger as often as they like.
-constexpr std::size_t eager_candidates = 32;
+constexpr std::size_t successors = 3;
+constexpr std::size_t max_holders_polled = 8;
 
 }  // namespace
 
-void LeaderElection::on_coordinator_heard(bool ledger_unreachable) {
+// Live members that do not flap come first in line, in the order of their ids. All other nodes draw
+// their places at random, since before a job begins there may be a thousand of them.
+void LeaderElection::on_record() {
+  const Record& record = ledger_.record();
+  const View& view = *record.view;
+  const NodeInfo& self = context_.self;
+  std::vector<const NodeInfo*> line;
+  for (const Member& member : view.members) {
+    if (member.alive && member.node.instance != view.coordinator.instance &&
+        !record.health.of(member.node.name).is_flapping())
+      line.push_back(&member.node);
+  }
+  rank_ = std::ranges::find(line, self.name, &NodeInfo::name) - line.begin();
+  if (rank_ == line.size()) {
+    const std::size_t others = std::max<std::size_t>(context_.settings.machines, rank_ + 1) - rank_;
+    rank_ +=
+        self.instance.value % others + (record.health.of(self.name).is_flapping() ? others : 0);
+  }
+  is_in_sample_ = std::ranges::any_of(
+      view.sample(), [&](const Member* member) { return member->node.name == self.name; });
+
+  std::vector<NodeInfo> partners;
+  for (const NodeInfo* successor : std::span(line).first(std::min(line.size(), successors))) {
+    if (view.coordinator.instance == self.instance) partners.push_back(*successor);
+    if (successor->instance == self.instance) partners.push_back(view.coordinator);
+  }
+  prober_.on_view(record.view, std::move(partners));
+}
+
+void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
   heard_at_ = context_.now;
-  if (!ledger_unreachable) effective_at_ = context_.now;
+  if (!reply.ledger_unreachable) effective_at_ = context_.now;
+  if (!std::exchange(is_paused_, reply.is_paused)) no_holder_at_ = context_.now;
   broken_ = false;
-  voters_.clear();
 }
 
-void LeaderElection::on_vote(const TakeoverVote& vote) {
-  const auto& view = ledger_.record().view;
-  if (!view || vote.against != view->coordinator.instance) return;
-  voters_[vote.from] = context_.now;
-  if (!vote.holds_missing_blocks || vote.against == context_.self.instance) return;
-  // As a partition heals, a holder's vote may get through a moment before its heartbeat does.
-  const Duration heartbeat = context_.timeouts().heartbeat();
-  if (!holders_votes_ || context_.now - holders_votes_->last > context_.timeouts().healing())
-    holders_votes_ = {context_.now, context_.now};
-  holders_votes_->last = context_.now;
-  if (context_.now - holders_votes_->first >= context_.timeouts().healing() &&
-      time_since_heard() < uneasy_after_heartbeats * heartbeat) {
-    take_over_to_unpause();
-  }
-}
-
-// This node hears both the coordinator and a holder that the coordinator cannot reach, so it takes
-// over to end the pause. It may itself be partitioned from other holders, so it does that only once
-// for each coordinator and commit.
-void LeaderElection::take_over_to_unpause() {
-  const Record& record = ledger_.record();
-  if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
-  if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
-  if (std::exchange(took_over_at_, record.commit->generation) != record.commit->generation) {
-    took_over_from_.clear();
-  }
-  if (took_over_from_.insert(record.view->coordinator.instance).second) {
-    take_over("it cannot reach replicas that this machine can");
-  }
-}
-
-// Whether the job is paused for blocks of which this machine is listed as a holder.
-bool LeaderElection::holds_missing_blocks() const {
-  const Record& record = ledger_.record();
-  const std::optional<MachineId> self = record.view->find(context_.self.name);
-  return self && record.commit &&
-         std::ranges::any_of(record.commit->shards, [&](const Shard& shard) {
-           return std::ranges::count(shard.holders, *self) > 0 &&
-                  !intersection(shard.blocks, ledger_.coordinator_status().missing).empty();
-         });
+void LeaderElection::on_answer(const TcpProbe& answer) {
+  missing_coordinator_.erase(answer.from);
+  if (answer.misses_coordinator) missing_coordinator_[answer.from] = context_.now;
 }
 
 void LeaderElection::tick() {
@@ -75,58 +64,90 @@ void LeaderElection::tick() {
                                ledger_.coordinator_status().state == JobState::paused;
   if (view->coordinator.name == context_.self.name &&
       view->coordinator.address == context_.self.address && !may_be_flapping) {
-    return take_over("it was this machine, before it restarted");
+    return take_over(Event::takeover, "it was this machine, before it restarted");
   }
+  if (is_paused_ && is_in_sample_) end_pause();
+  watch_coordinator();
+}
+
+// The status in the ledger is a second witness: while it changes, the coordinator is alive, and it
+// may be this node that is cut off.
+void LeaderElection::watch_coordinator() {
+  const NodeInstanceId coordinator = ledger_.record().view->coordinator.instance;
+  const bool is_successor = rank_ < successors;
+  const Duration silence = prober_.silence_of(coordinator);
   // A coordinator that cannot reach the ledger can decide nothing, however well it is heard.
   const Duration absence = context_.now - effective_at_;
-  if (!broken_ && absence < uneasy_after_heartbeats * context_.timeouts().heartbeat()) return;
+  // Those before this node get time to act. This keeps a thousand from coming to the ledger at
+  // once, and still lets the last of them try within seconds.
+  const Duration wait =
+      std::chrono::round<Duration>(2 * Timeouts::status_interval * std::sqrt(rank_));
+  const Duration timeout =
+      broken_ && is_successor
+          ? context_.congestion().scaled_for_congestion(context_.timeouts().after_break())
+          : context_.heartbeat_timeout();
+  const Duration time_left =
+      wait + std::min(timeout - absence, context_.scaled_failure_timeout() - silence);
+  const bool is_overdue = time_left <= 0s;
+  // It takes this long to see that the status has stalled, so reading begins that much sooner.
+  constexpr Duration stall = 4 * Timeouts::status_interval;
+  const bool is_uneasy = is_successor ? silence > 0s || broken_ || absence > timeout / 2
+                                      : time_left <= std::min(stall, wait);
+  if (!is_uneasy) return;
 
-  // Thousands of nodes may be watching, so those with a high rank read the ledger less often. Most
-  // have heard from a new coordinator before they read it at all.
-  const std::size_t place = rank();
-  // The turns are longer in a very large job, whose record takes longer to write. Otherwise
-  // hundreds would try before the first had succeeded, and none would.
-  const Duration turn = std::max(Timeouts::election_turn, context_.timeouts().max_heartbeat);
-  const Duration wait = turn * std::bit_width(place);
-  const bool is_eager = place < eager_candidates || !voters_.empty();
-  const Duration patience = Timeouts::election_read_per_rank * (is_eager ? 0 : place);
-  if (absence >= patience)
-    ledger_.refresh(std::max(Timeouts::status_interval / 2 + wait / 4, patience));
-  if (time_since_heard() >
-      context_.scaled_failure_timeout() - uneasy_after_heartbeats * context_.timeouts().heartbeat())
-    send_vote();
-  if (absence < context_.congestion().scaled_for_congestion(
-                    broken_ ? context_.timeouts().after_break() : context_.timeouts().failure) +
-                    wait)
-    return;
-
-  std::erase_if(voters_, [&](auto& one) {
-    return context_.now - one.second > vote_lasts_heartbeats * context_.timeouts().heartbeat();
-  });
-  if (ledger_.status_stalled_for() >= Timeouts::status_stalled + wait) {
-    take_over("it has stopped writing its status");
-  } else if (ledger_.coordinator_status().reached > 0 &&
-             voters_.size() + 1 > ledger_.coordinator_status().reached) {
-    take_over("this side of a partition is the larger");
+  ledger_.refresh(Timeouts::tick / 2 + wait / 4);
+  const Duration stalled = ledger_.status_stalled_for();
+  const bool is_urgent = is_successor && prober_.is_urgent(coordinator) &&
+                         std::min(stalled, time_since_heard()) >= prober_.patience() + wait;
+  if (is_urgent || (is_overdue && stalled >= stall)) {
+    take_over(Event::takeover, "it has stopped writing its status");
+  } else if (is_overdue && is_in_sample_) {
+    challenge_minority();
   }
 }
 
-// This node's place among the candidates. Live members that do not flap come first, in the order of
-// their ids, and then all other nodes. Before a large job begins, that is all of them, so they draw
-// their places at random.
-std::size_t LeaderElection::rank() const {
-  const View& view = *ledger_.record().view;
-  // Even before there are members, a node that flaps lets the others go first.
-  std::size_t ahead = ledger_.record().health.of(context_.self.name).is_flapping() ? 8 : 0;
-  for (const Member& member : view.members) {
-    if (!member.alive || member.node.instance == view.coordinator.instance) continue;
-    if (ledger_.record().health.of(member.node.name).is_flapping()) continue;
-    if (member.node.name == context_.self.name) return ahead;
-    ++ahead;
+// Both sides of a partition count their part of the same sample of the members, so the smaller side
+// cannot take the role back.
+void LeaderElection::challenge_minority() {
+  const std::vector<const Member*> sample = ledger_.record().view->sample();
+  const std::size_t reached = ledger_.coordinator_status().reached;
+  if (ledger_.coordinator_status().sequence > 0 && 2 * reached < sample.size() &&
+      count_who_miss_coordinator(sample) > reached)
+    take_over(Event::takeover_with_votes, "this side of a partition is the larger");
+}
+
+// This node takes over if it hears both the coordinator and a holder of missing blocks that the
+// coordinator cannot reach. That must last, since a partition does not heal for all at one moment.
+// This node may be cut off from other holders, so it tries once for each coordinator and commit.
+void LeaderElection::end_pause() {
+  const Record& record = ledger_.record();
+  if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
+  ledger_.refresh(Timeouts::ledger_read_interval);
+  std::vector<const Member*> holders;
+  for (const Shard& shard : record.commit->shards) {
+    if (holders.size() >= max_holders_polled) break;
+    if (intersection(shard.blocks, ledger_.coordinator_status().missing).empty()) continue;
+    for (const MachineId holder : shard.holders) holders.push_back(&record.view->member(holder));
   }
-  const std::size_t machines = context_.settings.machines;
-  if (machines <= ahead + eager_candidates) return ahead;
-  return ahead + context_.self.instance.value % (machines - ahead);
+  if (misses_coordinator() || count_who_miss_coordinator(holders) == 0)
+    no_holder_at_ = context_.now;
+  if (context_.now - no_holder_at_ >= context_.timeouts().healing() && ledger_.can_propose() &&
+      took_over_from_.emplace(record.view->coordinator.instance, record.commit->generation).second)
+    take_over(Event::takeover_with_votes, "it cannot reach replicas that this machine can");
+}
+
+// Keeps asking these members, and counts those that have lately answered that they miss it.
+std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const Member*>& members) {
+  if (context_.now - polled_at_ >= context_.timeouts().heartbeat()) {
+    polled_at_ = context_.now;
+    for (const Member* member : members) context_.probe_by_tcp(member->node);
+  }
+  std::erase_if(missing_coordinator_, [&](const auto& entry) {
+    return context_.now - entry.second > context_.heartbeat_timeout() / 2;
+  });
+  return std::ranges::count_if(members, [&](const Member* member) {
+    return missing_coordinator_.contains(member->node.address);
+  });
 }
 
 // Writes the job's first record, if there is none.
@@ -149,11 +170,10 @@ void LeaderElection::bootstrap() {
   ledger_.propose(std::move(first));
 }
 
-void LeaderElection::take_over(std::string_view why) {
+void LeaderElection::take_over(Event event, std::string_view why) {
   if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
   Record next = ledger_.record();
-  context_.host.note(voters_.empty() ? Event::takeover : Event::takeover_with_votes,
-                     "from " + next.view->coordinator.name + ": " + std::string(why));
+  context_.host.note(event, "from " + next.view->coordinator.name + ": " + std::string(why));
   // A restart of this node is normally counted against it when it is evicted. If the last process
   // was never even admitted, there is no eviction, so the restart is counted here.
   const NodeInfo& last = next.view->coordinator;
@@ -167,26 +187,6 @@ void LeaderElection::take_over(std::string_view why) {
   next.view = std::make_shared<View>(std::move(view));
   next.generation = next.generation + 1;
   ledger_.propose(std::move(next));
-}
-
-// The vote goes to a few machines that are spread over the members, so that a partition is unlikely
-// to separate this node from all of them.
-void LeaderElection::send_vote() {
-  if (context_.now - voted_at_ < context_.timeouts().heartbeat()) return;
-  voted_at_ = context_.now;
-  const View& view = *ledger_.record().view;
-  std::vector<const NodeInfo*> others;
-  for (const Member& member : view.members) {
-    if (member.node.name != view.coordinator.name) others.push_back(&member.node);
-  }
-  const std::size_t count = std::min(challengers, others.size());
-  for (std::size_t i = 0; i < count; ++i) {
-    const NodeInfo& challenger = *others[i * others.size() / count];
-    if (challenger.name == context_.self.name) continue;
-    context_.host.send(
-        challenger.address, Lane::control,
-        TakeoverVote{context_.self.instance, view.coordinator.instance, holds_missing_blocks()});
-  }
 }
 
 }  // namespace bw

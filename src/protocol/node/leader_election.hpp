@@ -1,55 +1,64 @@
 #pragma once
 
-// Watches the coordinator, and takes its place when it is gone. Taking over is always safe, because
-// it is a compare-and-swap in the ledger. The rules here are for doing it soon, only once, and not
-// back and forth across a partition.
+// Takes the coordinator's place when it is gone. Taking over is always safe, because it is a
+// compare-and-swap in the ledger. The rules here are for doing it soon, only once, and not back and
+// forth across a partition.
+//
+// The first few members in line are the coordinator's successors. They probe it, and normally they
+// alone read the ledger. Any other node does so once its replies have ceased for a good while.
 
 #include <set>
 
 #include "protocol/ledger_view.hpp"
+#include "protocol/node/prober.hpp"
 
 namespace bw {
 
 class LeaderElection {
  public:
-  LeaderElection(NodeContext& context, LedgerView& ledger, bool is_bootstrap_node)
-      : context_(context), ledger_(ledger), is_bootstrap_node_(is_bootstrap_node) {}
+  LeaderElection(NodeContext& context, LedgerView& ledger, Prober& prober, bool is_bootstrap_node)
+      : context_(context),
+        ledger_(ledger),
+        prober_(prober),
+        is_bootstrap_node_(is_bootstrap_node) {}
 
-  void on_coordinator_heard(bool ledger_unreachable);
+  void on_record();
+  void on_coordinator_heard(const HeartbeatReply& reply);
   void on_coordinator_broken() { broken_ = true; }
-  void on_vote(const TakeoverVote& vote);
+  void on_answer(const TcpProbe& answer);
   void tick();
 
   Duration time_since_heard() const { return context_.now - heard_at_; }
-  bool coordinator_unreachable() const {
-    return time_since_heard() > context_.scaled_failure_timeout();
+  // How much of its failure timeout the coordinator has used up.
+  Duration coordinator_silence() const {
+    return broken_ ? context_.scaled_failure_timeout() : time_since_heard();
   }
+  bool misses_coordinator() const { return time_since_heard() > context_.heartbeat_timeout() / 2; }
+  bool coordinator_unreachable() const { return time_since_heard() > context_.heartbeat_timeout(); }
 
  private:
-  std::size_t rank() const;
   void bootstrap();
-  void take_over(std::string_view why);
-  void send_vote();
-  bool holds_missing_blocks() const;
-  void take_over_to_unpause();
+  void watch_coordinator();
+  void challenge_minority();
+  void end_pause();
+  std::size_t count_who_miss_coordinator(const std::vector<const Member*>& members);
+  void take_over(Event event, std::string_view why);
 
   NodeContext& context_;
   LedgerView& ledger_;
+  Prober& prober_;
   bool is_bootstrap_node_;
+  std::size_t rank_ = 0;  // how many nodes are before this one in line
+  bool is_in_sample_ = false;
   Time heard_at_{};
   Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
-  Time voted_at_{};
-  std::map<NodeInstanceId, Time> voters_;
-  // An unbroken run of votes from machines that hold missing blocks.
-  struct Span {
-    Time first;
-    Time last;
-  };
-  std::optional<Span> holders_votes_;
-  // The coordinators that this node has replaced to end a pause, and the commit at which it did so.
-  std::set<NodeInstanceId> took_over_from_;
-  Generation took_over_at_;
+  bool is_paused_ = false;
+  Time polled_at_{};
+  std::map<Address, Time> missing_coordinator_;  // the nodes that have answered so, and when
+  Time no_holder_at_{};  // when this node last knew of no holder that it alone could reach
+  // The coordinators that this node has replaced to end a pause, each with the commit of that time.
+  std::set<std::pair<NodeInstanceId, Generation>> took_over_from_;
 };
 
 }  // namespace bw

@@ -102,6 +102,7 @@ TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {
     for (const std::size_t machine : {0, 2}) {
       Scenario scenario = plain_job(4, 10s);
       scenario.settings.timeouts = {timeout};
+      scenario.hardware.datagrams_lost_percent = 100;  // or idle survivors would not wait so long
       scenario.faults = {{.kind = "machine-pause", .wait = 1s, .machine = machine}};
       for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
         sim::Run run(scenario, false);

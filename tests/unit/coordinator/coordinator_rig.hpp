@@ -97,15 +97,26 @@ struct TestCluster {
     record.commit = std::make_shared<Commit>(std::move(commit));
   }
 
-  // Lets time pass, in which every machine that is in `heartbeats` is heard.
+  // Lets time pass, in which every machine that is in `heartbeats` is heard, and every other is
+  // suspected.
   void pass(Duration time) {
     for (const Time end = context.now + time;; context.now = std::min(end, context.now + 100ms)) {
       for (auto& [machine, heartbeat] : heartbeats) {
         ++heartbeat.serial;
         detector->on_heartbeat(heartbeat);
       }
+      for (int machine = 0; machine < machines; ++machine) {
+        if (has_observers && !heartbeats.contains(machine))
+          suspect(machine, Suspicion::Kind::silent);
+      }
+      detector->review(*view);
       if (context.now == end) return;
     }
+  }
+
+  bool suspect(int machine, Suspicion::Kind kind, int observer = 0) {
+    return detector->on_suspicion(
+        {node(observer).instance, node(machine).name, node(machine).instance, kind});
   }
 
   // They are not heard again, and enough time passes for the failure detector to be sure of that.
@@ -143,6 +154,7 @@ struct TestCluster {
   std::shared_ptr<View> view = std::make_shared<View>();
   Record record{.version = 9, .generation = Generation(5), .view = view};
   std::map<int, Heartbeat> heartbeats;
+  bool has_observers = true;
   std::optional<FailureDetector> detector;
   LinkMonitor links{400ms, 5s};
 };
