@@ -39,8 +39,7 @@ std::vector<std::string> HealthNews::take(const Status& status) {
 
   const auto announced = std::exchange(long_callbacks_, {});
   for (const LongCallback& one : status.long_callbacks) {
-    if (!one.is_outlier ||
-        std::chrono::duration<float>(one.seconds) < Timeouts::announce_callback_after)
+    if (!one.is_outlier || std::chrono::duration<float>(one.seconds) < Timeouts::min_hang / 3)
       continue;
     const std::tuple key(one.machine, one.block, one.round);
     long_callbacks_.insert(key);

@@ -45,6 +45,7 @@ class Coordinator {
 
   FailureDetector failure_detector_;
   LinkMonitor links_;
+  Standings standings_;
   HealthMonitor health_;
   MembershipPolicy membership_;
   RecoveryPlanner recovery_;

@@ -29,6 +29,7 @@ std::string_view name_of(Event event) {
     case Event::takeover_with_votes: return "takeover-with-votes";
     case Event::rejoin: return "rejoin";
     case Event::worker_ended: return "worker-ended";
+    case Event::worker_stopped: return "worker-stopped";
     case Event::worker_blocked: return "worker-blocked";
     case Event::worker_lost: return "worker-lost";
     case Event::congestion: return "congestion";

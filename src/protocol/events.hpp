@@ -35,6 +35,7 @@ enum class Event : std::uint8_t {
   takeover_with_votes,
   rejoin,          // This machine was evicted, and starts new workers.
   worker_ended,    // A worker process has died or stopped.
+  worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.
   worker_blocked,  // A worker is blocked outside any callback.
   worker_lost,     // The node starts new workers, for either of those reasons.
   congestion,      // Timeouts are lengthened for a congested link.

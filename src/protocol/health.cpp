@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/require.hpp"
-#include "protocol/timeouts.hpp"
 
 namespace bw {
 namespace {
@@ -23,9 +22,26 @@ std::string one_short_line(std::string_view text) {
   return std::string(text.substr(0, end)) + "...";
 }
 
-Duration first_quarantine(Kind kind) {
-  if (kind == Kind::lost || kind == Kind::out_of_memory) return Timeouts::quarantine_after_losses;
-  return kind == Kind::hung ? Timeouts::quarantine_after_hang : Timeouts::quarantine_after_error;
+constexpr std::uint32_t max_excused_silences = 3;
+
+// Each is several times as long as a failure of that kind takes to repair.
+constexpr Duration first_quarantine(Kind kind) {
+  constexpr Duration unit = Timeouts::quarantine_after_losses;
+  switch (kind) {
+    case Kind::cut_off:
+    case Kind::store_full:
+      return unit / 2;
+    case Kind::lost:
+    case Kind::silent:
+    case Kind::out_of_memory:
+      return unit;
+    case Kind::starved:
+      return 6 * unit;
+    case Kind::hung:
+      return 10 * Timeouts::min_hang;
+    default:
+      return 3 * unit;
+  }
 }
 
 }  // namespace
@@ -36,28 +52,46 @@ const MachineHistory& Health::of(const std::string& machine) const {
   return found == machines.end() ? clean : found->second;
 }
 
+void MachineHistory::add(const Incident& incident) {
+  is_excused = incident.kind == Kind::silent && excused_silences < max_excused_silences;
+  if (is_excused) {
+    ++excused_silences;
+    return;
+  }
+  last = incident;
+  // A single loss leads to no quarantine, since an operator may simply have restarted the machine.
+  if (++failures == 1 && incident.kind == Kind::lost) return;
+  const Duration length =
+      std::clamp<Duration>(back_off(std::chrono::seconds(quarantine_seconds), 1),
+                           first_quarantine(incident.kind), Timeouts::max_quarantine);
+  quarantine_seconds = length / 1s;
+  quarantined = true;
+}
+
 void Health::add(Incident incident) {
-  BW_REQUIRE(incident.site || incident.is_kill() || incident.kind == Kind::not_started ||
-             incident.kind == Kind::cannot_spill);
+  BW_REQUIRE(incident.kind <= Kind::silent);
+  BW_REQUIRE(incident.site || incident.kind == Kind::lost || incident.kind >= Kind::not_started);
   MachineHistory& history = machines[incident.machine];
   incident.detail =
       machines.size() <= max_machines_with_details ? one_short_line(incident.detail) : "";
-  // A single loss leads to no quarantine, since an operator may simply have restarted the machine.
-  if (++history.failures > 1 || incident.kind != Kind::lost) {
-    const Duration length =
-        std::clamp<Duration>(2 * std::chrono::seconds(history.quarantine_seconds),
-                             first_quarantine(incident.kind), Timeouts::max_quarantine);
-    history.quarantine_seconds = length / std::chrono::seconds(1);
-    history.quarantined = true;
-  }
-  if (incident.site) incidents.push_back(incident);
+  history.add(incident);
+  if (incident.site) incidents.push_back(std::move(incident));
   if (incidents.size() > max_incidents) incidents.erase(incidents.begin());
-  history.last = std::move(incident);
+}
+
+void Health::on_admission(const std::string& machine, bool is_same_node) {
+  if (!of(machine).is_excused) return;
+  MachineHistory& history = machines.at(machine);
+  history.is_excused = false;
+  if (is_same_node) return;
+  --history.excused_silences;
+  add({Kind::lost, machine});
 }
 
 std::string describe(const Incident& incident) {
   const std::string detail = incident.detail.empty() ? "" : " (" + incident.detail + ")";
   if (incident.kind == Kind::lost) return "it keeps losing its workers" + detail;
+  if (incident.kind == Kind::silent) return "it keeps falling silent";
   if (incident.kind == Kind::not_started) return "the program could not start there" + detail;
   if (incident.kind == Kind::out_of_memory) return "it ran out of memory" + detail;
   if (incident.kind == Kind::cannot_spill) return "it has no room for its blocks" + detail;

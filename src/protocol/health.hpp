@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/timeouts.hpp"
+
 namespace bw {
 
 // A place in the job's own code: which callback a worker is running, and for which block.
@@ -29,13 +31,18 @@ struct CallSite {
 // One failure that cost a machine its workers.
 struct Incident {
   enum class Kind : std::uint8_t {
-    lost,           // they were killed or stopped, or the machine timed out
+    lost,           // they were killed or stopped, or their node was restarted
     crashed,        // a callback ended its process
     threw,          // a callback threw, which includes every error in reading
     hung,           // a callback took far longer than its peers
     not_started,    // the program failed before it could join the job
     out_of_memory,  // the system killed a worker for lack of it
     cannot_spill,   // its blocks fit neither in its memory nor on its disk
+    silent,         // the machine timed out, though it may never have stopped running
+    // The coordinator keeps the rest out of the record. See standing.hpp.
+    cut_off,     // it could not reach another machine
+    store_full,  // its disk refused writes
+    starved,     // other programs took most of its processors
   };
 
   Kind kind = Kind::lost;
@@ -46,13 +53,27 @@ struct Incident {
   bool is_kill() const { return kind == Kind::lost || kind == Kind::out_of_memory; }
 };
 
+// Every wait that grows with repeated failures comes from here.
+constexpr auto back_off(auto first, std::uint64_t doublings) {
+  constexpr std::uint64_t max_doublings = 12;
+  return first * (1 << std::min(doublings, max_doublings));
+}
+
 struct MachineHistory {
   std::uint32_t failures = 0;
   std::uint32_t quarantine_seconds = 0;  // the length of its latest quarantine
   bool quarantined = false;              // it gets no blocks, unless no other machine can take them
-  Incident last;
+  Incident last;                         // of those failures
+  // Its first few evictions for silence may have been mistakes, and are not among its failures.
+  std::uint32_t excused_silences = 0;
+  bool is_excused = false;  // it has not come back from the last of those yet
 
-  bool is_flapping() const { return quarantined && last.kind == Incident::Kind::lost; }
+  bool is_flapping() const {
+    return quarantined &&
+           (last.kind == Incident::Kind::lost || last.kind == Incident::Kind::silent);
+  }
+  // A quarantine lasts twice as long as the one before.
+  void add(const Incident& incident);
 };
 
 struct Health {
@@ -61,8 +82,10 @@ struct Health {
 
   const MachineHistory& of(const std::string& machine) const;
 
-  // Counts the incident against its machine. A quarantine lasts twice as long as the one before.
+  // Counts the incident against its machine.
   void add(Incident incident);
+  // The machine is admitted. If its node has been restarted, its silence was a loss after all.
+  void on_admission(const std::string& machine, bool is_same_node);
 };
 
 // Such as "block 3 crashed in round 0 (Illegal instruction)".

@@ -78,6 +78,21 @@ struct CallbackMark {
   friend bool operator==(const CallbackMark&, const CallbackMark&) = default;
 };
 
+// What a worker shows to its node in the memory that they share.
+struct WorkerSample {
+  std::optional<CallbackMark> callback{};
+  std::uint64_t beats = 0;       // of a thread that does nothing else
+  std::uint64_t loop_turns = 0;  // of its main thread, which wakes up even when it is idle
+};
+
+// What the kernel says of a worker.
+struct KernelSample {
+  enum class State : std::uint8_t { waiting, runnable, stopped };
+  State beating_thread = State::waiting;
+  State main_thread = State::waiting;
+  std::uint64_t main_clock_ticks = 0;  // the processor time that the main thread has used
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -172,11 +187,9 @@ class NodeHost : public Host {
   // messages and connected to at once.
   virtual WorkerGroup start_workers(IncarnationId incarnation) = 0;
   virtual void tell_worker(std::uint16_t slot, ToWorker message) = 0;
-  // That worker's mark, if it is inside a callback.
-  virtual std::optional<CallbackMark> callback_mark(std::uint16_t slot) = 0;
-  // A number that changes every few seconds at least, unless that worker is blocked. It also
-  // changes for a worker that is idle, busy, or waiting for a processor.
-  virtual std::uint64_t worker_activity(std::uint16_t slot) = 0;
+  // The first is cheap. The second is not, and is asked only of a worker that seems to be stuck.
+  virtual WorkerSample sample_worker(std::uint16_t slot) = 0;
+  virtual KernelSample ask_kernel(std::uint16_t slot) = 0;
   virtual ProcessorUse processor_use() { return {}; }  // by default, it is not known
 
   // This machine is to write the output files, and may begin with the log that has this head. Its

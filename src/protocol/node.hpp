@@ -2,14 +2,13 @@
 
 #include "protocol/coordinator.hpp"
 #include "protocol/ledger_view.hpp"
-#include "protocol/node/callback_timer.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
 #include "protocol/node/output_replica.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
-#include "protocol/node/worker_watchdog.hpp"
+#include "protocol/node/worker_watch.hpp"
 
 namespace bw {
 
@@ -28,7 +27,7 @@ class Node {
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
-  // A worker died or stopped. `crash` is set if it died inside a callback.
+  // A worker died. `crash` is set if it died inside a callback.
   void on_worker_lost(std::optional<Crash> crash);
 
   // Asks for one commit as soon as possible, because the job is about to be stopped.
@@ -42,7 +41,6 @@ class Node {
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
-  void watch_workers();
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -65,8 +63,7 @@ class Node {
   std::vector<Crash> crashes_;
   // When one of this machine's workers lost its connection to another of them.
   std::optional<Time> workers_split_at_;
-  CallbackTimer callback_timer_;
-  WorkerWatchdog watchdog_;
+  WorkerWatch watch_{context_.host, context_.settings.timeouts};
 
   std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // the version and serial of the last reply
   // A reply that arrived before the record that it belongs to.

@@ -29,7 +29,8 @@ struct Timeouts {
   // A machine that has not been heard for this long is evicted. It is `--failure-timeout`.
   Duration failure = default_failure;
   // A disk that has answered no request for this long has failed.
-  Duration disk = 30s;
+  static constexpr Duration default_disk = 30s;
+  Duration disk = default_disk;
   // Heartbeats also carry progress, so they do not become rarer with a longer failure timeout.
   Duration max_heartbeat = default_failure * 2 / 15;
 
@@ -131,23 +132,18 @@ struct Timeouts {
 
   // ---- Checkpoints
 
-  // `--commit auto` commits this often if it can afford to, and begins a checkpoint this often
-  // whatever it costs. It begins at least `checkpoint_lead` before the first of these is over.
+  // `--commit auto` commits this often if it can afford to, and a tenth as often whatever it costs.
+  // A machine's speed is remembered for as long.
   static constexpr Duration checkpoint_interval = 1min;
-  static constexpr Duration max_checkpoint_interval = 10min;
-  static constexpr Duration checkpoint_lead = 5s;
-  // A checkpoint is taken inside a window once this long has passed without one between windows.
-  static constexpr Duration max_wait_for_window = 45s;
-  // A replay that further losses keep prolonging gives way to a rollback, but not before this.
-  static constexpr Duration min_hopeless_replay = 10s;
+  // What even an empty checkpoint is taken to cost; and the replay of an idle machine's blocks,
+  // with its new epoch and connections.
+  static constexpr Duration commit_cost(std::size_t machines) { return 20ms + 1ms * machines; }
+  static constexpr Duration replay_cost(std::size_t machines) {
+    return 280ms + commit_cost(machines);
+  }
   // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
   // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
   static constexpr Duration slow_callback = 250ms;
-  // What even an empty checkpoint is taken to cost.
-  static constexpr Duration min_checkpoint_cost = 20ms;
-  static constexpr Duration checkpoint_cost_per_machine = 1ms;
-  // A worker estimates the size of its blocks' states at most this often.
-  static constexpr Duration size_sample_interval = 200ms;
   // After SIGTERM a node asks for a commit, and stays this long to help with it.
   static constexpr Duration grace_to_save = 20s;
 
@@ -170,84 +166,46 @@ struct Timeouts {
 
   // ---- Disks
 
-  // A disk that has refused a write is tested this often with a small one.
-  static constexpr Duration disk_probe_interval = 2s;
-  // What a store has refused is written again after the first of these. While the job is paused for
-  // it, the wait grows to the second. The pause ends once no store has failed for the third.
-  static constexpr Duration min_store_retry = 2s;
-  static constexpr Duration max_store_retry = 30s;
-  static constexpr Duration store_pause_ends_after = 10s;
-  // After such a pause of this length, the result is computed again on machines that may have room.
-  static constexpr Duration first_try_of_other_stores = 10s;
-  // How long a lock is waited for, in case its holder has just been killed.
-  static constexpr Duration killed_process_exits = 1s;
+  // A disk that has refused a write is tried again this often.
+  static constexpr Duration disk_retry = 2s;
+  // How long a process that has just been killed may take to let go of its locks.
+  static constexpr Duration process_exits = 1s;
   // Where a file system has no locks, a holder on another machine loses its directory once it has
   // not renewed its lease for this long. A resume may wait for two leases before its node starts.
   static constexpr Duration lease_expiry = 4s;
-  // How often a process that waits looks at a lock, and at a lease.
+  // How often a process that waits looks at a lock.
   static constexpr Duration lock_poll = 2ms;
-  static constexpr Duration lease_poll = 20ms;
-  // How long a node waits for a line of its log to be written, and for a disk's thread to end.
-  static constexpr Duration log_write = 20ms;
-  static constexpr Duration io_thread_exit = 250ms;
 
   // ---- Workers and callbacks
 
-  // A thread in each worker shows this often that its process is running.
+  // A thread in each worker shows this often that its process is running, and an idle worker wakes
+  // this often to measure its memory and its states, and to try a disk that was full.
   static constexpr Duration worker_beat = 250ms;
-  // A worker whose beats cease is replaced after the failure timeout if the kernel says that it is
-  // stopped, and otherwise after this long: it may be in a frozen control group, or just swapping.
-  static constexpr Duration worker_frozen = 20s;
-  // A worker that is outside any callback and shows no activity for this long is replaced.
+  // A worker that has not run for this long is replaced, unless it waits inside a callback.
   constexpr Duration blocked_worker() const { return std::max(disk, 2 * failure); }
-  // While one turn of a worker's loop lasts, its node asks the kernel this often what it is doing.
-  static constexpr Duration long_worker_turn = 1s;
-  // A callback that has run this long is shown in status. One that also takes far longer than its
-  // peers is announced a little later, and its block is run elsewhere after `min_hang` at the
-  // soonest.
+  // A callback that has run this long is shown in status. If it also takes far longer than its
+  // peers, its block is run elsewhere, but after `min_hang` at the soonest.
   static constexpr Duration long_callback = 2s;
-  static constexpr Duration announce_callback_after = 10s;
   static constexpr Duration min_hang = 30s;
 
   // ---- Machines that fail or are slow
 
-  // A machine's first quarantine is several times as long as its failure takes to repair.
+  // The first quarantines for other failures are multiples of this one: see health.cpp.
   static constexpr Duration quarantine_after_losses = 10s;
-  static constexpr Duration quarantine_after_error = 30s;
-  static constexpr Duration quarantine_after_hang = 10 * min_hang;
   static constexpr Duration max_quarantine = 2h;
   // A machine's failures are forgotten this long after the last one, or after its release.
   static constexpr Duration failures_remembered = 10min;
-  // See probation() in quarantine.hpp.
-  static constexpr Duration first_probation = 1s;
-  static constexpr Duration max_probation = 1min;
-  // A machine that was evicted for a broken link or a full disk is avoided for this long at first.
-  static constexpr Duration first_avoidance = 5s;
   // An uneven load counts only once it has lasted this long, since first iterations are slowed by
-  // page faults. Those strike all machines alike, so a machine that is slow as a whole is believed
-  // sooner. Once it has no blocks to be timed by, it is tried again after `slowness_remembered`.
+  // page faults.
   static constexpr Duration imbalance_lasts = 2s;
-  static constexpr Duration slowness_lasts = 200ms;
-  static constexpr Duration slowness_remembered = 1min;
-  // What even the replay of an idle machine's blocks is taken to cost, for the new epoch and its
-  // connections. A starved machine is evicted only once it has lost that much time.
-  static constexpr Duration min_replay_cost = 300ms;
-  static constexpr Duration replay_cost_per_machine = 1ms;
-  // One pause of a machine counts as starvation for this long at most, so it evicts nobody.
-  static constexpr Duration max_stall_counted = 300ms;
-  // A worker that a signal has kept from running for this long is stopped, and not merely
-  // throttled.
-  static constexpr Duration max_throttled_stop = 150ms;
 
   // ---- Memory
 
-  // How often a worker measures its memory: at its machine's limit, far from it, and while idle.
+  // How often a worker measures its memory at its machine's limit. Far from it, once a tick will
+  // do.
   static constexpr Duration min_memory_reading = 100us;
-  static constexpr Duration max_memory_reading = 25ms;
-  static constexpr Duration idle_memory_reading = 250ms;
-  // A worker whose disk takes no more spilled states tries again this often. It reports the failure
-  // only once it has lasted, so that machines whose disks fill together are not evicted one by one.
-  static constexpr Duration spill_retry = 250ms;
+  // A worker reports that its disk takes no more spilled states only once that has lasted, so that
+  // machines whose disks fill together are not evicted one by one.
   static constexpr Duration spill_failure_lasts = 1s;
 
   // ---- The ledger
@@ -320,15 +278,9 @@ struct Timeouts {
            node_connect() < healing() &&
            // The last try for a replica ends before its failed transfers cause another eviction.
            last_try_for_result_replica < outage_is_partition() &&
-           // The watchdog leaves alone a worker that is idle, or stopped within the timeout.
-           idle_memory_reading < long_worker_turn && 2 * long_worker_turn < blocked_worker() &&
-           failure < blocked_worker() &&
-           // A disk is probed again before a pause for full stores is taken to have ended.
-           disk_probe_interval <= min_store_retry && min_store_retry < store_pause_ends_after &&
-           disk_probe_interval < disk &&
-           // A checkpoint inside a window can still be committed on time.
-           max_wait_for_window + checkpoint_lead < checkpoint_interval &&
-           long_callback < announce_callback_after && announce_callback_after < min_hang &&
+           // A worker is left alone that is idle, or stopped within the timeout.
+           worker_beat < long_callback && 2 * long_callback < blocked_worker() &&
+           failure < blocked_worker() && disk_retry < disk && 3 * long_callback < min_hang &&
            // A launcher hears that a call of the ledger has failed before it gives up on the call.
            max_etcd_try <= ledger_call && ledger_call < launcher_read &&
            ledger_call < launcher_write && delivery_takeover < output_stall_timeout;

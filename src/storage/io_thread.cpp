@@ -50,7 +50,7 @@ IoThread::~IoThread() {
   queue_->tasks.clear();
   queue_->changed.notify_all();
   const bool idle =
-      queue_->changed.wait_for(lock, Timeouts::io_thread_exit, [&] { return !queue_->busy; });
+      queue_->changed.wait_for(lock, Timeouts::process_exits / 4, [&] { return !queue_->busy; });
   lock.unlock();
   idle ? thread_.join() : thread_.detach();
 }

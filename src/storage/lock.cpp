@@ -74,13 +74,13 @@ std::uint64_t newest_lease(const Path& path) {
 bool waits_out_holder(const Path& file, Duration expiry) {
   const Clock::time_point start = Clock::now();
   std::string first;  // it is empty while its maker has yet to write it
-  for (;; std::this_thread::sleep_for(Timeouts::lease_poll)) {
+  for (;; std::this_thread::sleep_for(Timeouts::tick)) {
     const std::string line = first_line_of(file);
     const Holder holder = holder_in(line);
     const Duration waited = Clock::now() - start;
     if (first.empty()) first = line;
     if (holder == Holder::gone) return true;
-    if (holder == Holder::here && waited > Timeouts::killed_process_exits) return false;
+    if (holder == Holder::here && waited > Timeouts::process_exits) return false;
     if (holder == Holder::elsewhere && (line != first || waited > expiry)) return line == first;
   }
 }
@@ -134,7 +134,7 @@ Lock::Lock(const Path& path) : path_(path), file_(path, O_RDWR | O_CREAT) {
   if (!file_) return;
   // Not flock(2): that would pass to forked children, and outlive a killed parent.
   const struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  const Clock::time_point deadline = Clock::now() + Timeouts::killed_process_exits;
+  const Clock::time_point deadline = Clock::now() + Timeouts::process_exits;
   while (::fcntl(file_.fd(), F_SETLK, &whole) != 0) {
     if (errno != EAGAIN && errno != EACCES) {
       lease_ = Lease::acquire(path);

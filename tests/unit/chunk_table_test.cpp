@@ -69,6 +69,16 @@ class ChunkTableTest : public testing::Test {
   ChunkTable table{index.all, buffers.all, /*disk_bytes=*/3 * SpilledChunks::room_for(unit)};
 };
 
+TEST_F(ChunkTableTest, AMisuseEndsTheProcessBeforeCellsCanBeMixedUp) {
+  ASSERT_TRUE(load(0));
+  EXPECT_DEATH(table.set_state(entry(0), State::reading), "may_follow");
+  EXPECT_DEATH(table.unpin(entry(0)), "pins_ > 0");
+  table.pin(entry(0));
+  EXPECT_DEATH(table.set_state(entry(0), State::absent), "pins_ == 0");
+  table.set_state(entry(1), State::decoding);
+  EXPECT_DEATH(table.set_state(entry(1), State::ready), "holds_the_right_buffers");
+}
+
 TEST_F(ChunkTableTest, AFinishedChunkGivesWayBeforeANewPageIsTouched) {
   for (int chunk = 0; chunk < 100; ++chunk) {
     ASSERT_TRUE(load(chunk));

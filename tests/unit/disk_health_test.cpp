@@ -32,15 +32,15 @@ TEST(DiskHealth, TrustsAFailedDiskAgainOnlyOnceAProbeHasBeenWrittenAndSynced) {
     health.on_write_failed();
     health.on_write_failed();
     EXPECT_THAT(disk.events, testing::ElementsAre(Event::store_failing));
-    tick_after(Timeouts::disk_probe_interval / 2);
+    tick_after(Timeouts::disk_retry / 2);
     EXPECT_FALSE(health.is_writable());
 
     disk.takes_writes = writes;
     disk.takes_syncs = syncs;
-    tick_after(Timeouts::disk_probe_interval / 2);
+    tick_after(Timeouts::disk_retry / 2);
     EXPECT_EQ(health.is_writable(), writes && syncs);
     EXPECT_EQ(health.failed_syncs(), syncs ? 0 : 1);
-    tick_after(Timeouts::disk_probe_interval);
+    tick_after(Timeouts::disk_retry);
     EXPECT_EQ(probes, writes && syncs ? 1 : 2);
   }
 }

@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -260,6 +262,8 @@ Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
 // soon be spilled, a small range is copied, since a pin would hold the whole chunk in memory.
 Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
   if (entry.state() == State::spilled) return read_spilled(lock, entry, range);
+  BW_REQUIRE(range.offset >= 0 && range.bytes >= 0 &&
+             range.offset + range.bytes <= std::ssize(entry.cells));
   const Buffer cells = entry.cells.subspan(range.offset, range.bytes);
   const bool should_copy =
       shared_.table.may_be_spilled_soon(entry) && cells.size() < entry.cells.size() / 2;
@@ -336,7 +340,9 @@ void ChunkCache::defer(std::span<const Chunk> chunks) {
 
 ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
-  return *shared_.table.find(key_of(chunk));
+  Entry* entry = shared_.table.find(key_of(chunk));
+  BW_REQUIRE(entry != nullptr && entry->state() == State::reading);
+  return *entry;
 }
 
 std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {

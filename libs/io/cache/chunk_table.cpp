@@ -4,10 +4,51 @@
 #include <array>
 #include <ranges>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 namespace {
 
 constexpr std::size_t max_searched_chunks = 256;  // for one that can make room
+
+using State = ChunkTable::State;
+
+bool is_claimed(State state) { return state == State::reading || state == State::decoding; }
+
+bool may_follow(State before, State after) {
+  switch (after) {
+    case State::absent:
+      return true;
+    case State::deferred:
+      return before == State::queued || is_claimed(before);
+    case State::queued:
+      return before == State::absent || before == State::deferred;
+    case State::reading:
+      return before == State::queued || before == State::deferred;
+    case State::stored:
+      return before == State::reading;
+    case State::decoding:
+      return before == State::absent || before == State::deferred || before == State::stored ||
+             before == State::failed;
+    case State::ready:
+    case State::failed:
+      return is_claimed(before);
+    case State::spilled:
+      return before == State::ready || before == State::spilled;
+  }
+  return false;
+}
+
+// Whether the entry holds what its state promises, and nothing that would leak. A claimed chunk's
+// buffers are allocated only after the claim, and the text of an error only after the failure.
+bool holds_the_right_buffers(const ChunkTable::Entry& entry) {
+  const State state = entry.state();
+  const bool is_on_disk = entry.place_on_disk().chunk_bytes > 0;
+  if (is_claimed(state)) return !is_on_disk;
+  return entry.stored.empty() == (state != State::stored) &&
+         entry.cells.empty() == (state != State::stored && state != State::ready) &&
+         is_on_disk == (state == State::spilled);
+}
 
 }  // namespace
 
@@ -48,6 +89,7 @@ ChunkTable::Entry* ChunkTable::find_or_add(ChunkKey key) {
 }
 
 void ChunkTable::set_state(Entry& entry, State state) {
+  BW_REQUIRE(entry.pins_ == 0 && may_follow(entry.state_, state));
   const bool is_empty =
       state == State::absent || state == State::deferred || state == State::failed;
   if (is_empty || state == State::ready || entry.state_ == State::failed) {
@@ -58,6 +100,7 @@ void ChunkTable::set_state(Entry& entry, State state) {
   if (entry.state_ == State::stored) stored_.erase(entry.place_among_stored_);
   if (state == State::stored) entry.place_among_stored_ = stored_.insert(stored_.end(), &entry);
   entry.state_ = state;
+  BW_REQUIRE(holds_the_right_buffers(entry));
   requeue(entry);
 }
 
@@ -100,6 +143,7 @@ ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
 }
 
 void ChunkTable::end_spill(Entry& entry, bool is_written) {
+  BW_REQUIRE(unfinished_spills_ > 0 && entry.state_ == State::ready);
   --unfinished_spills_;
   has_disk_failed_ = has_disk_failed_ || !is_written;
   if (!is_written) free_place_on_disk(entry);
@@ -117,6 +161,7 @@ bool ChunkTable::may_be_spilled_soon(const Entry& entry) const {
 }
 
 void ChunkTable::lose_spilled(Entry& entry) {
+  BW_REQUIRE(entry.pins_ > 0 && entry.state_ == State::spilled);
   has_disk_failed_ = true;
   entry.is_lost_ = true;
 }
@@ -139,11 +184,13 @@ void ChunkTable::free_place_on_disk(Entry& entry) {
 }
 
 void ChunkTable::pin(Entry& entry) {
+  BW_REQUIRE(!is_claimed(entry.state_));
   ++entry.pins_;
   requeue(entry);
 }
 
 void ChunkTable::unpin(Entry& entry) {
+  BW_REQUIRE(entry.pins_ > 0);
   if (--entry.pins_ > 0 || entry.place_on_disk_.chunk_bytes == 0) return requeue(entry);
   set_state(entry, std::exchange(entry.is_lost_, false) ? State::absent : State::spilled);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 
 std::optional<std::size_t> RangeAllocator::reuse(std::size_t bytes) {
@@ -27,6 +29,11 @@ std::optional<std::size_t> RangeAllocator::grow(std::size_t bytes) {
 
 void RangeAllocator::free(std::size_t offset, std::size_t bytes) {
   std::size_t end = offset + bytes;
+  // If it overlapped a gap, the same bytes would later be given to two owners.
+  const auto later = gaps_.lower_bound(end);
+  BW_REQUIRE(end <= extent_ && bytes <= allocated_bytes_);
+  BW_REQUIRE(later == gaps_.begin() ||
+             std::prev(later)->first + std::prev(later)->second <= offset);
   allocated_bytes_ -= bytes;
   if (const auto after = gaps_.find(end); after != gaps_.end()) {
     end += after->second;

@@ -22,7 +22,7 @@ constexpr double latency_decay = 0.9;
 constexpr std::size_t failures_remembered = 4;
 
 Seconds cost_at(CheckpointPolicy::Size size, double seconds_per_byte) {
-  return Timeouts::min_checkpoint_cost + Timeouts::checkpoint_cost_per_machine * size.machines +
+  return Timeouts::commit_cost(size.machines) +
          Seconds(seconds_per_byte * static_cast<double>(size.bytes));
 }
 
@@ -77,12 +77,13 @@ bool CheckpointPolicy::is_due_between_windows(Size size) const {
 }
 
 // A failure drops the checkpoint at the end of its window. If failures keep coming and windows are
-// long, the next one may drop the next, so the job cannot afford to wait for it.
+// long, the next one may drop the next, so the job cannot afford to wait for it. Nor does it wait
+// so long that a checkpoint inside the window could no longer be committed on time.
 bool CheckpointPolicy::may_await_window(Size size) const {
   const std::optional<Seconds> interval = interval_under_failures(size);
   if (interval && history_.failures_since_commit > 0 && history_.unsaved >= 2 * *interval)
     return false;
-  return history_.since_commit < Timeouts::max_wait_for_window &&
+  return history_.since_commit < Timeouts::checkpoint_interval * 3 / 4 &&
          history_.failures_since_commit < 3;
 }
 
@@ -106,10 +107,10 @@ Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const 
   // A checkpoint is asked for early enough to be committed within the minute. The slowest block has
   // to finish its round and catch up with the furthest, and only then does the saving begin.
   const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
-  const Seconds lead = Timeouts::checkpoint_lead + latency;
+  const Seconds lead = Timeouts::checkpoint_interval / 12 + latency;
   const Seconds timely = std::max<Seconds>(Timeouts::checkpoint_interval - lead, affordable);
   // Any checkpoint is committed a round after it is asked for, at the soonest.
-  const Seconds otherwise = std::min<Seconds>(cheap, Timeouts::max_checkpoint_interval);
+  const Seconds otherwise = std::min<Seconds>(cheap, 10 * Timeouts::checkpoint_interval);
   return std::min(timely, otherwise - std::min(round_time, otherwise / 20));
 }
 

@@ -11,7 +11,7 @@ void RecordVersions::on_record(const Record& before, const Record& after) {
 
 ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,
                                  RecordVersions versions, const FailureDetector& detector,
-                                 const LinkMonitor& links)
+                                 const Standings& standings)
     : plan(context.plan),
       settings(context.settings),
       now(context.now),
@@ -19,10 +19,11 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
       view(*record.view),
       versions(versions),
       detector(detector),
+      standings(standings),
       absences(detector.absences(view)),
       heartbeats(current_heartbeats()),
       total(total_progress()),
-      replicas(detector, links, view, record.generation, now) {}
+      replicas(detector, standings, view, record, now) {}
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
   const std::optional<Heartbeat>& heartbeat = detector.of(member).heartbeat;

@@ -22,7 +22,7 @@ struct MemberHeartbeat {
 // each node, and the time. It refers to those and copies none, so it lasts for that decision only.
 struct ClusterSnapshot {
   ClusterSnapshot(const NodeContext& context, const Record& record, RecordVersions versions,
-                  const FailureDetector& detector, const LinkMonitor& links);
+                  const FailureDetector& detector, const Standings& standings);
 
   // A member's latest heartbeat, if that speaks for its admitted workers in this generation.
   const Heartbeat* current_heartbeat(const Member& member) const;
@@ -47,6 +47,7 @@ struct ClusterSnapshot {
   const RecordVersions versions;
 
   const FailureDetector& detector;
+  const Standings& standings;
   const FailureDetector::Absences absences;
   const std::vector<MemberHeartbeat> heartbeats;  // the current ones, by rising id
   const std::optional<Progress> total;            // only if every live member has a current one

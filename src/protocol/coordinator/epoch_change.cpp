@@ -38,24 +38,18 @@ BlockRanges EpochChange::lost_blocks(const Placement& placement) const {
   return normalized(std::move(blocks));
 }
 
-std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const LinkMonitor& links,
-                                 const View& view, const Health& health) {
+std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
+                                 const Health& health) {
   std::vector<Capacity> best;
-  std::optional<std::tuple<bool, std::int64_t, std::int64_t, bool>> best_standing;
+  std::optional<std::pair<bool, decltype(Standing::demerits)>> least;
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const Member& member = view.member(machine);
     if (!member.alive) continue;
-    const MachineHistory& history = health.of(member.node.name);
-    const std::optional standing =
-        std::tuple(!cluster.detector.of(member).heartbeat->store_failing,
-                   history.quarantined ? -std::int64_t{history.quarantine_seconds} : 0,
-                   history.quarantined ? -std::int64_t{history.failures} : 0,
-                   !links.is_avoided(machine, cluster.now));
-    if (standing > best_standing) best.clear();
-    best_standing = std::max(best_standing, standing);
-    if (standing == best_standing) {
-      best.push_back({machine, static_cast<std::uint16_t>(member.worker_group.ports.size())});
-    }
+    const std::pair demerits(cluster.detector.of(member).heartbeat->store_failing,
+                             cluster.standings.of(member.node.name, health, cluster.now).demerits);
+    if (least && demerits > *least) continue;
+    if (std::exchange(least, demerits) != demerits) best.clear();
+    best.push_back({machine, static_cast<std::uint16_t>(member.worker_group.ports.size())});
   }
   return best;
 }

@@ -32,8 +32,8 @@ struct EpochChange {
 };
 
 // The machines of `view` that are to get blocks, which are those in the best standing that any has.
-// A failing disk counts most against a machine, then a quarantine, and then a recent partition.
-std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const LinkMonitor& links,
-                                 const View& view, const Health& health);
+// A failing disk counts most against a machine, and then its Standing::demerits.
+std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
+                                 const Health& health);
 
 }  // namespace bw

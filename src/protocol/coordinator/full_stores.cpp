@@ -5,6 +5,8 @@ namespace {
 
 // Each such eviction costs computing the result once more.
 constexpr std::size_t max_evictions_of_working_stores = 2;
+// A pause ends once no store has failed for this long, and other stores are tried no sooner.
+constexpr auto pause_lasts = 5 * Timeouts::disk_retry;
 
 }  // namespace
 
@@ -14,7 +16,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
     advanced_at_ = now;
     pause_.reset();
   }
-  if (pause_ && now - pause_->last_failure > Timeouts::store_pause_ends_after) pause_.reset();
+  if (pause_ && now - pause_->last_failure > pause_lasts) pause_.reset();
 
   count_working_stores(machines);
 
@@ -39,7 +41,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
 
   if (pause_) pause_->last_failure = now;
   const bool is_held_up =
-      job.is_finished || (job.has_outputs && now - advanced_at_ > Timeouts::min_store_retry);
+      job.is_finished || (job.has_outputs && now - advanced_at_ > Timeouts::disk_retry);
   if (is_held_up && !refusing.empty()) {
     pause_ = Pause{pause_ ? pause_->since : now, now, {}};
     for (const auto& [incarnation, machine] : refusing) pause_->machines.push_back(machine);
@@ -51,11 +53,9 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
 // The refusals may have come from disks that were full one after another. So the result is tried on
 // other machines after all, at intervals that double.
 bool FullStores::is_time_to_try_elsewhere(std::span<const Machine> machines, Time now) const {
-  constexpr std::size_t max_doublings = 12;
-  const std::size_t doublings =
-      std::min(working_stores_evicted_ - max_evictions_of_working_stores, max_doublings);
+  const std::size_t tries = working_stores_evicted_ - max_evictions_of_working_stores;
   const auto may_have_room = [](const Machine& one) { return one.is_writable && !one.is_failing; };
-  return pause_ && now - pause_->since >= Timeouts::first_try_of_other_stores * (1 << doublings) &&
+  return pause_ && now - pause_->since >= back_off(pause_lasts, tries) &&
          std::ranges::any_of(machines, may_have_room);
 }
 
@@ -80,7 +80,7 @@ std::vector<MachineId> FullStores::paused_for() const {
 
 Duration FullStores::retry_interval(Time now) const {
   const Duration paused = pause_ ? now - pause_->since : Duration();
-  return std::clamp(paused / 4, Timeouts::min_store_retry, Timeouts::max_store_retry);
+  return std::clamp(paused / 4, Timeouts::disk_retry, Timeouts::default_disk);
 }
 
 }  // namespace bw

@@ -1,12 +1,10 @@
 #include "protocol/coordinator/hang_detector.hpp"
 
-#include <cmath>
-
 namespace bw {
 namespace {
 
 constexpr float times_longer_than_peers = 10;
-constexpr float times_longer_on_each_retry = 8;
+constexpr int doublings_on_each_retry = 3;
 constexpr float min_hang_seconds = std::chrono::duration<float>(Timeouts::min_hang).count();
 
 bool is_same_hang_elsewhere(const Incident& incident, const LongCall& call) {
@@ -17,13 +15,13 @@ bool is_same_hang_elsewhere(const Incident& incident, const LongCall& call) {
 // Counts how often the same block has hung on other machines. If it never has, this is still 1 for
 // a call that began after a machine was evicted for a hang in the same round.
 std::ptrdiff_t count_earlier_hangs(const LongCall& call, const Health& health,
-                                   const QuarantineTimer& timer, Time now) {
+                                   const Standings& standings, Time now) {
   const auto is_same = [&](const Incident& one) { return is_same_hang_elsewhere(one, call); };
   const auto is_followed = [&](const auto& entry) {
     const Incident& last = entry.second.last;
     return last.kind == Incident::Kind::hung && last.machine != call.name &&
            last.site->round == call.callback.site.round &&
-           now - timer.since(last.machine) >= Seconds(call.callback.seconds);
+           now - standings.since(last.machine) >= Seconds(call.callback.seconds);
   };
   return std::max<std::ptrdiff_t>(std::ranges::count_if(health.incidents, is_same),
                                   std::ranges::any_of(health.machines, is_followed) ? 1 : 0);
@@ -48,7 +46,7 @@ float typical_running_seconds(std::span<const CallbackSample> samples) {
 }  // namespace
 
 std::vector<LongCall> find_long_calls(std::span<const CallbackSample> samples, const Health& health,
-                                      const QuarantineTimer& timer, Time now) {
+                                      const Standings& standings, Time now) {
   std::vector<LongCall> calls;
   std::map<std::uint32_t, float> longest_finished;
   for (const CallbackSample& sample : samples) {
@@ -63,12 +61,12 @@ std::vector<LongCall> find_long_calls(std::span<const CallbackSample> samples, c
   const float typical = typical_running_seconds(samples);
   for (LongCall& call : calls) {
     const RunningCallback& running = call.callback;
-    const auto earlier_hangs = count_earlier_hangs(call, health, timer, now);
+    const auto earlier_hangs = count_earlier_hangs(call, health, standings, now);
     const float peers = std::max(typical, longest_finished[running.site.step]);
-    const float timeout = std::max(min_hang_seconds, times_longer_than_peers * peers) *
-                          std::pow(times_longer_on_each_retry, static_cast<float>(earlier_hangs));
+    const Seconds first(std::max(min_hang_seconds, times_longer_than_peers * peers));
     call.is_outlier = running.seconds > times_longer_than_peers * peers;
-    call.is_hung = running.seconds > timeout;
+    call.is_hung =
+        Seconds(running.seconds) > back_off(first, doublings_on_each_retry * earlier_hangs);
   }
   std::ranges::stable_sort(calls, std::greater(),
                            [](const LongCall& call) { return call.callback.seconds; });

@@ -5,7 +5,9 @@
 // machine may be waiting for each other, so a callback is not compared with others that are still
 // running on its own machine.
 
-#include "protocol/coordinator/quarantine.hpp"
+#include <span>
+
+#include "protocol/coordinator/standing.hpp"
 #include "protocol/messages/node.hpp"
 
 namespace bw {
@@ -28,7 +30,7 @@ struct LongCall {
 // block that has hung on another machine may well be slow everywhere, and so may the blocks that
 // were moved with it. Those are given much longer before they count as hung.
 std::vector<LongCall> find_long_calls(std::span<const CallbackSample> samples, const Health& health,
-                                      const QuarantineTimer& timer, Time now);
+                                      const Standings& standings, Time now);
 
 // Clears each machine that was quarantined for a hang of a block which has now proved as slow on
 // another machine. Returns nothing if there is no such machine.

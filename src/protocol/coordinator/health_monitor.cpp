@@ -5,6 +5,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "protocol/coordinator/blame.hpp"
+
 namespace bw {
 namespace {
 
@@ -79,7 +81,7 @@ std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
 
 }  // namespace
 
-std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) const {
+std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
   std::vector<std::pair<Incident, Failure>> found;
   for (const Member& member : cluster.view.members) {
     if (const std::optional<Incident> crash = find_crash(cluster, member)) {
@@ -107,7 +109,7 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) co
 std::optional<Record> HealthMonitor::release_machines(const ClusterSnapshot& cluster) const {
   const Health& before = cluster.record.health;
   if (before.machines.empty()) return std::nullopt;
-  std::optional<Health> health = timer_.expire(before, cluster.now);
+  std::optional<Health> health = cluster.standings.expire(before, cluster.now);
   if (!health) health = acquit_of_hangs(long_calls(cluster), before);
   if (!health) return std::nullopt;
   note_quarantines(host_, before, *health);
@@ -126,13 +128,15 @@ void HealthMonitor::count_losses(const ClusterSnapshot& cluster, EpochChange& ch
     if (std::optional<Incident> crash = find_crash(cluster, member)) {
       change.health.add(std::move(*crash));
     } else if (!is_common && change.health.of(member.node.name).last.kind != Kind::not_started) {
-      change.health.add({Kind::lost, member.node.name});
+      const std::optional<Heartbeat>& heartbeat = cluster.detector.of(member).heartbeat;
+      const bool has_new_workers =
+          heartbeat && heartbeat->incarnation != member.worker_group.incarnation;
+      change.health.add({has_new_workers ? Kind::lost : Kind::silent, member.node.name});
     }
   }
 }
 
-void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster,
-                                           EpochChange& change) const {
+void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster, EpochChange& change) {
   const auto evict = [&](MachineId machine, const Incident& incident) {
     change.health.add(incident);
     change.evict(machine, "failed: " + describe(change.health.of(incident.machine).last));
@@ -162,7 +166,7 @@ bool HealthMonitor::suspects_replay(const ClusterSnapshot& cluster) {
   });
 }
 
-std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) const {
+std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) {
   const auto has_one = [](const auto& entry) {
     return entry.second.heartbeat && entry.second.heartbeat->callbacks.running;
   };
@@ -184,7 +188,7 @@ std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) 
     samples.push_back(
         {machine, member.node.name, &peer.heartbeat->callbacks, has_blocks[machine.value]});
   }
-  return find_long_calls(samples, cluster.record.health, timer_, cluster.now);
+  return find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now);
 }
 
 void note_quarantines(Host& host, const Health& before, const Health& after) {

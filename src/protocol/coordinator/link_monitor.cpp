@@ -5,8 +5,6 @@
 namespace bw {
 namespace {
 
-constexpr int max_doublings = 7;
-constexpr int failures_that_make_a_habit = 3;
 constexpr double max_share_to_replay = 0.25;  // of the members
 
 }  // namespace
@@ -19,8 +17,8 @@ LinkMonitor::Findings LinkMonitor::review(std::span<const Sample> members, Time 
     (was_away(*link.from, link) || was_away(*link.to, link) ? healed : broken).push_back(link);
   }
   for (const BrokenLink& link : broken) {
-    histories_[link.from->machine].partitioned_from.insert(link.to->machine);
-    histories_[link.to->machine].partitioned_from.insert(link.from->machine);
+    partitioned_from_[link.from->machine].insert(link.to->machine);
+    partitioned_from_[link.to->machine].insert(link.from->machine);
   }
 
   Findings findings{.partitioned = choose_ends(std::move(broken), /*only_those_away=*/false),
@@ -82,21 +80,10 @@ std::vector<LinkMonitor::BrokenLink> LinkMonitor::confirm_reports(std::span<cons
   return links;
 }
 
-void LinkMonitor::avoid(MachineId machine, Time now) {
-  if (is_avoided(machine, now)) return;
-  History& history = histories_[machine];
-  history.avoided_until =
-      now + Timeouts::first_avoidance * (1 << std::min(history.failures++, max_doublings));
-}
-
-bool LinkMonitor::keeps_failing(MachineId machine, Time now) const {
-  return is_avoided(machine, now) && of(machine).failures >= failures_that_make_a_habit;
-}
-
-const LinkMonitor::History& LinkMonitor::of(MachineId machine) const {
-  static const History clean;
-  const auto found = histories_.find(machine);
-  return found == histories_.end() ? clean : found->second;
+const std::set<MachineId>& LinkMonitor::partitioned_from(MachineId machine) const {
+  static const std::set<MachineId> none;
+  const auto found = partitioned_from_.find(machine);
+  return found == partitioned_from_.end() ? none : found->second;
 }
 
 }  // namespace bw

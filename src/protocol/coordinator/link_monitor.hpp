@@ -2,7 +2,7 @@
 
 // Finds pairs of machines that cannot reach each other although the coordinator hears both, and
 // chooses which of them to evict. What it remembers may be true of only one side of a partition.
-// So, unlike a quarantine, it is not kept in the record, and a new coordinator begins without it.
+// So it is not kept in the record, and a new coordinator begins without it.
 
 #include <set>
 #include <span>
@@ -45,37 +45,23 @@ class LinkMonitor {
 
   Findings review(std::span<const Sample> members, Time now);
 
-  // The machine is to get no blocks or replicas for a while, if others can take them. That while
-  // doubles each time.
-  void avoid(MachineId machine, Time now);
-  bool is_avoided(MachineId machine, Time now) const { return now < of(machine).avoided_until; }
-  bool keeps_failing(MachineId machine, Time now) const;
-
   // The machines that it has ever been unable to reach, or that could not reach it.
-  const std::set<MachineId>& partitioned_from(MachineId machine) const {
-    return of(machine).partitioned_from;
-  }
+  const std::set<MachineId>& partitioned_from(MachineId machine) const;
 
  private:
-  struct History {
-    Time avoided_until{};
-    int failures = 0;
-    std::set<MachineId> partitioned_from;
-  };
   struct BrokenLink {
     const Sample* from;
     const Sample* to;
     Time reported_at;
   };
 
-  const History& of(MachineId machine) const;
   std::vector<BrokenLink> confirm_reports(std::span<const Sample> members, Time now);
   bool was_away(const Sample& machine, const BrokenLink& link) const;
   std::vector<MachineId> choose_ends(std::vector<BrokenLink> links, bool only_those_away) const;
 
   Duration confirm_delay_;
   Duration max_report_delay_;
-  std::map<MachineId, History> histories_;
+  std::map<MachineId, std::set<MachineId>> partitioned_from_;
   // The key is the reporter, and the incarnation that it cannot reach.
   std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;
 };

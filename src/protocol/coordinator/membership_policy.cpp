@@ -68,12 +68,15 @@ void admit_newcomers(const ClusterSnapshot& cluster, const MembershipPolicy::Sit
         members[peer.machine->value].worker_group.incarnation == newcomer.worker_group.incarnation)
       continue;
     // Probation is waived if the machine is needed for blocks, or for the result's second replica.
-    if (cluster.now - peer.incarnation_began_at < probation(change.health.of(name)) &&
+    if (cluster.now - peer.incarnation_began_at <
+            cluster.standings.of(name, change.health, cluster.now).probation &&
         has_healthier_member_than(change, name) &&
         !(situation.wanted_for_result && situation.wanted_for_result(name, change.health))) {
       continue;
     }
-    (peer.machine ? members[peer.machine->value] : members.emplace_back()) = newcomer;
+    Member& member = peer.machine ? members[peer.machine->value] : members.emplace_back();
+    change.health.on_admission(name, member.node.instance == newcomer.node.instance);
+    member = newcomer;
     change.explain(name + " joins");
   }
 }
@@ -108,7 +111,7 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
   evict_dead(cluster, change);
   evict_partitioned(cluster, change);
   evict_full_stores(cluster, situation.slowest, change);
-  health_.evict_failing_machines(cluster, change);
+  HealthMonitor::evict_failing_machines(cluster, change);
   evict_out_of_room(cluster, change);
   admit_newcomers(cluster, situation, change);
 
@@ -128,11 +131,12 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
 
 // No checkpoint is committed until a replay has caught up, and each loss starts more blocks from
 // the last commit. If losses come sooner than that, only a rollback lets the job save anything. It
-// is chosen once the replay has taken as long as the work that a rollback throws away.
+// is chosen once the replay has taken as long as the work that a rollback throws away, and
+// as long as a quarantine, which ends the losses if one machine is their cause.
 bool MembershipPolicy::is_replay_hopeless(Seconds unsaved, Time now) const {
   constexpr int min_losses = 3;
   const Seconds replaying = now - replay_began_at_;
-  return losses_in_replay_ >= min_losses && replaying >= Timeouts::min_hopeless_replay &&
+  return losses_in_replay_ >= min_losses && replaying >= Timeouts::quarantine_after_losses &&
          replaying >= unsaved - replaying;
 }
 
@@ -140,7 +144,7 @@ void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochCh
   const LinkMonitor::Findings findings =
       links_.review(cluster.detector.link_samples(cluster.view), cluster.now);
   for (const MachineId machine : findings.partitioned) {
-    links_.avoid(machine, cluster.now);
+    standings_.add({Incident::Kind::cut_off, cluster.view.member(machine).node.name}, cluster.now);
     change.evict(machine, "is cut off from another");
   }
   for (const MachineId machine : findings.returned)
@@ -161,7 +165,8 @@ void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round s
   }
   const FullStores::Job job{is_finished, cluster.has_outputs(), slowest};
   for (const MachineId machine : full_stores_.review(stores, job, cluster.now)) {
-    links_.avoid(machine, cluster.now);
+    standings_.add({Incident::Kind::store_full, cluster.view.member(machine).node.name},
+                   cluster.now);
     change.evict(machine, "cannot write to its disk");
   }
 }

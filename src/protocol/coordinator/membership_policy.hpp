@@ -19,8 +19,8 @@ class MembershipPolicy {
     std::function<bool(const std::string& machine, const Health&)> wanted_for_result{};
   };
 
-  MembershipPolicy(LinkMonitor& links, const HealthMonitor& health, Time now)
-      : links_(links), health_(health), generation_began_at_(now) {}
+  MembershipPolicy(LinkMonitor& links, Standings& standings, Time now)
+      : links_(links), standings_(standings), generation_began_at_(now) {}
 
   void on_record(const Record& before, const Record& after, Time now);
 
@@ -37,7 +37,7 @@ class MembershipPolicy {
   bool is_replay_hopeless(Seconds unsaved, Time now) const;
 
   LinkMonitor& links_;
-  const HealthMonitor& health_;
+  Standings& standings_;
   FullStores full_stores_;
   Time generation_began_at_;
   // The losses since the job last ran with no replay under way, and the time of the first.

@@ -34,7 +34,7 @@ void MovePlanner::observe(const ClusterSnapshot& cluster) {
   if (!cluster.total->load || is_restoring) return rebalancer_.observe_nothing(cluster.now);
 
   std::vector<std::uint16_t> workers(cluster.view.members.size());  // that may be given blocks
-  for (const Capacity one : capacities(cluster, links_, cluster.view, record.health))
+  for (const Capacity one : capacities(cluster, cluster.view, record.health))
     workers[one.machine.value] = one.workers;
   std::vector<Rebalancer::Sample> samples;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
@@ -60,7 +60,7 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   const View& view = cluster.view;
   View moved = view;
   moved.epoch = moved.epoch + 1;
-  moved.placement = balance(view.placement, costs, capacities(cluster, links_, moved, next.health),
+  moved.placement = balance(view.placement, costs, capacities(cluster, moved, next.health),
                             moved.epoch, slowness());
   const std::uint32_t count = count_moved(view.placement, moved.placement);
   if (count == 0) return host_.note(Event::move_useless, "no move would even out the load");
@@ -78,8 +78,9 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
 
 std::optional<EpochChange> MovePlanner::evict_straggler(const ClusterSnapshot& cluster) {
   if (!cluster.total || !cluster.total->can_replay) return std::nullopt;
-  const std::optional<StragglerDetector::Straggler> straggler = stragglers_.observe(
-      straggler_samples(cluster), checkpoints_.policy().history().unsaved, cluster.now);
+  const std::optional<StragglerDetector::Straggler> straggler =
+      stragglers_.observe(straggler_samples(cluster), checkpoints_.policy().history().unsaved,
+                          standings_.count(Incident::Kind::starved, cluster.now), cluster.now);
   if (!straggler || !cluster.absences.silent.empty() || cluster.is_commit_at_risk() ||
       is_about_to_shed_blocks(*cluster.current_heartbeat(cluster.view.member(straggler->machine))))
     return std::nullopt;
@@ -88,8 +89,9 @@ std::optional<EpochChange> MovePlanner::evict_straggler(const ClusterSnapshot& c
   change.kind = EpochChange::Kind::move;
   change.evict(straggler->machine,
                fmt::format("is {:.1f} times as slow as others", straggler->slowness));
-  stragglers_.on_eviction(cluster.now);
-  rebalancer_.on_straggler_evicted(straggler->machine, straggler->slowness, cluster.now);
+  standings_.add({Incident::Kind::starved, cluster.view.member(straggler->machine).node.name},
+                 cluster.now);
+  rebalancer_.observe_nothing(cluster.now);
   return change;
 }
 

@@ -13,8 +13,8 @@ namespace bw {
 // commit restores some of them elsewhere.
 class MovePlanner {
  public:
-  MovePlanner(Host& host, const LinkMonitor& links, const CheckpointDriver& checkpoints, Time now)
-      : host_(host), links_(links), checkpoints_(checkpoints), rebalancer_(now) {}
+  MovePlanner(Host& host, Standings& standings, const CheckpointDriver& checkpoints, Time now)
+      : host_(host), standings_(standings), checkpoints_(checkpoints), rebalancer_(now) {}
 
   // Call it before each decision.
   void observe(const ClusterSnapshot& cluster);
@@ -34,7 +34,7 @@ class MovePlanner {
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;
-  const LinkMonitor& links_;
+  Standings& standings_;
   const CheckpointDriver& checkpoints_;
   Rebalancer rebalancer_;
   StragglerDetector stragglers_;

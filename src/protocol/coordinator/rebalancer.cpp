@@ -23,7 +23,6 @@ constexpr double max_shortfall = 1.7;
 // The job stands still for the commit, and then again while blocks are restored. The gain must be
 // larger than those two, since after a move more envelopes cross between machines.
 constexpr double commits_to_repay = 3;
-constexpr int max_doublings = 10;
 
 // Returns nothing unless there are two machines to compare.
 std::optional<double> usual_seconds_per_weight(std::span<const Rebalancer::Sample> machines) {
@@ -49,7 +48,7 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   if (const auto promised = std::exchange(promised_iteration_seconds_, std::nullopt);
       promised && busiest->load.busiest_seconds > *promised * max_shortfall &&
       slowness_of(busiest->machine) == 1) {
-    ignore_slowness_until_ = now + Timeouts::slowness_remembered;
+    ignore_slowness_until_ = now + Timeouts::checkpoint_interval;
   }
   estimate_slowness(machines, now);
 
@@ -74,8 +73,9 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   const bool is_held_up_by_slow_machine = slowness_of(busiest->machine) > 1;
   if (excess <= 0 || (!is_steady && !is_held_up_by_slow_machine)) return observe_nothing(now);
 
+  // Page faults strike all machines alike, so one that is slow as a whole is believed sooner.
   const Duration must_last = has_idle_machine && is_steady ? Duration()
-                             : is_held_up_by_slow_machine  ? Timeouts::slowness_lasts
+                             : is_held_up_by_slow_machine  ? Timeouts::imbalance_lasts / 10
                                                            : Timeouts::imbalance_lasts;
   prospect_ = {Seconds(excess * iterations_left), must_last, at_best};
 }
@@ -99,7 +99,7 @@ void Rebalancer::estimate_slowness(std::span<const Sample> machines, Time now) {
     }
   }
   std::erase_if(found_slow_at_, [&](const auto& entry) {
-    return now < ignore_slowness_until_ || now - entry.second > Timeouts::slowness_remembered;
+    return now < ignore_slowness_until_ || now - entry.second > Timeouts::checkpoint_interval;
   });
   std::erase_if(slowness_,
                 [&](const auto& entry) { return !found_slow_at_.contains(entry.first); });
@@ -114,14 +114,7 @@ double Rebalancer::slowness_of(MachineId machine) const {
 // little.
 bool Rebalancer::move_pays(Seconds commit_cost, Time now) const {
   return prospect_ && now - even_at_ >= prospect_->must_last &&
-         prospect_->gain >
-             commit_cost * commits_to_repay * (1 << std::min(moves_tried_, max_doublings));
-}
-
-void Rebalancer::on_straggler_evicted(MachineId machine, double slowness, Time now) {
-  found_slow_at_[machine] = now;
-  slowness_[machine] = slowness;
-  observe_nothing(now);
+         prospect_->gain > back_off(commit_cost * commits_to_repay, moves_tried_);
 }
 
 void Rebalancer::on_move() {

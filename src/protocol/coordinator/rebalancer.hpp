@@ -30,7 +30,6 @@ class Rebalancer {
   // left.
   const Slowness& slowness() const { return slowness_; }
   void on_move();
-  void on_straggler_evicted(MachineId machine, double slowness, Time now);
 
  private:
   // What a move would gain, going by the last observation.

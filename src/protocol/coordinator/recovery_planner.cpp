@@ -101,7 +101,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
     change.kind = Kind::rollback;
 
   // Unlike the snapshot's map, this one counts the replicas of machines that join in this change.
-  const ReplicaMap replicas(cluster.detector, links_, change.view, cluster.record.generation,
+  const ReplicaMap replicas(cluster.detector, cluster.standings, change.view, cluster.record,
                             cluster.now);
   const BlockRanges missing =
       find_missing(cluster, replicas, change.kind == Kind::rollback ? everything : lost);
@@ -154,7 +154,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
 Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
                                         const BlockRanges& lost, const Slowness& slowness) const {
   if (lost.empty()) return cluster.view.placement;
-  std::vector<Capacity> machines = capacities(cluster, links_, change.view, change.health);
+  std::vector<Capacity> machines = capacities(cluster, change.view, change.health);
   // A slow machine has few blocks, and so would otherwise be the first to get the lost ones.
   const auto is_slow = [&](const Capacity& one) { return slowness.contains(one.machine); };
   if (!std::ranges::all_of(machines, is_slow)) std::erase_if(machines, is_slow);

@@ -10,7 +10,7 @@ namespace bw {
 // block that must be restored has no live replica, it pauses the job instead.
 class RecoveryPlanner {
  public:
-  RecoveryPlanner(Host& host, const LinkMonitor& links) : host_(host), links_(links) {}
+  explicit RecoveryPlanner(Host& host) : host_(host) {}
 
   // Returns nothing if the change is not needed, or cannot be made yet. Machines in `slowness` get
   // lost blocks only if no others can.
@@ -29,7 +29,6 @@ class RecoveryPlanner {
                          const BlockRanges& lost, const Slowness& slowness) const;
 
   Host& host_;
-  const LinkMonitor& links_;
   BlockRanges missing_;
 };
 

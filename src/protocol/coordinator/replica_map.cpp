@@ -2,8 +2,8 @@
 
 namespace bw {
 
-ReplicaMap::ReplicaMap(const FailureDetector& detector, const LinkMonitor& links, const View& view,
-                       Generation generation, Time now)
+ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
+                       const View& view, const Record& record, Time now)
     : up_to_date_(view.members.size()) {
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const PeerState& peer = detector.of(view.member(machine));
@@ -11,14 +11,11 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const LinkMonitor& links
     const Heartbeat& heartbeat = *peer.heartbeat;
     present_.emplace(machine, &peer);
     for (const Hash manifest : heartbeat.holds) holders_[manifest].push_back(machine);
-    up_to_date_[machine.value] = heartbeat.progress.generation == generation;
+    up_to_date_[machine.value] = heartbeat.progress.generation == record.generation;
     if (!view.member(machine).alive || !heartbeat.takes_replicas) continue;
-    if (links.keeps_failing(machine, now)) {
-      flapping_.push_back(machine);
-      continue;
-    }
-    targets_.push_back(machine);
-    if (!links.is_avoided(machine, now)) preferred_.push_back(machine);
+    const Standing::Replicas replicas = standings.of(peer.node.name, record.health, now).replicas;
+    (replicas == Standing::Replicas::none ? flapping_ : targets_).push_back(machine);
+    if (replicas == Standing::Replicas::welcome) preferred_.push_back(machine);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/failure_detector.hpp"
+#include "protocol/coordinator/standing.hpp"
 
 namespace bw {
 
@@ -8,8 +9,9 @@ namespace bw {
 // machines could take more. The record's lists of holders are only a guide for fetching.
 class ReplicaMap {
  public:
-  ReplicaMap(const FailureDetector& detector, const LinkMonitor& links, const View& view,
-             Generation generation, Time now);
+  // `view` is the record's, or the one that is about to replace it.
+  ReplicaMap(const FailureDetector& detector, const Standings& standings, const View& view,
+             const Record& record, Time now);
 
   // The machines that hold this manifest, by rising id.
   const std::vector<MachineId>& holders(Hash manifest) const;
@@ -17,9 +19,8 @@ class ReplicaMap {
   // content for an earlier checkpoint, and be about to delete it.
   std::vector<MachineId> lasting_holders(Hash manifest) const;
 
-  // A target is a live member that is present and can take replicas. Preferred targets are those
-  // that the LinkMonitor does not avoid. A flapping machine is no target: it keeps being
-  // partitioned, so waiting for it could hold up the job for ever. Each list is by rising id.
+  // A target is a live member that is present and can take replicas. Its Standing may make it a
+  // preferred target, or else flapping, and then it is no target. Each list is by rising id.
   const std::vector<MachineId>& targets() const { return targets_; }
   const std::vector<MachineId>& preferred() const { return preferred_; }
   const std::vector<MachineId>& flapping() const { return flapping_; }

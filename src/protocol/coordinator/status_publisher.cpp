@@ -68,7 +68,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
                  std::ranges::count_if(cluster.detector.peers(), is_present)),
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
-             .long_callbacks = describe(situation.health.long_calls(cluster), cluster.plan),
+             .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
              .no_room = std::move(no_room)};
   published_at_ = cluster.now;
   host_.ledger().write_status(to_bytes(status_));

@@ -15,7 +15,6 @@ class StatusPublisher {
     bool is_output_missing = false;
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
-    const HealthMonitor& health;
   };
 
   StatusPublisher(NodeHost& host, const Record& record);

@@ -10,7 +10,6 @@ constexpr std::size_t min_machines = 4;
 // One that has already shed most of its blocks is busy, but holds nobody up.
 constexpr double min_share_of_usual_blocks = 0.5;
 constexpr double min_processor_share = 1e-3;  // keeps the slowness finite
-constexpr int max_doublings = 10;
 
 double median_of(std::vector<double> values) {
   const auto median = values.begin() + std::ssize(values) / 2;
@@ -21,12 +20,11 @@ double median_of(std::vector<double> values) {
 }  // namespace
 
 std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
-    std::span<const Sample> machines, Seconds unsaved, Time now) {
+    std::span<const Sample> machines, Seconds unsaved, std::uint32_t recent_evictions, Time now) {
   // No decision is made while the ledger is being written, and nothing is known of that time.
   const Seconds elapsed =
       std::min(now - std::exchange(observed_at_, now), Timeouts::status_interval);
   const std::map<MachineId, Seconds> lost_before = std::exchange(time_lost_, {});
-  if (now - evicted_at_ > Timeouts::failures_remembered) recent_evictions_ = 0;
 
   std::vector<double> shares;
   std::vector<double> blocks;
@@ -39,8 +37,7 @@ std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
   const double usual_blocks = median_of(std::move(blocks));
   // Where every machine is short of processors, their shares also swing more.
   const Seconds fixed_cost =
-      (Timeouts::min_replay_cost + Timeouts::replay_cost_per_machine * machines.size()) /
-      std::max(usual_share, min_processor_share);
+      Timeouts::replay_cost(machines.size()) / std::max(usual_share, min_processor_share);
 
   std::optional<Straggler> slowest;
   for (const auto& [machine, processors, blocks_per_worker] : machines) {
@@ -59,15 +56,10 @@ std::optional<StragglerDetector::Straggler> StragglerDetector::observe(
     const double helpers =
         std::clamp(blocks_per_worker, 1.0, static_cast<double>(machines.size() - 1));
     const Seconds replay = fixed_cost + std::max(unsaved - lost, Seconds()) / helpers;
-    const bool is_due = lost > replay * (1 << std::min(recent_evictions_, max_doublings));
+    const bool is_due = lost > back_off(replay, recent_evictions);
     if (is_due && (!slowest || slowness > slowest->slowness)) slowest = {machine, slowness};
   }
   return slowest;
-}
-
-void StragglerDetector::on_eviction(Time now) {
-  ++recent_evictions_;
-  evicted_at_ = now;
 }
 
 }  // namespace bw

@@ -29,16 +29,13 @@ class StragglerDetector {
   // Call it before each decision. `unsaved` is the time that the job has run since its last commit.
   // A machine is returned once it has lost as much time as a replay of its blocks would take, which
   // costs at most twice as much as knowing in advance whether it will recover.
-  std::optional<Straggler> observe(std::span<const Sample> machines, Seconds unsaved, Time now);
-
-  // The next straggler is awaited for longer, in case every machine is starved in its turn.
-  void on_eviction(Time now);
+  // Each of the `recent_evictions` of stragglers doubles that, in case all are starved in turn.
+  std::optional<Straggler> observe(std::span<const Sample> machines, Seconds unsaved,
+                                   std::uint32_t recent_evictions, Time now);
 
  private:
   Time observed_at_{};
   std::map<MachineId, Seconds> time_lost_;  // by each machine that is starved, since it has been
-  int recent_evictions_ = 0;
-  Time evicted_at_{};
 };
 
 }  // namespace bw

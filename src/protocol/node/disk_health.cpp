@@ -15,7 +15,7 @@ void DiskHealth::on_write_failed() {
 
 void DiskHealth::schedule_probe() {
   state_ = State::failed;
-  probe_at_ = context_.host_time + Timeouts::disk_probe_interval;
+  probe_at_ = context_.host_time + Timeouts::disk_retry;
 }
 
 void DiskHealth::tick() {

@@ -96,8 +96,7 @@ void ProgressReporter::sample_state_size() {
     progress_.state_bytes += serialized_size(sequence.at(sequence.last()).start);
   }
   const Time end = env_.host.now();
-  next_size_sample_ =
-      end + std::max(Timeouts::size_sample_interval, (end - start) * time_per_size_sample);
+  next_size_sample_ = end + std::max(Timeouts::worker_beat, (end - start) * time_per_size_sample);
 }
 
 }  // namespace bw

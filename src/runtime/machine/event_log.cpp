@@ -49,7 +49,7 @@ void BackgroundLog::write(Event event, std::string_view detail) {
     log->write(event, detail, at);
     written->set_value();
   });
-  if (keeps_up) last_written_.wait_for(Timeouts::log_write);
+  if (keeps_up) last_written_.wait_for(Timeouts::tick);
 }
 
 }  // namespace bw

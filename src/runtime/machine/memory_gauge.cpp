@@ -101,9 +101,8 @@ std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
                             static_cast<double>(machine_.claimed_bytes());
   const double own_room_bytes = room_bytes / static_cast<double>(workers);
   const Seconds time_to_fill(own_room_bytes / max_growth_bytes_per_second);
-  next_reading_ =
-      now + std::chrono::duration_cast<Clock::duration>(std::clamp<Seconds>(
-                time_to_fill, Timeouts::min_memory_reading, Timeouts::max_memory_reading));
+  next_reading_ = now + std::chrono::duration_cast<Clock::duration>(std::clamp<Seconds>(
+                            time_to_fill, Timeouts::min_memory_reading, Timeouts::tick));
   bytes_to_free_ = room_bytes >= 0 ? 0
                                    : static_cast<std::uint64_t>(-own_room_bytes) +
                                          share_bytes() / batches_in_share;

@@ -78,10 +78,8 @@ class NodeProcess final : public NodeHost {
     return workers_.start(incarnation);
   }
   void tell_worker(std::uint16_t slot, ToWorker message) override { workers_.tell(slot, message); }
-  std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
-    return workers_.callback_mark(slot);
-  }
-  std::uint64_t worker_activity(std::uint16_t slot) override { return workers_.activity(slot); }
+  WorkerSample sample_worker(std::uint16_t slot) override { return workers_.sample(slot); }
+  KernelSample ask_kernel(std::uint16_t slot) override { return workers_.ask_kernel(slot); }
   ProcessorUse processor_use() override { return workers_.processor_use(); }
   void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 

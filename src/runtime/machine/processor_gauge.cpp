@@ -31,12 +31,13 @@ ProcessorUse ProcessorGauge::use() const {
       static_cast<double>(busy_samples_.size());
   if (asleep > max_share_asleep) return {};
 
+  // One pause of the machine counts for no more than any replay costs, so it evicts nobody.
   Seconds used{};
   Seconds wanted{};
   for (const Sample& sample : busy_samples_) {
     used += sample.used;
     wanted +=
-        std::min(sample.elapsed, Timeouts::max_stall_counted) * sample.cores_wanted * (1 - asleep);
+        std::min(sample.elapsed, Timeouts::replay_cost(0)) * sample.cores_wanted * (1 - asleep);
   }
   const double busy = static_cast<double>(std::ranges::count(was_busy_, true)) /
                       static_cast<double>(was_busy_.size());

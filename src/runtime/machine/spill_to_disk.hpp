@@ -38,7 +38,7 @@ class SpillToDisk final : public SpillHost {
   // How long an idle worker may sleep. It must wake to spill if other workers come to need its
   // memory.
   Duration max_sleep() const {
-    return memory_.is_filling_up() ? Timeouts::max_memory_reading : Timeouts::idle_memory_reading;
+    return memory_.is_filling_up() ? Timeouts::tick : Timeouts::worker_beat;
   }
 
  private:

@@ -114,8 +114,7 @@ void Workers::kill_all() {
 void Workers::tick() {
   std::erase_if(dying_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
   for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
-    if (processes_[slot].hung_up ? check_exit(slot) : check_stop(slot)) return;
-    look_for_activity(slot);
+    if (processes_[slot].hung_up && check_exit(slot)) return;
   }
   sample_processors();
 }
@@ -140,32 +139,29 @@ void Workers::sample_processors() {
   if (!in_callback.empty()) {
     const Process& process = *in_callback[samples_taken_++ % in_callback.size()];
     const char state = thread_state(process.pid, process.pid);
-    const bool is_throttled = state == 'T' && now - process.ran_at < Timeouts::max_throttled_stop;
+    const bool is_throttled = state == 'T' && now - process.ran_at < Timeouts::replay_cost(0) / 2;
     sample.is_asleep = state != 'R' && !is_throttled;
   }
   processors_.add(sample);
 }
 
-// One turn of a worker's loop can be long, as when it spills much state or is starved. Only then is
-// it worth asking the kernel whether its main thread has run, or is ready to.
-void Workers::look_for_activity(std::uint16_t slot) {
-  Process& process = processes_[slot];
-  const WorkerLiveness& liveness = liveness_[slot];
-  const std::uint64_t turns = liveness.loop_turns;
-  if (std::exchange(process.loop_turns, turns) == turns && !liveness.in_callback) {
-    process.in_one_turn += Timeouts::tick;
-    if (process.in_one_turn < Timeouts::long_worker_turn) return;
-    const std::uint64_t ticks = thread_clock_ticks(process.pid, process.pid);
-    const bool has_run = std::exchange(process.clock_ticks, ticks) != ticks;
-    if (has_run || thread_state(process.pid, process.pid) == 'R') ++process.activity;
-  } else {
-    ++process.activity;
-  }
-  process.in_one_turn = {};
+WorkerSample Workers::sample(std::uint16_t slot) const {
+  return {liveness_[slot].callback_mark(), liveness_[slot].beats, liveness_[slot].loop_turns};
 }
 
-std::uint64_t Workers::activity(std::uint16_t slot) const {
-  return slot < processes_.size() ? processes_[slot].activity : 0;
+KernelSample Workers::ask_kernel(std::uint16_t slot) {
+  using State = KernelSample::State;
+  const auto state_of = [](char letter) {
+    if (letter == 'T' || letter == 't') return State::stopped;
+    return letter == 'R' ? State::runnable : State::waiting;
+  };
+  if (slot >= processes_.size()) return {};
+  const pid_t pid = processes_[slot].pid;
+  const pid_t thread = liveness_[slot].beating_thread;
+  const char beating = thread_state(pid, thread != 0 ? thread : pid);
+  // It has died, but a child that it forked keeps its socket open.
+  if (beating == 'X' || beating == 'Z') processes_[slot].hung_up = true;
+  return {state_of(beating), state_of(thread_state(pid, pid)), thread_clock_ticks(pid, pid)};
 }
 
 bool Workers::check_exit(std::uint16_t slot) {
@@ -178,30 +174,15 @@ bool Workers::check_exit(std::uint16_t slot) {
     return true;
   }
   std::optional<Crash> crash;
-  if (const auto mark = callback_mark(slot)) crash = Crash{incarnation_, mark->site, signal};
+  if (const auto mark = liveness_[slot].callback_mark())
+    crash = Crash{incarnation_, mark->site, signal};
   lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
        crash);
   return true;
 }
 
-bool Workers::check_stop(std::uint16_t slot) {
-  Process& process = processes_[slot];
-  const std::uint64_t beats = liveness_[slot].beats;
-  process.stalled =
-      std::exchange(process.beats, beats) == beats ? process.stalled + Timeouts::tick : 0s;
-  if (process.stalled < job_.settings.timeouts.failure) return false;
-
-  const pid_t thread = liveness_[slot].beating_thread;
-  const char state = thread_state(process.pid, thread != 0 ? thread : process.pid);
-  if (state == 'X' || state == 'Z') return check_exit(slot);
-  if (state == 'R') process.stalled = 0s;  // It is only waiting for a core.
-  if (state != 'T' && state != 't' && process.stalled < Timeouts::worker_frozen) return false;
-  lose(fmt::format("worker {} has stopped", slot), std::nullopt);
-  return true;
-}
-
 void Workers::lose_for_lack_of_memory(std::uint16_t slot) {
-  const std::optional<CallbackMark> mark = callback_mark(slot);
+  const std::optional<CallbackMark> mark = liveness_[slot].callback_mark();
   machine_.memory->lower_limit();
   lose(fmt::format("worker {} was killed for lack of memory; the limit is now {}", slot,
                    format_size(machine_.memory->limit_bytes())),

@@ -7,7 +7,7 @@
 namespace bw {
 
 // Supervises a node's worker processes. It starts an incarnation, exchanges messages with its
-// workers, and notices when one of them is lost.
+// workers, and notices when one of them dies.
 class Workers {
  public:
   struct Handlers {
@@ -21,11 +21,8 @@ class Workers {
 
   WorkerGroup start(IncarnationId incarnation);  // ends any earlier incarnation
   void tell(std::uint16_t slot, const ToWorker& message);
-  std::optional<CallbackMark> callback_mark(std::uint16_t slot) const {
-    return liveness_[slot].callback_mark();
-  }
-  // As NodeHost::worker_activity.
-  std::uint64_t activity(std::uint16_t slot) const;
+  WorkerSample sample(std::uint16_t slot) const;
+  KernelSample ask_kernel(std::uint16_t slot);
   ProcessorUse processor_use() const { return processors_.use(); }
   void tick();  // Call this at every tick of the node.
 
@@ -34,14 +31,6 @@ class Workers {
     pid_t pid = 0;  // 0 once reaped
     std::shared_ptr<Channel> channel;
     bool hung_up = false;
-    std::uint64_t beats = 0;
-    // For how long its beats have stopped. This counts the node's own ticks, so that a pause of the
-    // whole machine adds nothing.
-    Duration stalled{};
-    std::uint64_t loop_turns = 0;
-    Duration in_one_turn{};
-    std::uint64_t clock_ticks = 0;  // that its main thread had used at the last reading
-    std::uint64_t activity = 0;
     Duration processor_time{};
     Clock::time_point ran_at{};  // when that was last seen to grow
   };
@@ -50,8 +39,6 @@ class Workers {
   void kill_all();
   void sample_processors();
   bool check_exit(std::uint16_t slot);
-  bool check_stop(std::uint16_t slot);
-  void look_for_activity(std::uint16_t slot);
   void lose_for_lack_of_memory(std::uint16_t slot);
   void lose(const std::string& what, std::optional<Crash> crash);
 

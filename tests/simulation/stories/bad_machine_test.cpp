@@ -1,6 +1,7 @@
 // What the documents promise about one bad machine, beyond the end of the job that the checkers
 // see.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "run.hpp"
@@ -87,6 +88,58 @@ TEST(SlowMachine, ADeathWhileItsBlocksAreReplayedDoesNoHarm) {
   run_seeds(scenario, [](const Record&, RunResult& outcome) {
     EXPECT_GT(outcome.events["move-by-replay"], 0);
   });
+}
+
+// Pauses one machine, for long enough to be evicted, at intervals of `period`.
+void pause_again_and_again(Scenario& scenario, int times, Duration period) {
+  for (int pause = 0; pause < times; ++pause) {
+    scenario.faults.push_back(
+        {.kind = "machine-pause", .wait = pause == 0 ? 1s : period, .machine = 2, .lasts = 2s});
+  }
+}
+
+TEST(SilentMachine, IsBackWithBlocksWithinASecondOfEachOfThreeMistakenEvictions) {
+  struct Returns : Observer {
+    explicit Returns(World& world) : world(world) { world.add_observer(*this); }
+    void on_record(const Record* /*before*/, const Record& after) override {
+      const std::optional<MachineId> id = after.view->find("m2");
+      if (!id) return;
+      const bool has_blocks = std::ranges::any_of(
+          after.view->placement.ranges, [&](auto& range) { return range.worker.machine == id; });
+      if (!has_blocks && after.view->member(*id).alive && !admitted_at) admitted_at = world.now();
+      if (has_blocks && admitted_at) waits.push_back(world.now() - *std::exchange(admitted_at, {}));
+    }
+    World& world;
+    std::optional<Time> admitted_at;
+    std::vector<Duration> waits;
+  };
+  Scenario scenario = plain_job(4, 30s);
+  scenario.declare = long_job;
+  scenario.job.grid.blocks = 96;
+  pause_again_and_again(scenario, 3, 5s);
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    const Returns returns(run.world());
+    const RunResult outcome = run.finish();
+    ASSERT_FALSE(outcome.violation);
+    EXPECT_FALSE(outcome.events.contains("quarantine"));
+    EXPECT_THAT(returns.waits, testing::AllOf(testing::SizeIs(3), testing::Each(testing::Lt(1s))));
+  }
+}
+
+// Nothing can be replayed, so each loss of blocks throws away all work since the last commit.
+TEST(SilentMachine, OneThatKeepsFallingSilentCostsFourRollbacksAtMost) {
+  Scenario scenario = plain_job(4, 20s);
+  scenario.declare = long_job;
+  scenario.settings.recovery = Recovery::rollback;
+  pause_again_and_again(scenario, 30, 5s);
+  run_seeds(
+      scenario,
+      [](const Record& record, RunResult& outcome) {
+        EXPECT_LE(record.counters.recoveries, 4);
+        EXPECT_GT(outcome.events["quarantine"], 0);
+      },
+      3);
 }
 
 TEST(FailureTimeout, DecidesWhenASilentMachineOrCoordinatorIsGivenUp) {

@@ -56,8 +56,8 @@ struct Surroundings : NodeHost, Store {
   void allow_for(Congestion /*congestion*/) override { std::abort(); }
   WorkerGroup start_workers(IncarnationId /*incarnation*/) override { std::abort(); }
   void tell_worker(std::uint16_t /*slot*/, ToWorker /*message*/) override { std::abort(); }
-  std::optional<CallbackMark> callback_mark(std::uint16_t /*slot*/) override { std::abort(); }
-  std::uint64_t worker_activity(std::uint16_t) override { return 0; }
+  WorkerSample sample_worker(std::uint16_t) override { std::abort(); }
+  KernelSample ask_kernel(std::uint16_t) override { std::abort(); }
   void ended(const Record& /*record*/) override { std::abort(); }
   void refuse(Failure /*why*/) override { std::abort(); }
 
@@ -222,7 +222,7 @@ TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasD
   }
   Shard shard{manifest};
   const LinkMonitor links({}, {});
-  const ReplicaMap replicas(roll, links, next, Generation(3), context.now);
+  const ReplicaMap replicas(roll, Standings(), next, {.generation = Generation(3)}, context.now);
   EXPECT_FALSE(
       ReplicaPlanner(host, links).ensure_replicated(replicas, shard, 2, MachineId(1), {0, 1}));
 

@@ -39,11 +39,11 @@ class NodeProcess final : public Process, private NodeHost {
   void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
   WorkerGroup start_workers(IncarnationId incarnation) override;
   void tell_worker(std::uint16_t slot, ToWorker message) override;
-  std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
-    return worker_group_.at(slot)->callback_mark();
+  WorkerSample sample_worker(std::uint16_t slot) override {
+    return worker_group_.at(slot)->sample();
   }
-  std::uint64_t worker_activity(std::uint16_t slot) override {
-    return worker_group_.at(slot)->activity();
+  KernelSample ask_kernel(std::uint16_t slot) override {
+    return worker_group_.at(slot)->kernel_sample();
   }
   ProcessorUse processor_use() override;
   void output_grew(Hash head) override;

@@ -181,16 +181,21 @@ void WorkerProcess::deadlock() {
   hold();
 }
 
-std::uint64_t WorkerProcess::activity() const { return is_deadlocked_ ? 0 : world_.now().count(); }
+WorkerSample WorkerProcess::sample() const {
+  const std::uint64_t beats = pauses_ > 0 ? 0 : world_.now().count();
+  return {callback_mark(), beats, is_deadlocked_ ? 0 : beats};
+}
+
+KernelSample WorkerProcess::kernel_sample() const {
+  const auto state = pauses_ > 0 ? KernelSample::State::stopped : KernelSample::State::waiting;
+  return {state, state};
+}
 
 Action WorkerProcess::pause() {
   hold();
-  const auto woken = std::make_shared<bool>(false);
-  world_.timeline.after(world_.settings.timeouts.failure, [=, this] {
-    if (!*woken && alive()) node_.lose(*this, next_on(to_node_), std::nullopt);
-  });
-  return [=, this] {
-    *woken = true;
+  ++pauses_;
+  return [this] {
+    --pauses_;
     release();
   };
 }

@@ -33,7 +33,8 @@ class WorkerProcess final : public Process, private WorkerHost {
   Action pause();
   // It never runs again, but its connections stay open and its node is not told.
   void deadlock();
-  std::uint64_t activity() const;
+  WorkerSample sample() const;
+  KernelSample kernel_sample() const;
 
  private:
   Time now() override;
@@ -67,6 +68,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   std::vector<std::pair<Time, CallbackMark>> turn_;
   std::optional<CallbackMark> hangs_in_;
   bool is_deadlocked_ = false;
+  int pauses_ = 0;
   Duration spent_{};  // in this turn
 
   Time busy_until_{};

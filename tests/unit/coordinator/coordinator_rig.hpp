@@ -32,8 +32,8 @@ struct RecordingNodeHost : NodeHost, Ledger {
   void allow_for(Congestion) override { std::abort(); }
   WorkerGroup start_workers(IncarnationId) override { std::abort(); }
   void tell_worker(std::uint16_t, ToWorker) override { std::abort(); }
-  std::optional<CallbackMark> callback_mark(std::uint16_t) override { std::abort(); }
-  std::uint64_t worker_activity(std::uint16_t) override { std::abort(); }
+  WorkerSample sample_worker(std::uint16_t) override { std::abort(); }
+  KernelSample ask_kernel(std::uint16_t) override { std::abort(); }
   void ended(const Record&) override { std::abort(); }
   void refuse(Failure) override { std::abort(); }
 
@@ -122,13 +122,18 @@ struct TestCluster {
     heartbeat.progress = {};
   }
 
+  void cut_off(int machine) {
+    standings.add({Incident::Kind::cut_off, node(machine).name}, context.now);
+  }
+
   void on_every_machine(const std::function<void(Heartbeat&)>& change) {
     for (auto& [machine, heartbeat] : heartbeats) change(heartbeat);
   }
 
   ClusterSnapshot snapshot() {
     pass(0s);
-    return {context, record, {record.version, record.version}, *detector, links};
+    standings.on_health(record.health, context.now);
+    return {context, record, {record.version, record.version}, *detector, standings};
   }
 
   static const detail::Plan& declare(Job<int>& job) {
@@ -145,6 +150,7 @@ struct TestCluster {
   std::map<int, Heartbeat> heartbeats;
   std::optional<FailureDetector> detector;
   LinkMonitor links{400ms, 5s};
+  Standings standings;
 };
 
 // One row of a table: what differs from a healthy cluster, and what a policy is to make of it.

@@ -37,8 +37,8 @@ TEST_F(FullStoresTest, AResultThatThreeWorkingStoresRefusePausesTheJob) {
   EXPECT_EQ(stores.paused_for(), Ids());
   EXPECT_FALSE(refuse(2, true));
   EXPECT_EQ(stores.paused_for(), Ids{MachineId(2)});
-  EXPECT_EQ(stores.retry_interval(now), Timeouts::min_store_retry);
-  EXPECT_EQ(stores.retry_interval(now + 1h), Timeouts::max_store_retry);
+  EXPECT_EQ(stores.retry_interval(now), 2s);
+  EXPECT_EQ(stores.retry_interval(now + 1h), 30s);
 
   machines[0].is_writable = machines[1].is_writable = false;  // they were asked for a replica
   EXPECT_FALSE(refuse(2, true));

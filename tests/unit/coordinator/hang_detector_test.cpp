@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/node/callback_timer.hpp"
-
 namespace bw {
 namespace {
 
@@ -19,12 +17,12 @@ CallbackTimes finished(float seconds, std::uint32_t step = site.step) {
 
 std::vector<LongCall> judge(const std::vector<CallbackTimes>& machines, const Health& health,
                             Time now = 1h) {
-  QuarantineTimer timer;
-  timer.on_health(health, 0s);
+  Standings standings;
+  standings.on_health(health, 0s);
   std::vector<CallbackSample> samples;
   for (std::size_t i = 0; i < machines.size(); ++i)
     samples.push_back({MachineId(i), names.at(i), &machines[i]});
-  return find_long_calls(samples, health, timer, now);
+  return find_long_calls(samples, health, standings, now);
 }
 
 Health after_hang_on(const std::string& machine) {
@@ -76,21 +74,6 @@ TEST(HangDetector, AMachineIsClearedOnceTheBlockIsAsSlowOnAnother) {
   EXPECT_FALSE(acquit_of_hangs(judge({running(31), {}}, health), health));
   EXPECT_FALSE(
       acquit_of_hangs(judge({{}, running(31)}, health), health).value().of("a").quarantined);
-}
-
-TEST(CallbackTimer, TellsRunsAtOneSiteApartAndCountsOnlyThoseThatFinish) {
-  CallbackTimer timer;
-  timer.restart(2);
-  timer.observe(0, CallbackMark{site, 1}, 0s);
-  timer.observe(1, CallbackMark{CallSite(), 1}, 1s);
-  EXPECT_FALSE(timer.times(1s).running);
-  EXPECT_EQ(timer.times(20s).running->site, site);
-
-  timer.observe(0, CallbackMark{site, 2}, 20s);
-  EXPECT_EQ(timer.times(25s).running->seconds, 24);
-  timer.restart(2);
-  EXPECT_FALSE(timer.times(25s).running);
-  EXPECT_EQ(timer.times(25s).finished_seconds, (std::map<std::uint32_t, float>{{site.step, 20}}));
 }
 
 }  // namespace

@@ -54,12 +54,11 @@ TEST(HealthMonitor, BlamesTheMachineFirstAndTheJobOnlyOnceThatHasNotHelped) {
         },
         "evict m1"}},
       [](TestCluster& c) -> std::string {
-        const HealthMonitor monitor(c.host, c.record.health, c.context.now);
         const ClusterSnapshot cluster = c.snapshot();
-        if (monitor.fail_job(cluster)) return "fail";
+        if (HealthMonitor::fail_job(cluster)) return "fail";
         if (HealthMonitor::suspects_replay(cluster)) return "roll back";
         EpochChange change(c.record);
-        monitor.evict_failing_machines(cluster, change);
+        HealthMonitor::evict_failing_machines(cluster, change);
         return change.evicted[1] && change.health.of("m1").quarantined ? "evict m1" : "";
       });
 }
@@ -68,17 +67,32 @@ TEST(HealthMonitor, CountsALossAgainstItsMachineUnlessMostWereLost) {
   for (const auto& [lost, failures] : {std::pair{1, 1}, {2, 1}, {3, 0}}) {
     TestCluster c;
     EpochChange change(c.record);
-    for (int machine = 1; machine <= lost; ++machine) change.evict(MachineId(machine), "died");
+    for (int machine = 1; machine <= lost; ++machine) {
+      c.replace_workers(machine);
+      change.evict(MachineId(machine), "lost its workers");
+    }
     HealthMonitor::count_losses(c.snapshot(), change);
     EXPECT_EQ(change.health.of("m1").failures, failures) << lost;
+  }
+}
+
+TEST(HealthMonitor, CountsASilenceAgainstItsMachineUnlessMostWereSilent) {
+  for (const auto& [silent, silences] : {std::pair{1, 1}, {2, 1}, {3, 0}}) {
+    TestCluster c;
+    EpochChange change(c.record);
+    for (int machine = 1; machine <= silent; ++machine) change.evict(MachineId(machine), "died");
+    HealthMonitor::count_losses(c.snapshot(), change);
+    EXPECT_EQ(change.health.of("m1").excused_silences, silences) << silent;
+    EXPECT_EQ(change.health.of("m1").failures, 0);
   }
 }
 
 TEST(HealthMonitor, ReleasesAMachineWhenItsQuarantineExpires) {
   TestCluster c;
   c.record.health.add({Kind::threw, "m1", site});
-  const HealthMonitor monitor(c.host, c.record.health, c.context.now);
-  c.pass(Timeouts::quarantine_after_error - 1s);
+  const HealthMonitor monitor(c.host);
+  c.snapshot();
+  c.pass(29s);
   EXPECT_FALSE(monitor.release_machines(c.snapshot()));
   c.pass(1s);
   EXPECT_FALSE(monitor.release_machines(c.snapshot()).value().health.of("m1").quarantined);

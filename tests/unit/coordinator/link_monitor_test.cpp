@@ -83,19 +83,5 @@ TEST(LinkMonitor, BlamesNobodyForTheLinksThatAHealedPartitionHasBroken) {
   EXPECT_TRUE(half.must_roll_back && half.returned.empty() && half.partitioned.empty());
 }
 
-TEST(LinkMonitor, AvoidsAMachineForLongerEachTime) {
-  LinkMonitor monitor(400ms, 9s);
-  const MachineId machine(1);
-  Time now{};
-  for (const Duration length : {5s, 10s, 20s}) {
-    monitor.avoid(machine, now);
-    monitor.avoid(machine, now + 1s);  // the same trouble
-    EXPECT_EQ(monitor.keeps_failing(machine, now), length == 20s);
-    now += length;
-    EXPECT_TRUE(monitor.is_avoided(machine, now - 1ms));
-    EXPECT_FALSE(monitor.is_avoided(machine, now));
-  }
-}
-
 }  // namespace
 }  // namespace bw

@@ -4,8 +4,7 @@ namespace bw {
 namespace {
 
 std::string assess(TestCluster& c, bool is_checkpoint_open) {
-  const HealthMonitor health(c.host, c.record.health, c.context.now);
-  MembershipPolicy policy(c.links, health, Time());
+  MembershipPolicy policy(c.links, c.standings, Time());
   // A report of a broken link counts only once it has lasted.
   policy.assess(c.snapshot(), {is_checkpoint_open});
   if (!c.heartbeats[1].unreachable.empty()) c.pass(1s);

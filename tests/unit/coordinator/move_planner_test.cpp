@@ -22,7 +22,7 @@ void starve_m1(TestCluster& c) {
 // What the planner does in ten seconds of decisions.
 std::string observe(TestCluster& c) {
   const CheckpointDriver checkpoints(c.context.now, CheckpointPolicy({}, 1e6));
-  MovePlanner planner(c.host, c.links, checkpoints, c.context.now);
+  MovePlanner planner(c.host, c.standings, checkpoints, c.context.now);
   for (int decision = 0; decision < 100; ++decision, c.pass(100ms)) {
     const ClusterSnapshot cluster = c.snapshot();
     planner.observe(cluster);

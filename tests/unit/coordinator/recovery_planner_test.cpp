@@ -5,7 +5,7 @@ namespace {
 
 // Evicts the silent machines. Returns the last event, and where the restored blocks have gone.
 std::string recover(TestCluster& c, const Slowness& slowness = {}) {
-  RecoveryPlanner planner(c.host, c.links);
+  RecoveryPlanner planner(c.host);
   const ClusterSnapshot cluster = c.snapshot();
   EpochChange change(c.record);
   for (const MachineId machine : cluster.absences.silent) change.evict(machine, "is silent");
@@ -50,8 +50,7 @@ TEST(RecoveryPlanner, RestoresLostBlocksOrPauses) {
         commit_and_kill({3}, [](TestCluster& c) { c.heartbeats[1].store_failing = true; }),
         "replay 3 on m0 m2"},
        {"nor does a machine that was partitioned",
-        commit_and_kill({3}, [](TestCluster& c) { c.links.avoid(MachineId(0), c.context.now); }),
-        "replay 3 on m1 m2"},
+        commit_and_kill({3}, [](TestCluster& c) { c.cut_off(0); }), "replay 3 on m1 m2"},
        {"a restore has lost its sources",
         [](TestCluster& c) {
           c.add_commit();

@@ -26,8 +26,7 @@ TEST(ReplicaMap, TargetsLiveMembersThatTakeReplicasAndPrefersThoseNotAvoided) {
         "m0 m2 m3 / m0 m2 m3"},
        {"one's disk is full", [](TestCluster& c) { c.heartbeats[2].takes_replicas = false; },
         "m0 m1 m3 / m0 m1 m3"},
-       {"one had a broken link", [](TestCluster& c) { c.links.avoid(MachineId(3), c.context.now); },
-        "m0 m1 m2 m3 / m0 m1 m2"}},
+       {"one had a broken link", [](TestCluster& c) { c.cut_off(3); }, "m0 m1 m2 m3 / m0 m1 m2"}},
       [](TestCluster& c) {
         const ReplicaMap replicas = c.snapshot().replicas;
         return names_of(replicas.targets()) + " / " + names_of(replicas.preferred());

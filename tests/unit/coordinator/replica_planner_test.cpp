@@ -12,7 +12,7 @@ TEST(ReplicaPlanner, SendsACheckpointsShardAcrossTheRingToAMachineInGoodStanding
         "m1<m0"},
        {"all but one are avoided",
         [](TestCluster& c) {
-          for (const int machine : {1, 2}) c.links.avoid(MachineId(machine), c.context.now);
+          for (const int machine : {1, 2}) c.cut_off(machine);
         },
         "m3<m0"},
        {"no other machine is left",

@@ -4,17 +4,15 @@ namespace bw {
 namespace {
 
 struct Published {
-  explicit Published(TestCluster& c)
-      : c(c), health(c.host, c.record.health, c.context.now), publisher(c.host, c.record) {}
+  explicit Published(TestCluster& c) : c(c), publisher(c.host, c.record) {}
 
   const CoordinatorStatus& publish(const BlockRanges& missing = {}) {
-    publisher.publish(c.snapshot(), {missing, false, {}, checkpoints, health});
+    publisher.publish(c.snapshot(), {missing, false, {}, checkpoints});
     return c.host.statuses.back();
   }
 
   TestCluster& c;
   const CheckpointDriver checkpoints{Time(), CheckpointPolicy({}, 1e6)};
-  const HealthMonitor health;
   StatusPublisher publisher;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/coordinator/standing.hpp"
+
 namespace bw {
 namespace {
 
@@ -23,9 +25,11 @@ std::vector<Sample> machines_with(ProcessorUse suspect, ProcessorUse others = he
 
 // How long the machines must stay as they are for the suspect to be evicted, up to a minute.
 std::optional<Duration> time_to_evict(StragglerDetector& detector, std::span<const Sample> machines,
-                                      Seconds unsaved_before = 0s, Time start = 1s) {
+                                      Seconds unsaved_before = 0s, Time start = 1s,
+                                      std::uint32_t recent_evictions = 0) {
   for (Duration lasted{}; lasted < 1min; lasted += 100ms) {
-    if (const auto found = detector.observe(machines, unsaved_before + lasted, start + lasted)) {
+    if (const auto found =
+            detector.observe(machines, unsaved_before + lasted, recent_evictions, start + lasted)) {
       EXPECT_EQ(found->machine, machines.back().machine);
       return lasted;
     }
@@ -64,7 +68,7 @@ TEST(StragglerDetector, ShortSpellsOfStarvationDoNotAddUp) {
   StragglerDetector detector;
   for (int step = 0; step < 1000; ++step) {
     const auto machines = machines_with(step % 5 == 0 ? healthy : starved);
-    EXPECT_FALSE(detector.observe(machines, 0s, step * 100ms));
+    EXPECT_FALSE(detector.observe(machines, 0s, 0, step * 100ms));
   }
 }
 
@@ -72,17 +76,22 @@ TEST(StragglerDetector, WaitingForOthersNowAndThenDoesNotClearAStarvedMachine) {
   StragglerDetector detector;
   std::optional<StragglerDetector::Straggler> found;
   for (int step = 0; step < 10 && !found; ++step) {
-    found = detector.observe(machines_with({0.25F, step % 3 != 0}), 0s, step * 100ms);
+    found = detector.observe(machines_with({0.25F, step % 3 != 0}), 0s, 0, step * 100ms);
   }
   EXPECT_TRUE(found);
 }
 
 TEST(StragglerDetector, TheNextStragglerIsAwaitedForLongerUnlessItComesMuchLater) {
   StragglerDetector detector;
-  detector.on_eviction(1s);
-  EXPECT_EQ(time_to_evict(detector, machines_with(starved), 0s, 2s), 1000ms);
-  detector.observe(machines_with(healthy), 0s, 1h);
-  EXPECT_EQ(time_to_evict(detector, machines_with(starved), 0s, 1h), 500ms);
+  Standings standings;
+  standings.add({Incident::Kind::starved, "a"}, 1s);
+  const auto time_from = [&](Time start) {
+    return time_to_evict(detector, machines_with(starved), 0s, start,
+                         standings.count(Incident::Kind::starved, start));
+  };
+  EXPECT_EQ(time_from(2s), 1000ms);
+  detector.observe(machines_with(healthy), 0s, 0, 1h);
+  EXPECT_EQ(time_from(1h), 500ms);
 }
 
 }  // namespace

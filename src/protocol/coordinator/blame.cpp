@@ -1,4 +1,4 @@
-#include "protocol/coordinator/quarantine.hpp"
+#include "protocol/coordinator/blame.hpp"
 
 #include "base/require.hpp"
 
@@ -10,7 +10,6 @@ using Kind = Incident::Kind;
 // A process may die by chance, so it takes this many deaths to fail a job. An exception comes from
 // the job's own code, so two of those are enough.
 constexpr std::ptrdiff_t fatal_deaths = 3;
-constexpr std::uint32_t failures_before_probation = 4;
 // A job must end even if it fails at a different block each time, or its other machines only flap.
 constexpr std::uint32_t max_tries_on_each_machine = 4;
 
@@ -61,40 +60,6 @@ bool runs_out_of_memory_everywhere(const Health& health, std::span<const std::st
 }
 
 }  // namespace
-
-void QuarantineTimer::on_health(const Health& health, Time now) {
-  std::erase_if(since_, [&](const auto& entry) { return !health.machines.contains(entry.first); });
-  for (const auto& [machine, history] : health.machines) {
-    Since& since = since_[machine];
-    if (since.failures == history.failures && since.quarantined == history.quarantined) continue;
-    since = {history.failures, history.quarantined, now};
-  }
-}
-
-std::optional<Health> QuarantineTimer::expire(const Health& health, Time now) const {
-  BW_REQUIRE(since_.size() == health.machines.size());
-  std::optional<Health> next;
-  for (const auto& [machine, history] : health.machines) {
-    // That quarantine lasts until the machine joins.
-    if (history.last.kind == Kind::not_started) continue;
-    const Duration length = history.quarantined ? std::chrono::seconds(history.quarantine_seconds)
-                                                : Timeouts::failures_remembered;
-    if (now - since_.at(machine).time < length) continue;
-    if (!next) next = health;
-    if (history.quarantined) {
-      next->machines.at(machine).quarantined = false;
-    } else {
-      next->machines.erase(machine);
-    }
-  }
-  return next;
-}
-
-Duration probation(const MachineHistory& history) {
-  if (!history.quarantined || history.failures < failures_before_probation) return {};
-  const std::uint32_t doublings = std::min(history.failures - failures_before_probation, 16U);
-  return std::min(Timeouts::first_probation * (1 << doublings), Timeouts::max_probation);
-}
 
 bool is_fault_of_job(const Incident& incident, const Health& health,
                      std::span<const std::string> candidates) {

@@ -1,8 +1,10 @@
-#include "protocol/coordinator/quarantine.hpp"
+#include "protocol/coordinator/standing.hpp"
 
 #include <gtest/gtest.h>
 
 #include <blockwork/serialize.hpp>
+
+#include "protocol/coordinator/blame.hpp"
 
 namespace bw {
 namespace {
@@ -44,13 +46,62 @@ TEST(Quarantine, LastsLongerEachTime) {
     const Health health = after(one.incidents);
     EXPECT_EQ(health.of("a").quarantine_seconds, one.seconds) << one.name;
     EXPECT_EQ(health.of("a").quarantined, one.seconds > 0) << one.name;
-    EXPECT_EQ(probation(health.of("a")), one.probation) << one.name;
+    EXPECT_EQ(Standings().of("a", health, 0s).probation, one.probation) << one.name;
   }
+}
+
+TEST(Standing, ThreeSilencesAreExcusedIfTheSameNodeComesBack) {
+  Health health;
+  for (const std::uint32_t seconds : {0, 0, 0, 10, 20, 40}) {
+    health.add({Kind::silent, "a"});
+    health.on_admission("a", /*is_same_node=*/true);
+    EXPECT_EQ(std::get<0>(Standings().of("a", health, 0s).demerits), seconds);
+    EXPECT_EQ(health.of("a").is_flapping(), seconds > 0);
+  }
+}
+
+TEST(Standing, ASilenceIsALossIfANewNodeComesBack) {
+  Health health;
+  for (const std::uint32_t seconds : {0, 10, 20, 40, 80}) {
+    health.add({Kind::silent, "a"});
+    health.on_admission("a", /*is_same_node=*/false);
+    EXPECT_EQ(health.of("a").quarantine_seconds, seconds);
+  }
+}
+
+TEST(Standing, AnExcusedSilenceLeavesAQuarantineAsItIs) {
+  const Health health = after({at(Kind::crashed, "a", 1), {Kind::silent, "a"}});
+  EXPECT_EQ(health.of("a").quarantine_seconds, 30);
+  EXPECT_EQ(health.of("a").last.kind, Kind::crashed);
+}
+
+TEST(Standing, AMachineThatIsCutOffIsAvoidedForLongerEachTime) {
+  using Replicas = Standing::Replicas;
+  Standings standings;
+  Time now{};
+  for (const Duration length : {5s, 10s, 20s}) {
+    standings.add({Kind::cut_off, "a"}, now);
+    standings.add({Kind::cut_off, "a"}, now + 1s);  // the same trouble
+    now += length;
+    const Standing before = standings.of("a", {}, now - 1ms);
+    EXPECT_EQ(before.replicas, length == 20s ? Replicas::none : Replicas::if_no_other);
+    EXPECT_GT(before.demerits, Standing().demerits);
+    EXPECT_EQ(standings.of("a", {}, now).replicas, Replicas::welcome);
+    EXPECT_EQ(standings.of("a", {}, now).demerits, Standing().demerits);
+  }
+}
+
+TEST(Standing, AStarvedMachineTakesReplicasButNoBlocksForAMinute) {
+  Standings standings;
+  standings.add({Kind::starved, "a"}, 0s);
+  EXPECT_EQ(standings.of("a", {}, 59s).replicas, Standing::Replicas::welcome);
+  EXPECT_GT(standings.of("a", {}, 59s).demerits, Standing().demerits);
+  EXPECT_EQ(standings.of("a", {}, 60s).demerits, Standing().demerits);
 }
 
 TEST(Quarantine, EndsOnTimeAndIsForgottenLater) {
   Health health = after({at(Kind::crashed, "a", 1), {Kind::not_started, "b"}});
-  QuarantineTimer timer;
+  Standings timer;
   timer.on_health(health, 100s);
   timer.on_health(health, 120s);  // a record in which nothing about it has changed
   EXPECT_FALSE(timer.expire(health, 129s));
@@ -67,7 +118,7 @@ TEST(Quarantine, EndsOnTimeAndIsForgottenLater) {
 
 TEST(Quarantine, AnotherFailureBeginsItAgain) {
   Health health = after({at(Kind::crashed, "a", 1)});
-  QuarantineTimer timer;
+  Standings timer;
   timer.on_health(health, 0s);
   health.add(loss("a"));
   timer.on_health(health, 20s);

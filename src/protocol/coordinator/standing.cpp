@@ -1,0 +1,92 @@
+#include "protocol/coordinator/standing.hpp"
+
+#include "base/require.hpp"
+
+namespace bw {
+namespace {
+
+using Kind = Incident::Kind;
+
+constexpr std::uint32_t failures_before_no_replicas = 3;
+constexpr std::uint32_t failures_before_probation = 4;
+constexpr int probations_in_a_quarantine = 40;
+
+}  // namespace
+
+Time Standings::TimedHistory::released_at() const {
+  return since + std::chrono::seconds(history.quarantined ? history.quarantine_seconds : 0);
+}
+
+Standing Standings::of(const std::string& machine, const Health& health, Time now) const {
+  Standing standing;
+  auto& [recorded_seconds, failures, unrecorded_seconds] = standing.demerits;
+  if (const MachineHistory& history = health.of(machine); history.quarantined) {
+    recorded_seconds = history.quarantine_seconds;
+    failures = history.failures;
+  }
+  if (failures >= failures_before_probation) {
+    // It has served its purpose once a commit has got through.
+    standing.probation = std::min(Duration(recorded_seconds * 1s) / probations_in_a_quarantine,
+                                  Timeouts::checkpoint_interval);
+  }
+  const auto found = unrecorded_.find(machine);
+  if (found == unrecorded_.end() || now >= found->second.released_at()) return standing;
+  const MachineHistory& history = found->second.history;
+  unrecorded_seconds = history.quarantine_seconds;
+  if (history.last.kind == Kind::starved) return standing;
+  standing.replicas = history.failures < failures_before_no_replicas
+                          ? Standing::Replicas::if_no_other
+                          : Standing::Replicas::none;
+  return standing;
+}
+
+void Standings::add(const Incident& incident, Time now) {
+  BW_REQUIRE(incident.kind > Kind::silent);
+  TimedHistory& timed = unrecorded_[incident.machine];
+  // The same trouble is reported at each decision, until the ledger has the eviction.
+  if (now < timed.released_at() && timed.history.last.kind == incident.kind) return;
+  if (timed.is_forgotten(now)) timed.history = {};
+  timed.history.add(incident);
+  timed.since = now;
+}
+
+std::uint32_t Standings::count(Kind kind, Time now) const {
+  std::uint32_t failures = 0;
+  for (const auto& [machine, timed] : unrecorded_) {
+    if (timed.history.last.kind == kind && !timed.is_forgotten(now))
+      failures += timed.history.failures;
+  }
+  return failures;
+}
+
+void Standings::on_health(const Health& health, Time now) {
+  const auto state_of = [](const MachineHistory& one) {
+    return std::tuple(one.failures, one.quarantined, one.excused_silences);
+  };
+  std::erase_if(recorded_,
+                [&](const auto& entry) { return !health.machines.contains(entry.first); });
+  for (const auto& [machine, history] : health.machines) {
+    TimedHistory& timed = recorded_[machine];
+    if (state_of(timed.history) != state_of(history)) timed = {history, now};
+  }
+}
+
+std::optional<Health> Standings::expire(const Health& health, Time now) const {
+  BW_REQUIRE(recorded_.size() == health.machines.size());
+  std::optional<Health> next;
+  for (const auto& [machine, timed] : recorded_) {
+    const MachineHistory& history = timed.history;
+    // That quarantine lasts until the machine joins.
+    if (history.last.kind == Kind::not_started) continue;
+    if (history.quarantined ? now < timed.released_at() : !timed.is_forgotten(now)) continue;
+    if (!next) next = health;
+    if (history.quarantined) {
+      next->machines.at(machine).quarantined = false;
+    } else {
+      next->machines.erase(machine);
+    }
+  }
+  return next;
+}
+
+}  // namespace bw
