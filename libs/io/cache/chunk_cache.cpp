@@ -1,5 +1,6 @@
 #include "io/cache/chunk_cache.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/require.hpp"
+#include "io/file_index.hpp"
 
 namespace bw::io {
 namespace {
@@ -69,6 +71,9 @@ struct ChunkCache::Shared {
   ChunkTable table;
   std::atomic<std::uint64_t> read_steps = 0;
   std::atomic<std::uint32_t> trims = 0;
+  std::int64_t first_bytes = 0;  // that were decoded
+  std::int64_t repeated_bytes = 0;
+  bool has_warned = false;
 };
 
 // A claimed chunk on its way from storage.
@@ -159,6 +164,7 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
       shared_.monitor.await_any_change(topic_of(key_of(chunk)));
       return {};
     }
+    count_decoding(*entry, chunk);
   }
   lock.unlock();
   return load_privately(chunk, range);
@@ -214,15 +220,16 @@ void ChunkCache::wake_decoders() {
   shared_.monitor.announce_arrivals(INT_MAX);
 }
 
-// Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its cells
-// it returns false, and still holds the claim and the lock. That cannot happen to a stored chunk,
-// whose room was allocated when it was read.
+// Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its
+// cells it returns false, and still holds the claim and the lock. That cannot happen to a stored
+// chunk, whose room was allocated when it was read.
 bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
   if (!is_stored) entry.cells = allocate(lock, chunk.decoded_bytes(), Priority::now);
   if (entry.cells.empty()) return false;
   entry.is_compressed = chunk.array->is_compressed();
+  count_decoding(entry, chunk);
   lock.unlock();
   const Clock::time_point start = Clock::now();
   huge_pages_.prepare(entry.cells, shared_.trims);
@@ -237,6 +244,23 @@ bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   entry.cost = Clock::now() - (is_stored ? start - entry.cost : start);
   settle(entry, State::ready);
   return true;
+}
+
+// Tells the user, once for each machine, if most of the decoding is of chunks that had to be
+// given up before their blocks had read them. Needs the lock.
+void ChunkCache::count_decoding(Entry& entry, const Chunk& chunk) {
+  constexpr std::int64_t harmless_bytes = 128 << 20;
+  if (!chunk.array->is_compressed()) return;
+  const bool is_repeated = std::exchange(entry.was_decoded, true);
+  (is_repeated ? shared_.repeated_bytes : shared_.first_bytes) += chunk.decoded_bytes();
+  if (shared_.repeated_bytes < 2 * shared_.first_bytes + harmless_bytes) return;
+  if (std::exchange(shared_.has_warned, true)) return;
+  const std::string line = fmt::format(
+      "blockwork: {}: its chunks of {:.1f} MB are being inflated again and again, since the read "
+      "cache of {} MB cannot keep them; raise --read-cache, or choose blocks of whole chunks\n",
+      chunk.array->file().path, static_cast<double>(chunk.decoded_bytes()) / (1 << 20),
+      budget_bytes() >> 20);
+  std::fputs(line.c_str(), stderr);
 }
 
 // For a claimed chunk. It lets go of the lock while it spills others.
@@ -376,8 +400,8 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 
 // Allocates room for both the decoded cells and the stored bytes. Otherwise stored chunks could
 // fill the memory and leave none in which to decode them. If there is no room, the chunk is
-// deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
-// may then use the reserve.
+// deferred. The cells come first, since finding the size of the stored bytes may open a file.
+// Those may then use the reserve.
 bool ChunkCache::locate_and_allocate(Read& read) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
@@ -418,9 +442,12 @@ void ChunkCache::finish_reads(std::span<const Read> reads) {
   const Clock::time_point start = Clock::now();
   try {
     read_in_steps(*first.file, first.offset, buffers);
-  } catch (...) {
+  } catch (const BadInput&) {
     if (reads.size() == 1) return fail(*reads.front().entry, std::current_exception());
     for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
+    return;
+  } catch (...) {
+    for (const Read& read : reads) fail(*read.entry, std::current_exception());
     return;
   }
   const Lock lock(shared_.monitor);
