@@ -1,6 +1,6 @@
 # A worker that is blocked outside any callback
 
-2027-01-05
+2027-01-05. `WorkerWatchdog` is now [part of `WorkerWatch`](standing.md).
 
 ## The problem, and how we knew
 

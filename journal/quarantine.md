@@ -1,6 +1,6 @@
 # One bad machine costs time, never the job
 
-2027-01-05
+2027-01-05. [A later page](standing.md) joins these rules with those for links and disks, and excuses silences.
 
 ## The problem
 Trials from outside showed three ways in which one machine of several ruined a job at 19c4ca3.

@@ -25,16 +25,25 @@ A faster failure detector also makes more mistakes. At 8436f47 a second eviction
 if a new node process comes back, it was a loss after all. We considered two simpler rules. Never to count silences would let a machine that pauses every few seconds cause rollbacks for ever.
 To excuse three evictions of any kind would let a machine that keeps rebooting cost four rollbacks, where we promise two.
 
-An excused machine gets blocks as any newcomer does: at the next move, if that repays its commit. In a loop on four simulated machines it had blocks within a second of each return
-(`SilentMachine.*`). **In a job with no loop, or where one more machine gains less than 4%, it stays without blocks until the next recovery.** Moving them would cost more than it gains.
+An excused machine gets blocks as any newcomer does: at the next move, if that repays its commit. We wanted that within a second of its return, and **that is met only while the replay is short.**
+These are the seconds from its admission to its first blocks, in a loop on four simulated machines, of which one is paused three times (`SilentMachine.*`, three seeds).
+
+| | first return | second | third |
+| --- | --- | --- | --- |
+| with the silences excused | 2.8 to 3.2 | no blocks before the third pause | 2.8 to 4.0 |
+| **and with the three changes below** | 0.86 to 0.98 | 2.2 to 2.9 | 1.2 to 5.3 |
+
+A worker now keeps its timings through an epoch that leaves its blocks alone. An idle machine is reason enough for a move after three iterations, not six. And a recovery clears the back-off of moves.
+What remains is that blocks move only at a commit, and none is made until the replay has caught up. In a job with no loop, or where one more machine gains less than 4%, the machine stays without blocks until the next recovery.
 
 **`WorkerWatch` gives all four verdicts.** The host only hands it samples, so the simulator now runs the real verdict on a stopped worker. A worker whose beats cease without a signal, as in a frozen
 control group, is now given up after the same 30 s as a blocked one, where it was 20 s.
 
 ## Durations
-The sections of `timeouts.hpp` on checkpoints, disks, workers, failing machines and memory had 47 named durations, and have @N@. They went in two ways, of unequal worth. Thirteen were replaced by another that
+The sections of `timeouts.hpp` on checkpoints, disks, workers, failing machines and memory had 48 named durations, and have 19. They went in two ways, of unequal worth. About half were replaced by another that
 measures the same thing: for example, an idle worker had three periods of 200 to 250 ms, and now has one. The rest are now stated as a multiple of the duration that they had to stay in step with, at the place where they are used.
 Those are still numbers that we chose, but they can no longer fall out of order.
 
 ## The gate
-@GATE@
+The simulator passed 40,000 seeds with a bad machine and 10,000 without, none of which failed on the way. Needless evictions have not been counted on separate machines.
+One new assertion of the chunk cache was too strict: a test pins entries that hold nothing, which is harmless.

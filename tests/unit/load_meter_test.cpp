@@ -24,7 +24,7 @@ TEST_F(Metering, OneSlowIterationDoesNotCount) {
   iterate();
   EXPECT_NEAR(load_meter.load().value().total_seconds, 0.1, 1e-4);
   EXPECT_NEAR(load_meter.load().value().heaviest_block_seconds, 0.04, 1e-4);
-  load_meter.on_epoch();
+  load_meter.on_other_blocks();
   EXPECT_FALSE(load_meter.load());
 }
 

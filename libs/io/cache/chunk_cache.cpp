@@ -220,9 +220,9 @@ void ChunkCache::wake_decoders() {
   shared_.monitor.announce_arrivals(INT_MAX);
 }
 
-// Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its
-// cells it returns false, and still holds the claim and the lock. That cannot happen to a stored
-// chunk, whose room was allocated when it was read.
+// Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its cells
+// it returns false, and still holds the claim and the lock. That cannot happen to a stored chunk,
+// whose room was allocated when it was read.
 bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
@@ -246,8 +246,8 @@ bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   return true;
 }
 
-// Tells the user, once for each machine, if most of the decoding is of chunks that had to be
-// given up before their blocks had read them. Needs the lock.
+// Tells the user, once for each machine, if most of the decoding is of chunks that had to be given
+// up before their blocks had read them. Needs the lock.
 void ChunkCache::count_decoding(Entry& entry, const Chunk& chunk) {
   constexpr std::int64_t harmless_bytes = 128 << 20;
   if (!chunk.array->is_compressed()) return;
@@ -400,8 +400,8 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 
 // Allocates room for both the decoded cells and the stored bytes. Otherwise stored chunks could
 // fill the memory and leave none in which to decode them. If there is no room, the chunk is
-// deferred. The cells come first, since finding the size of the stored bytes may open a file.
-// Those may then use the reserve.
+// deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
+// may then use the reserve.
 bool ChunkCache::locate_and_allocate(Read& read) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);

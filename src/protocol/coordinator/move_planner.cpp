@@ -26,6 +26,8 @@ std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& 
 }  // namespace
 
 void MovePlanner::observe(const ClusterSnapshot& cluster) {
+  const std::uint64_t recoveries = cluster.record.counters.recoveries;
+  if (std::exchange(recoveries_, recoveries) != recoveries) rebalancer_.on_recovery();
   if (!cluster.total) return;
   // The first loading of the blocks is no reason to wait. A worker takes some blocks through many
   // rounds before it loads the last, so the load is known well before all are loaded.

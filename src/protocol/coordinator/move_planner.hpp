@@ -38,6 +38,7 @@ class MovePlanner {
   const CheckpointDriver& checkpoints_;
   Rebalancer rebalancer_;
   StragglerDetector stragglers_;
+  std::uint64_t recoveries_ = 0;
 };
 
 }  // namespace bw

@@ -71,12 +71,13 @@ void Rebalancer::observe(std::span<const Sample> machines, Time now) {
   const double excess = busiest->load.busiest_seconds -
                         at_best * (has_idle_machine ? noise_with_an_idle_machine : noise);
   const bool is_held_up_by_slow_machine = slowness_of(busiest->machine) > 1;
-  if (excess <= 0 || (!is_steady && !is_held_up_by_slow_machine)) return observe_nothing(now);
+  if (excess <= 0 || (!is_steady && !is_held_up_by_slow_machine && !has_idle_machine))
+    return observe_nothing(now);
 
   // Page faults strike all machines alike, so one that is slow as a whole is believed sooner.
-  const Duration must_last = has_idle_machine && is_steady ? Duration()
-                             : is_held_up_by_slow_machine  ? Timeouts::imbalance_lasts / 10
-                                                           : Timeouts::imbalance_lasts;
+  const Duration must_last = has_idle_machine             ? Duration()
+                             : is_held_up_by_slow_machine ? Timeouts::imbalance_lasts / 10
+                                                          : Timeouts::imbalance_lasts;
   prospect_ = {Seconds(excess * iterations_left), must_last, at_best};
 }
 

@@ -30,6 +30,8 @@ class Rebalancer {
   // left.
   const Slowness& slowness() const { return slowness_; }
   void on_move();
+  // The load is uneven for a new reason, so earlier moves say nothing about the next.
+  void on_recovery() { moves_tried_ = 0; }
 
  private:
   // What a move would gain, going by the last observation.

@@ -12,7 +12,7 @@ class LoadMeter {
   LoadMeter(const WorkerEnvironment& env, BlockTable& blocks) : env_(env), blocks_(blocks) {}
 
   // The worker has other blocks now, so its cost must be measured again.
-  void on_epoch() { worker_ = {}; }
+  void on_other_blocks() { worker_ = {}; }
 
   // Counts the time of one turn of a block.
   static void charge(LocalBlock& block, Duration spent) {

@@ -65,10 +65,14 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   const bool keeps_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
     return range.worker == env_.self && range.since <= known;
   });
+  const std::size_t blocks_before = blocks_.size();
   blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
                    env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
   scheduler_.on_epoch(env_.plan.decomposition);
-  load_meter_.on_epoch();
+  const bool gains_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
+    return range.worker == env_.self && range.since > known;
+  });
+  if (gains_a_block || blocks_.size() != blocks_before) load_meter_.on_other_blocks();
   merge_sampler_.on_epoch();
   preconnector_.on_epoch();
 
