@@ -37,7 +37,18 @@ in a pass of its own, and only if the file gives a range. The count rides on the
 
 ## What it costs
 
-Not yet measured.
+Processor time of a whole census in seconds, before (d295b7f) and after (006a341), run alternately on a busy host. The first four have 33 million cells, `--smooth 8`
+and nine runs each; the last has five. The catalogs were identical. [The raw figures](../bench/input/joining.csv) have the worst runs too.
+
+| input | least, before | least, after | median, before | median, after |
+| --- | --- | --- | --- | --- |
+| float32 | 0.478 | 0.481 | 0.490 | 0.484 |
+| int16 | 0.467 | 0.468 | 0.485 | 0.533 |
+| float32 with a `valid_range` | 0.483 | 0.505 | 0.494 | 0.530 |
+| int16 with a `valid_range` | 0.457 | 0.472 | 0.475 | 0.511 |
+| 1,000 small files, each with deflated 2-D coordinates | 1.887 | 1.914 | 1.946 | 2.086 |
+
+The medians are noisy, as the second row shows: it runs no new code for each cell. By the least times, a `valid_range` costs 3 to 5% (7% by the medians), and comparing 1,000 files costs 1.4%.
 
 ## A file that took another's name
 
@@ -52,7 +63,10 @@ Each gave a wrong answer with status 0, and now has a test in `test_joining.py` 
 - A later file in float64 was rounded to the first file's float32. `astype("i2")` mixed integers that were packed in different ways.
 - The bounds of a time have no units of their own, and so kept each file's epoch.
 - The date of a file without a time axis is in a scalar, and so is the depth of a single level. Neither was compared.
-- `v` could be in other units than `u`, on other levels, or cut from another region, which passed for a stagger.
+- `v` could be in other units than `u`, on other levels, or cut from another region, which passed for a stagger. A grid file could be of another region too.
 - On a curvilinear grid, a later file with eastward velocities was turned like the first. A file without units among files in cm/s was taken for m/s.
 
-Still open: a grid file of another region, with the same shape, is not compared with the velocities' own coordinates. Coordinates of text are not compared.
+Our first test for another region used the shifts along a row and a column that give the stagger. The random grids of `tests/soak/model_grids.py` showed
+that to be wrong in 2 of 100 trials: on thin, skewed cells a face lies many steps along the other axis. Distances now count in a cell's diagonal.
+
+Still open: coordinates of text are not compared, and a grid file is compared only with velocities that have 2-D coordinates of their own.

@@ -164,8 +164,8 @@ void check_latitudes(const CoordinatePair& pair, const Coordinates2D& points) {
   }
 }
 
-void set_curvilinear_axes(const CellCoordinates& cells, std::int64_t columns, ModelAxes& axes) {
-  const Coordinates2D points = cells.pair.points();
+void set_curvilinear_axes(const CellCoordinates& cells, const Coordinates2D& points,
+                          std::int64_t columns, ModelAxes& axes) {
   if (!points.metres) check_latitudes(cells.pair, points);
   const CurvilinearGrid& grid = axes.curvilinear.emplace(points, cells.stagger, columns);
   if (grid.first_column() + grid.columns() > columns) {
@@ -240,7 +240,9 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
       remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
   } else {
-    set_curvilinear_axes(cells, v.columns(), model.axes);
+    const Coordinates2D points = cells.pair.points();
+    set_curvilinear_axes(cells, points, v.columns(), model.axes);
+    if (!options.x) check_same_region(cells.pair, points, u, dataset);
   }
   if (options.ssh && !model.axes.spherical) {
     u.refuse("--ssh needs latitudes, and the grid is a plane; give them with --x and --y");

@@ -30,6 +30,28 @@ Stagger from_median(double median) {
   return median < -0.25 ? Stagger::after : median > 0.25 ? Stagger::before : Stagger::none;
 }
 
+// The median distance between two grids' points of the same index. It counts in a cell's longer
+// diagonal, so that staggering gives about a half at most, however thin or skewed the cells are.
+double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
+  const auto distance = [](const Position& a, const Position& b) {
+    return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
+  };
+  const std::int64_t columns = std::min(points.columns, others.columns);
+  std::vector<double> shifts;
+  for (Box rows : sample_rows(points)) {
+    rows.upper[1] = columns;
+    const std::vector<Position> p = points.positions(rows);
+    const std::vector<Position> q = others.positions(rows);
+    for (std::int64_t at = 0; at + columns + 1 < std::ssize(p); ++at) {
+      const double diagonal =
+          std::max(distance(p[at], p[at + columns + 1]), distance(p[at + 1], p[at + columns]));
+      const double shift = distance(p[at], q[at]) / diagonal;
+      if ((at + 1) % columns != 0 && std::isfinite(shift)) shifts.push_back(shift);
+    }
+  }
+  return shifts.empty() ? 0 : median_of(std::move(shifts));
+}
+
 // Rule 2: where v's points lie among u's along a row, and u's among v's along a column.
 std::optional<Stagger> from_positions(const CoordinatePair& at_u, const CoordinatePair& at_v) {
   const Coordinates2D u_points = at_u.points();
@@ -50,17 +72,15 @@ std::optional<Stagger> from_positions(const CoordinatePair& at_u, const Coordina
     }
   }
   if (along_rows.empty()) return std::nullopt;
-  const double shift_x = median_of(std::move(along_rows));
-  const double shift_y = median_of(std::move(along_columns));
-  if (const double shift = std::max(std::abs(shift_x), std::abs(shift_y)); shift > 0.9) {
+  const Stagger of_x = from_median(median_of(std::move(along_rows)));
+  const Stagger of_y = from_median(median_of(std::move(along_columns)));
+  if (const double apart = cells_apart(u_points, v_points); apart > 1) {
     at_v.x.refuse(
         fmt::format("the points of v lie {:.1f} cells from those of u in {}, as if they were cut "
                     "from different "
                     "regions; cut both to the same cells, or give --stagger",
-                    shift, at_u.x.file->path()));
+                    apart, at_u.x.file->path()));
   }
-  const Stagger of_x = from_median(shift_x);
-  const Stagger of_y = from_median(shift_y);
   if (of_x != of_y) {
     at_u.x.refuse(fmt::format(
         "the stagger is '{}' along x but '{}' along y, as if an axis was reversed; restore the "
@@ -104,6 +124,17 @@ Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset
       "cannot tell where {} and {} lie, as on a staggered grid without coordinates; add the "
       "model's grid file, or give --stagger none, after or before",
       u.describe(), v.describe()));
+}
+
+void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
+                       const FileVariable& u, const Dataset& dataset) {
+  const std::optional<CoordinatePair> own = own_coordinates(u, dataset);
+  if (!own || own->is_1d() || own->x.file == cells.x.file || points.metres) return;
+  if (cells_apart(points, own->points()) <= 1) return;
+  cells.x.refuse(fmt::format(
+      "'{0}' and '{1}' are of another region than the coordinates of '{2}' in {3}; give the grid "
+      "file of this run, or if they are the right ones, give --x {0} --y {1}",
+      cells.x.name(), cells.y.name(), u.name(), u.file->path()));
 }
 
 std::vector<Box> sample_rows(const Coordinates2D& points) {

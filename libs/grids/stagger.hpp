@@ -14,6 +14,10 @@ std::optional<KnownGrid> find_known_grid(const Dataset& dataset);
 // By the four rules of grids.md. Throws BadInput if none applies, or an axis seems reversed.
 Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset);
 
+// Throws BadInput if a grid file's cells, whose points are given, lie far from where u says it is.
+void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
+                       const FileVariable& u, const Dataset& dataset);
+
 // Pairs of adjacent rows, evenly spread. They cover a small grid. Of a large one they are a sample,
 // since every machine looks at them before its workers start.
 std::vector<Box> sample_rows(const Coordinates2D& points);

@@ -105,6 +105,26 @@ def test_a_dated_mask_file_is_no_missing_snapshot(write, run):
     assert run([write("a.nc", [5, 6]), write("mask.nc", [0], ["wet"])], "--mask wet").returncode == 0
 
 
+def test_faces_of_thin_and_skewed_cells_are_not_taken_for_another_region(write, run, tmp_path):
+    for name, (i, j) in ("u", (COLUMNS + 0.5, ROWS)), ("v", (COLUMNS, ROWS + 0.5)):
+        with netCDF4.Dataset(tmp_path / write(f"{name}.nc", [0], name, south=0), "a") as file:
+            file["east"][:], file["north"][:] = i - j / 25, j / 100
+    done = run(["u.nc", "v.nc"])
+    assert "different regions" not in done.stderr and done.returncode == 0
+
+
+def test_a_grid_file_of_another_region_is_refused_unless_it_is_named(write, run, tmp_path):
+    files = [write("a.nc", [0], south=30), write("near.nc", [0], "", south=30.05), write("far.nc", [0], "", south=31)]
+    for path in files[1:]:
+        with netCDF4.Dataset(tmp_path / path, "a") as file:
+            file.renameVariable("east", "glamt")
+            file.renameVariable("north", "gphit")
+    assert run(["a.nc", "near.nc"]).returncode == 0
+    done = run(["a.nc", "far.nc"])
+    assert done.returncode == 2 and "far.nc: 'glamt' and 'gphit' are of another region" in done.stderr
+    assert run(["a.nc", "far.nc"], "--x glamt --y gphit").returncode == 0
+
+
 PACKED = dict(dtype="i2", fill=-32768)
 
 

@@ -32,7 +32,7 @@ class Grid:
         return p @ np.stack([*grid_fields.east_north(self.pole), self.pole])
 
 
-def restore(path, random, coordinates_type):
+def restore(path, random, coordinates_type, height):
     """Writes the file again, with noise for velocities, a height and a mask, stored in some other way."""
     source = Path(path).rename(f"{path}.old")
     classic, packed, zlib, land = random.random(4) < [0.3, 0.3, 0.5, 0.5]
@@ -41,7 +41,7 @@ def restore(path, random, coordinates_type):
         for name, dimension in old.dimensions.items():
             new.createDimension(name, len(dimension))
         variables = {name: (each.dimensions, each[:], each.__dict__) for name, each in old.variables.items()}
-        for name, axes in ("zos", ("time", "y", "x")), ("wet", ("depth", "y", "x")), ("top", ("y", "x")):
+        for name, axes in (height, ("time", "y", "x")), ("wet", ("depth", "y", "x")), ("top", ("y", "x")):
             variables[name] = axes, np.zeros([len(old.dimensions[axis]) for axis in axes]), {}
         for name, (axes, values, attributes) in variables.items():
             kind = coordinates_type if len(axes) < 3 else "i2" if packed else random.choice(["f4", "f8"])
@@ -66,8 +66,8 @@ def trial(seed, folder):
     grid, layout = Grid(random), random.choice(list(grid_fields.LAYOUTS))
     files = grid_fields.write(folder / "case", grid, layout, grid_fields.solid)
     coordinates_type = random.choice(["f4", "f8"])
-    for path in files:
-        restore(path, random, coordinates_type)
+    for path in files:  # a second file with the same height would repeat its dates
+        restore(path, random, coordinates_type, "zos" if path == files[0] else "other")
     options = [f"--smooth={random.choice([0, 1, 2, 9, 20])}", f"--min-cells={random.choice([1, 4])}",
                *(option for option in ("--ssh=zos", "--mask=wet", "--zero-is-land", "--components=east")
                  if random.random() < 0.25), f"--labels={folder}/labels.nc"]
