@@ -50,7 +50,8 @@ add_subdirectory(apps)
 include(cmake/install.cmake)
 
 # The examples, benchmarks and tests use every part.
-if(NOT (BLOCKWORK_WITH_ETCD AND BLOCKWORK_WITH_NETCDF AND BLOCKWORK_WITH_CENSUS) OR NOT BLOCKWORK_DEVELOP)
+if(NOT (BLOCKWORK_WITH_ETCD AND BLOCKWORK_WITH_S3 AND BLOCKWORK_WITH_NETCDF AND BLOCKWORK_WITH_CENSUS)
+   OR NOT BLOCKWORK_DEVELOP)
   return()
 endif()
 add_subdirectory(examples)

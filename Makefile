@@ -22,7 +22,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
 .PHONY: blockwork everything demo check test test-packages test-release test-address test-thread test-fuzz \
-	test-python test-wheel test-source wheel venv docs docs-tools lint format soak bench install bundle clean
+	test-python test-wheel test-source s3-server wheel venv docs docs-tools lint format soak bench install bundle clean
 
 blockwork:
 	$(call need,build etcd map)
@@ -50,7 +50,7 @@ check:
 	$(PYTHON) tools/check_layers.py
 	ninja -C build -j $(JOBS) bin/blockwork simulate simulation_stories unit_tests
 	$(PYTHON) tools/check_portability.py build
-	$(CTEST) --test-dir build --progress -E '^(Etcd|Tcp|Scale|Planted|Simulation.Seeds)'
+	$(CTEST) --test-dir build --progress -E '^(Etcd|Objects|Tcp|Scale|Planted|Simulation.Seeds)'
 	build/bin/simulate --seeds 1000 --processes $(JOBS)
 	$(PYTHON) $(PYTEST) tests/packaging/test_documents.py tests/cluster/test_census.py
 
@@ -60,7 +60,11 @@ test: test-packages lint test-fuzz test-thread test-address test-release test-py
 test-packages:
 	$(call need,build map python etcd bundle check test clang format lint docs)
 
-test-release: everything
+# The tests of object stores run a real server, which is built once with Go, into ~/.cache.
+s3-server:
+	@tools/s3_server.sh --build || [ $$? = 3 ]
+
+test-release: everything s3-server
 	$(CTEST) --test-dir build
 	$(PYTHON) $(PYTEST) tests
 
@@ -81,11 +85,11 @@ docs: docs-tools
 	NO_MKDOCS_2_WARNING=1 $(VENV)/bin/mkdocs build
 	@echo "Open build/site/index.html"
 
-test-python: everything venv docs-tools
+test-python: everything s3-server venv docs-tools
 	$(VENV)/bin/python $(PYTEST) tests/python
 
 test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
-test-address:
+test-address: s3-server
 	$(call need,build python etcd test clang)
 	$(call configure,address)
 	ninja -C build-address -j $(JOBS)
@@ -95,11 +99,11 @@ test-address:
 
 # The unit tests of what runs on threads of its own: the store, the ledgers, the log of events
 # and the chunk cache.
-test-thread:
+test-thread: s3-server
 	$(call need,build etcd test)
 	$(call configure,thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
-	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers|ChunkReader'
+	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers|ChunkReader|Objects.Many'
 
 test-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10

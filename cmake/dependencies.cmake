@@ -70,7 +70,7 @@ need_library(zstd libzstd-dev HEADER zstd.h LIBRARY zstd MODULE libzstd)
 need_library(blosc libblosc-dev HEADER blosc.h LIBRARY blosc MODULE blosc
              STATIC_NEEDS external::lz4 external::zlib external::zstd Threads::Threads)
 
-if(BLOCKWORK_WITH_ETCD)
+if(BLOCKWORK_WITH_ETCD OR BLOCKWORK_WITH_S3)
   need_library(curl libcurl4-openssl-dev HEADER curl/curl.h LIBRARY curl MODULE libcurl
                STATIC_NEEDS OpenSSL::SSL)
 endif()

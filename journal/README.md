@@ -94,6 +94,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
+| [object-client](object-client.md) | We sign requests ourselves and leave connections to libcurl. One loop repeats failures and stragglers, and resumes a range where it stopped. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
 ## Writing output

@@ -16,6 +16,7 @@ function(install_as_shared name)
 endfunction()
 
 add_subdirectory(base)
+add_subdirectory(objects)
 add_subdirectory(grids)
 add_subdirectory(io)
 add_subdirectory(algorithms)

@@ -75,7 +75,7 @@ build_openssl() {
   make build_libs && make install_dev
 }
 
-# Only etcd is spoken to, by HTTP and HTTPS.
+# For etcd and object stores, by HTTP and HTTPS. The host's certificates are found at run time.
 build_curl() {
   with_cmake -DHTTP_ONLY=ON -DCURL_USE_OPENSSL=ON -DCURL_CA_FALLBACK=ON -DCURL_CA_{BUNDLE,PATH}=none \
     -D{BUILD_CURL_EXE,CURL_ZLIB,CURL_USE_LIBPSL,CURL_USE_LIBSSH2,USE_LIBIDN2}=OFF

@@ -11,6 +11,9 @@ LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "laun
 # libs/base/ is open to the engine and to the libraries, and uses neither.
 BASE = "base"
 
+# So is libs/objects/, which uses only that and the public errors.
+OBJECTS = "objects"
+
 # The other folders of libs/, and whose private headers each may include.
 LIBRARIES = ["algorithms", "grids", "io"]
 PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io")]
@@ -18,8 +21,8 @@ PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io"
 # The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
 PURE_LAYERS = ["layout", "protocol"]
 IMPURE = re.compile(
-    r"asio.*|curl/.*|sys/.*|(unistd|fcntl|pthread)\.h"
-    r"|base/(fd|shared_memory|task_pool|threads)\.hpp"
+    r"asio.*|curl/.*|objects/.*|sys/.*|(unistd|fcntl|pthread)\.h"
+    r"|base/(deadline|fd|fork_guard|shared_memory|task_pool|threads)\.hpp"
     r"|filesystem|fstream|iostream|cstdio|ctime|thread|mutex|future|condition_variable"
 )
 
@@ -40,15 +43,17 @@ def objection(path, header):
         return f"{folder} comes before {used}"
     if top == "src" and folder in PURE_LAYERS and IMPURE.fullmatch(header):
         return f"{folder} does no I/O"
-    if top == "libs" and folder == BASE and used in ["blockwork"] + LIBRARIES:
+    if top == "libs" and folder == BASE and used in ["blockwork", OBJECTS] + LIBRARIES:
         return "the base library uses nothing else of Blockwork"
+    if top == "libs" and folder == OBJECTS and used == "blockwork" and header != "blockwork/errors.hpp":
+        return "the client of object stores uses only the base library and the public errors"
     if top == "libs" and used in LAYERS:
         return "libraries use the base library and the public API alone"
     if top == "libs" and used in LIBRARIES and (folder, used) not in PRIVATE_HEADERS_ALLOWED:
         return "a library uses another through its public headers"
     if top == "src" and header.removeprefix("blockwork/").split("/")[0] in LIBRARIES:
         return "the core does not depend on libs/"
-    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + LIBRARIES + [BASE]:
+    if top in ("apps", "examples") and folder != "blockwork" and used in LAYERS + LIBRARIES + [BASE, OBJECTS]:
         return "jobs use the public API alone"
     return None
 

@@ -2,5 +2,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
 add_library(blockwork_base STATIC ${sources})
 target_include_directories(blockwork_base PUBLIC ${PROJECT_SOURCE_DIR}/libs)
-target_link_libraries(blockwork_base PUBLIC Threads::Threads)
+target_link_libraries(blockwork_base PUBLIC Threads::Threads PRIVATE fmt::fmt)
 set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_base)

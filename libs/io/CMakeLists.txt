@@ -8,7 +8,7 @@ set(dependencies fmt::fmt Threads::Threads external::json external::xxhash exter
 if(BLOCKWORK_WITH_NETCDF)
   list(APPEND dependencies external::netcdf external::hdf5)
 endif()
-target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork PRIVATE ${dependencies})
+target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork blockwork_objects PRIVATE ${dependencies})
 # Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let
 # loops that choose between numbers be vectorized.
 target_compile_options(blockwork_io PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)

@@ -13,7 +13,8 @@
 #include <csignal>
 #include <thread>
 
-#include "io/deadline.hpp"
+#include "base/deadline.hpp"
+#include "base/shared_memory.hpp"
 
 namespace bw::io {
 namespace {
@@ -35,7 +36,6 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
   if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
     dup2(null, STDERR_FILENO);
   }
-  leave_deadline_to_parent();
   try {
     work([&](const Bytes& result) {
       std::size_t size = result.size();
@@ -58,14 +58,16 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 
 }  // namespace
 
-Forked::Forked(const std::function<void(const Send&)>& work) {
+Forked::Forked(const std::function<void(const Send&)>& work)
+    : signs_of_progress_(std::static_pointer_cast<Count>(try_map_shared(sizeof(Count)))) {
   std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) cannot_start(errno);
+  if (!signs_of_progress_ || pipe2(ends.data(), O_CLOEXEC) != 0) cannot_start(errno);
   fcntl(ends[1], F_SETPIPE_SZ, 1 << 20);  // if allowed, so that the child seldom waits
   const pid_t parent = getpid();
   child_ = fork();
   if (child_ == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
+    leave_deadline_to_parent(*signs_of_progress_);
     serve(work, ends[1]);
   }
   const int error = errno;
@@ -97,7 +99,10 @@ std::variant<Bytes, Forked::Failure> Forked::receive() const {
     }
     return pipe.revents != 0;
   };
-  if (!wait_for_input(is_readable)) return Failure::timed_out;
+  for (std::uint64_t signs = *signs_of_progress_; !wait_for_input(is_readable);) {
+    if (signs == *signs_of_progress_) return Failure::timed_out;
+    signs = *signs_of_progress_;
+  }
   std::size_t size = 0;
   if (!transfer(read, from_child_, &size, sizeof size)) return Failure::ended;
   Bytes bytes(size);

@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <blockwork/bytes.hpp>
 #include <functional>
+#include <memory>
 #include <variant>
 
 namespace bw::io {
@@ -24,6 +26,9 @@ class Forked {
   std::variant<Bytes, Failure> receive() const;
 
  private:
+  using Count = std::atomic<std::uint64_t>;
+
+  std::shared_ptr<Count> signs_of_progress_;  // in memory that is shared with the child
   pid_t child_ = -1;
   int from_child_ = -1;
 };

@@ -19,7 +19,7 @@
 #include <cstring>
 #include <mutex>
 
-#include "io/deadline.hpp"
+#include "base/deadline.hpp"
 #include "io/lru_map.hpp"
 
 namespace bw::io {
@@ -27,6 +27,12 @@ namespace {
 
 [[noreturn]] void cannot_read(const std::string& path, int error) {
   refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
+}
+
+void wait_for(const std::string& path, std::function<void()> call) {
+  if (call_with_deadline(std::move(call))) return;
+  throw JobFailed(fmt::format("{}: its storage does not answer: {}; try again when it does", path,
+                              describe_timeout()));
 }
 
 FileStamp stamp_in(const struct stat& status) {
@@ -140,7 +146,7 @@ std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& p
     const int descriptor = open_descriptor(path);
     if (descriptor >= 0) *file = std::make_shared<InputFile>(path, descriptor);
   };
-  OpenFiles::of_process().may_wait_for_ever() ? call_with_deadline(path, open) : open();
+  OpenFiles::of_process().may_wait_for_ever() ? wait_for(path, open) : open();
   return *file;
 }
 
@@ -224,7 +230,7 @@ std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> bu
   if (!request) request.reset(new Request);  // whose pages stay untouched
   request->count = 0;
   for (const iovec& buffer : buffers) request->count += buffer.iov_len;
-  call_with_deadline(path_, [request, read_into, file = shared_from_this()] {
+  wait_for(path_, [request, read_into, file = shared_from_this()] {
     const iovec all{request->bytes.data(), std::min(request->count, request->bytes.size())};
     request->count = read_into(*file, {&all, 1});
   });
@@ -261,7 +267,7 @@ FileStamp InputFile::present_stamp() const {
   const auto look = [status, file = shared_from_this()] {
     if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path_, errno);
   };
-  is_shared_ ? call_with_deadline(path_, look) : look();
+  is_shared_ ? wait_for(path_, look) : look();
   return stamp_in(*status);
 }
 

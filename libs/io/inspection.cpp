@@ -11,7 +11,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
-#include "io/deadline.hpp"
+#include "base/deadline.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/stored_array.hpp"

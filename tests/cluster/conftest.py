@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from cluster import Cluster  # noqa: E402
 from harness import BLOCKWORK, Jobs, blockwork, words  # noqa: E402
 from loads import Census, Drill  # noqa: E402
 from namespaces import why_unavailable  # noqa: E402
+from object_store import ObjectStore, why_no_server  # noqa: E402
 
 
 @pytest.fixture
@@ -37,6 +39,21 @@ def start_node(jobs):
         return jobs.spawn(["env", f"PROBE_MACHINE={name}", BLOCKWORK, *options, "--", *program], dir)
 
     return start
+
+
+@pytest.fixture
+def s3(tmp_path_factory, monkeypatch):
+    """A real S3 server with the bucket s3://bucket, behind a proxy that the AWS_ variables name."""
+    if reason := why_no_server():
+        pytest.skip(reason)
+    folder = tmp_path_factory.mktemp("s3")
+    with ObjectStore(folder) as store:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in store.environment.items():
+            monkeypatch.setenv(name, value)
+        yield store
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 @pytest.fixture

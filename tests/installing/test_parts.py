@@ -11,7 +11,7 @@ from harness import ROOT, TIMEOUT_SECONDS, drill_answer, words
 from oceans import check, swirls
 
 BUILD = ROOT / "build-parts"  # one tree serves all, so that what they share is compiled once
-LIBRARIES = {"ETCD": ["curl"], "NETCDF": ["netcdf", "hdf5", "hdf5_hl"], "CENSUS": ["highway"]}
+LIBRARIES = {"ETCD": ["curl"], "S3": ["curl"], "NETCDF": ["netcdf", "hdf5", "hdf5_hl"], "CENSUS": ["highway"]}
 DRILL = "--blocks 2,3,4 --rounds 5"
 
 
@@ -35,7 +35,7 @@ class Build:
         return not lacking
 
 
-@pytest.fixture(scope="module", params=[["ETCD"], ["NETCDF"], ["CENSUS"], list(LIBRARIES)], ids="-".join)
+@pytest.fixture(scope="module", params=[["ETCD"], ["S3"], ["NETCDF"], ["CENSUS"], list(LIBRARIES)], ids="-".join)
 def build(request):
     return Build(without=request.param)
 
@@ -47,8 +47,8 @@ def in_a_new_folder(tmp_path, monkeypatch):
 
 def test_it_does_not_look_for_the_libraries_of_what_it_lacks(build):
     cache = (BUILD / "CMakeCache.txt").read_text()
-    for part, libraries in LIBRARIES.items():
-        assert {f"\n{library}_INCLUDE_DIR" in cache for library in libraries} == {part not in build.without}
+    needed = {library for part, libraries in LIBRARIES.items() if part not in build.without for library in libraries}
+    assert {library for library in sum(LIBRARIES.values(), []) if f"\n{library}_INCLUDE_DIR" in cache} == needed
 
 
 def test_the_shared_libraries_are_whole(build):

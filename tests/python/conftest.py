@@ -10,7 +10,7 @@ import pytest
 
 CLUSTER = Path(__file__).resolve().parents[1] / "cluster"
 sys.path.append(str(CLUSTER))
-jobs = runpy.run_path(str(CLUSTER / "conftest.py"))["jobs"]
+jobs, s3 = map(runpy.run_path(str(CLUSTER / "conftest.py")).get, ["jobs", "s3"])
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-#include "core/fork_guard.hpp"
+#include "base/fork_guard.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

@@ -3,7 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
-#include "core/fork_guard.hpp"
+#include "base/fork_guard.hpp"
 #include "core/system_error.hpp"
 #include "protocol/timeouts.hpp"
 #include "transport/tcp/handshake.hpp"

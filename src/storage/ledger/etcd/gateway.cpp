@@ -7,7 +7,7 @@
 #include <array>
 
 #include "base/require.hpp"
-#include "core/fork_guard.hpp"
+#include "base/fork_guard.hpp"
 #include "protocol/timeouts.hpp"
 
 namespace bw::storage {

@@ -1,22 +1,28 @@
-#include "io/deadline.hpp"
+#include "base/deadline.hpp"
 
 #include <fmt/format.h>
 
-#include <blockwork/errors.hpp>
+#include <cmath>
 #include <future>
 #include <thread>
 
-namespace bw::io {
+namespace bw {
 
 namespace {
 
 using namespace std::chrono_literals;
 
-bool is_watched_by_parent = false;
+std::atomic<std::uint64_t>* seen_by_parent = nullptr;
 
 }  // namespace
 
-void leave_deadline_to_parent() { is_watched_by_parent = true; }
+void leave_deadline_to_parent(std::atomic<std::uint64_t>& signs_of_progress) {
+  seen_by_parent = &signs_of_progress;
+}
+
+void keep_parent_waiting() {
+  if (seen_by_parent != nullptr) ++*seen_by_parent;
+}
 
 std::chrono::milliseconds input_timeout() {
   const char* text = std::getenv("BLOCKWORK_INPUT_TIMEOUT");
@@ -24,7 +30,7 @@ std::chrono::milliseconds input_timeout() {
   char* end = nullptr;
   const double seconds = std::strtod(text, &end);
   if (*end != '\0' || !(seconds >= 0.001 && seconds <= 1e9)) {
-    throw BadInput(fmt::format("BLOCKWORK_INPUT_TIMEOUT is '{}'; give a number of seconds", text));
+    throw std::invalid_argument(fmt::format("BLOCKWORK_INPUT_TIMEOUT is '{}'; give a number of seconds", text));
   }
   return std::chrono::milliseconds(std::llround(seconds * 1000));
 }
@@ -44,8 +50,11 @@ std::string describe_timeout() {
                      std::chrono::duration<double>(input_timeout()).count());
 }
 
-void call_with_deadline(const std::string& path, std::function<void()> call) {
-  if (is_watched_by_parent) return call();
+bool call_with_deadline(std::function<void()> call) {
+  if (seen_by_parent != nullptr) {
+    call();
+    return true;
+  }
   input_timeout();  // which must not throw while the thread runs
   const auto task = std::make_shared<std::packaged_task<void()>>(std::move(call));
   std::future<void> result = task->get_future();
@@ -54,16 +63,17 @@ void call_with_deadline(const std::string& path, std::function<void()> call) {
     thread = std::thread([task] { (*task)(); });
   } catch (const std::system_error&) {  // the limit on processes
     (*task)();
-    return result.get();
+    result.get();
+    return true;
   }
   if (!wait_for_input(
           [&](auto time) { return result.wait_for(time) == std::future_status::ready; })) {
     thread.detach();
-    throw JobFailed(fmt::format("{}: its storage does not answer: {}; try again when it does", path,
-                                describe_timeout()));
+    return false;
   }
   thread.join();
   result.get();
+  return true;
 }
 
-}  // namespace bw::io
+}  // namespace bw

@@ -4,13 +4,15 @@
 // and names the file. Only the calls to storage apply it. Whoever waits for such a call, in the
 // chunk cache or on another machine, needs no deadline of its own. See journal/input-deadline.md.
 
+#include <atomic>
 #include <chrono>
+#include <cstdint>
 #include <functional>
 #include <string>
 
-namespace bw::io {
+namespace bw {
 
-// BLOCKWORK_INPUT_TIMEOUT seconds, or 45. Throws BadInput if that is not a positive number.
+// BLOCKWORK_INPUT_TIMEOUT seconds, or 45. Throws std::invalid_argument if that is not a number.
 std::chrono::milliseconds input_timeout();
 
 // Calls `wait` until it returns true, and returns false if that takes input_timeout(). Each call
@@ -21,11 +23,13 @@ bool wait_for_input(const std::function<bool(std::chrono::milliseconds)>& wait);
 std::string describe_timeout();
 
 // For a system call that cannot be interrupted, as on a hard mount whose server is gone. Runs it on
-// another thread, and throws JobFailed if it does not return in time. It may then still be running,
-// so it must own whatever it touches. What it throws is passed on.
-void call_with_deadline(const std::string& path, std::function<void()> call);
+// another thread, and returns false if it does not end in time. It may then still be running, so it
+// must own whatever it touches. What it throws is passed on.
+[[nodiscard]] bool call_with_deadline(std::function<void()> call);
 
-// Says that another process keeps the deadline for this one, whose calls then need no threads.
-void leave_deadline_to_parent();
+// A child process may leave the deadline to its parent, and its calls then need no threads. While
+// it waits under a deadline of its own, it raises that count to keep the parent waiting.
+void leave_deadline_to_parent(std::atomic<std::uint64_t>& signs_of_progress);
+void keep_parent_waiting();
 
-}  // namespace bw::io
+}  // namespace bw

@@ -1,0 +1,124 @@
+#include "objects/access.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <ctime>
+
+#include "objects/profile.hpp"
+#include "objects/shared.hpp"
+#include "objects/text.hpp"
+#include "objects/url.hpp"
+
+namespace bw::objects {
+namespace {
+
+struct Known {
+  std::shared_ptr<const Access> access;
+  std::string variables;  // from which it was made
+  std::int64_t renew_at_s = 0;
+};
+
+struct State {
+  std::map<std::string, Settings> settings;  // by prefix
+  std::map<std::string, Known> known;        // by the longest of those prefixes, or else by bucket
+
+  std::string scope_of(const std::string& url, const std::string& bucket) const {
+    std::string scope = bucket;
+    for (const auto& [prefix, unused] : settings) {
+      if (url.starts_with(prefix)) scope = prefix;
+    }
+    return scope;
+  }
+};
+
+// A notebook may set them between two calls.
+std::string aws_variables() {
+  std::string all;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with("AWS_")) all.append(*entry).append("\n");
+  }
+  return all;
+}
+
+std::string first_of(std::initializer_list<std::string> choices) {
+  const auto* const found = std::ranges::find_if_not(choices, &std::string::empty);
+  return found == choices.end() ? "" : *found;
+}
+
+Access find_access(const std::string& bucket, const Settings& settings) {
+  const Profile profile = Profile::read(settings.profile);
+  Access access;
+  access.endpoint = first_of({settings.endpoint, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
+                              profile["s3.endpoint_url"], profile["endpoint_url"]});
+  if (access.endpoint.ends_with('/')) access.endpoint.pop_back();
+  if (!access.endpoint.empty() && (!is_url(access.endpoint) || is_s3(access.endpoint))) {
+    throw BadInput("the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
+  }
+  access.region = first_of({settings.region, variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"), profile["region"], "us-east-1"});
+  access.ca_bundle = first_of({settings.ca_bundle, variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
+  // AWS's certificates do not cover a host with further dots in it.
+  const std::string style = profile["s3.addressing_style"];
+  access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() && bucket.find('.') == std::string::npos);
+  access.keys = settings.keys ? *settings.keys : find_keys(profile, access.region);
+  return access;
+}
+
+// `correct` may change what was found, which is then remembered.
+std::shared_ptr<const Access> look_up(const std::string& url, const std::function<void(Access&)>& correct) {
+  constexpr std::int64_t max_margin_s = 300;
+  const std::string bucket = S3Name::of(url).bucket;
+  const std::string variables = aws_variables();
+  const std::int64_t now_s = std::time(nullptr);
+  std::string scope;
+  Settings settings;
+  const Known known = Shared<State>::with([&](State& state) {
+    scope = state.scope_of(url, bucket);
+    if (state.settings.contains(scope)) settings = state.settings[scope];
+    return state.known[scope];
+  });
+  const bool is_current = known.access && known.variables == variables;
+  if (is_current && now_s < known.renew_at_s && !correct) return known.access;
+
+  Access access = find_access(bucket, settings);
+  if (is_current) {
+    access.region = known.access->region;
+    access.clock_offset_s = known.access->clock_offset_s;
+  }
+  if (correct) correct(access);
+  const std::int64_t left_s = std::max<std::int64_t>(access.keys.expires_s - now_s, 2);
+  const Known renewed{std::make_shared<const Access>(std::move(access)), variables,
+                      now_s + left_s - std::min(left_s / 2, max_margin_s)};
+  Shared<State>::with([&](State& state) { state.known[scope] = renewed; });
+  return renewed.access;
+}
+
+}  // namespace
+
+void configure(const std::string& prefix, Settings settings) {
+  Shared<State>::with([&](State& state) {
+    state.settings[prefix] = std::move(settings);
+    state.known.erase(prefix);
+  });
+}
+
+std::shared_ptr<const Access> access_to(const std::string& url) { return look_up(url, nullptr); }
+
+bool correct_access(const std::string& url, const Access& used, const Reply& reply) {
+  constexpr std::int64_t max_skew_s = 300;  // A store allows three times this.
+  if (reply.status > 403 && xml_text(reply.body, "Code") != "InvalidAccessKeyId") return false;
+  const std::string region = first_of({reply.header("x-amz-bucket-region"), xml_text(reply.body, "Region")});
+  const std::int64_t date_s = parse_time(reply.header("date"));
+  const std::shared_ptr<const Access> next = look_up(url, [&](Access& access) {
+    if (!region.empty() && percent_encode(region) == region && region.find('.') == std::string::npos) access.region = region;
+    const std::int64_t offset_s = date_s - std::time(nullptr);
+    if (date_s > 0 && std::abs(offset_s - access.clock_offset_s) > max_skew_s) access.clock_offset_s = offset_s;
+  });
+  const auto signed_with = [](const Access& access) {
+    return std::tie(access.region, access.clock_offset_s, access.keys.id, access.keys.secret, access.keys.session_token);
+  };
+  return signed_with(*next) != signed_with(used);
+}
+
+}  // namespace bw::objects

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "objects/transfers.hpp"
+
+namespace bw::objects {
+
+// They are never written anywhere. Each machine finds its own.
+struct Keys {
+  std::string id;  // empty for anonymous access
+  std::string secret;
+  std::string session_token;
+  std::string source;  // where they were found, for messages
+  std::int64_t expires_s = INT64_MAX;
+};
+
+// How to reach one bucket.
+struct Access {
+  std::string endpoint;  // empty for AWS itself
+  std::string region;
+  std::string ca_bundle;
+  bool has_bucket_in_host = false;
+  Keys keys;
+  std::int64_t clock_offset_s = 0;  // by which the store is ahead of this machine
+};
+
+// Settings that a program gives for some URLs, as an fsspec or obstore object holds them. What is
+// left empty comes from the environment.
+struct Settings {
+  std::string endpoint;
+  std::string region;
+  std::string ca_bundle;
+  std::string profile;
+  std::optional<Keys> keys;
+};
+
+// For the URLs that begin with this prefix, in this process and those that it forks.
+void configure(const std::string& prefix, Settings settings);
+
+// It is remembered until the variables change or the keys are about to expire. Throws BadInput.
+std::shared_ptr<const Access> access_to(const std::string& url);
+
+// Whether a request that was refused with this reply may succeed now, because the reply has told the
+// bucket's region or the time, or because there are new keys.
+bool correct_access(const std::string& url, const Access& used, const Reply& reply);
+
+}  // namespace bw::objects

@@ -1,0 +1,189 @@
+#include "objects/attempts.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <cstring>
+#include <random>
+#include <utility>
+
+#include "objects/shared.hpp"
+#include "objects/signing.hpp"
+#include "objects/text.hpp"
+#include "objects/url.hpp"
+
+namespace bw::objects {
+namespace {
+
+using State = Transfer::State;
+using Paces = std::map<std::string, Pace>;
+
+// It is random, so that the machines that a store has turned away do not all return together.
+Attempts::Time wait_after(int failures) {
+  constexpr Attempts::Time first{0.02};
+  constexpr Attempts::Time longest{2};
+  std::random_device random;
+  return std::min(first * std::exp2(failures - 1), longest) *
+         std::uniform_real_distribution(0.25, 1.0)(random);
+}
+
+bool is_passing_trouble(const Reply& reply) {
+  const std::string code = reply.is_ok() ? "" : xml_text(reply.body, "Code");
+  return (reply.status >= 500 && reply.status != 501) || reply.status == 429 ||
+         reply.status == 408 || code == "RequestTimeout" || code == "IncompleteBody" ||
+         code == "ConditionalRequestConflict" || code == "OperationAborted";
+}
+
+}  // namespace
+
+Attempts::Attempts(const Request& request, const Patience& patience)
+    : request_(request),
+      patience_(patience),
+      kind_(fmt::format("{} {} {}", request.method, host_of(request.url), request.query.empty())),
+      next_offset_(request.offset) {
+  for (const std::span<std::byte> out : request.outs) {
+    if (!out.empty()) unfilled_.push_back(out);
+    missing_bytes_ += std::ssize(out);
+  }
+}
+
+bool Attempts::step(Transfers& transfers, Time now) {
+  if (is_running()) watch(transfers, now);
+  if (is_running()) return false;
+  if (transfer_.state != State::idle && has_last_reply(now)) return true;
+  transfer_.state = State::idle;
+  if (now >= retry_at_) begin(transfers, now);
+  return false;
+}
+
+void Attempts::begin(Transfers& transfers, Time now) {
+  transfer_ = {request_.method, request_.url, request_.headers, request_.body};
+  transfer_.on_body = [this](std::string_view bytes) { return take_body(bytes); };
+  asked_bytes_ = missing_bytes_;
+  has_checked_range_ = has_stopped_body_ = false;
+  if (asked_bytes_ > 0) {
+    transfer_.headers["range"] =
+        fmt::format("bytes={}-{}", next_offset_, next_offset_ + asked_bytes_ - 1);
+    transfer_.headers["if-match"] = request_.etag;
+  }
+  if (is_s3(request_.url)) {
+    access_ = access_to(request_.url);
+    address_and_sign(transfer_, request_.query, *access_);
+  } else {
+    transfer_.is_of_web = !request_.is_for_keys;
+    if (const char* bundle = std::getenv("AWS_CA_BUNDLE")) transfer_.ca_bundle = bundle;
+  }
+  const std::string host = host_of(transfer_.url);
+  transfer_.avoids_proxy =
+      request_.is_for_keys || host.starts_with("127.") || host.starts_with("localhost:");
+  began_at_ = moved_at_ = now;
+  moved_bytes_ = 0;
+  overdue_at_ = now + time_limit();
+  transfers.start(transfer_);
+}
+
+// Each repeat of a straggler gets twice the time, so that a link which has become slow for all
+// requests does not starve them.
+Attempts::Time Attempts::time_limit() const {
+  if (request_.is_slow) return Time::max();
+  const std::int64_t bytes =
+      std::max(asked_bytes_, request_.method == "GET" && request_.outs.empty()
+                                 ? moved_bytes_
+                                 : std::int64_t{std::ssize(request_.body)});
+  return std::exp2(straggles_) *
+         Shared<Paces>::with([&](Paces& paces) { return paces[kind_].limit(bytes); });
+}
+
+// This is called within libcurl, so it must not throw.
+bool Attempts::take_body(std::string_view bytes) {
+  constexpr std::size_t max_error_bytes = 64 << 10;
+  Reply& reply = transfer_.reply;
+  const bool is_whole_for_range = reply.status == 200 && transfer_.headers.contains("range");
+  if (asked_bytes_ == 0 || !reply.is_ok()) {
+    reply.body += bytes;
+    has_stopped_body_ = (is_whole_for_range || !reply.is_ok()) && reply.body.size() > max_error_bytes;
+    return !has_stopped_body_;
+  }
+  if (!std::exchange(has_checked_range_, true)) has_stopped_body_ = !is_right_range();
+  if (has_stopped_body_ || std::ssize(bytes) > missing_bytes_) return false;
+  missing_bytes_ -= std::ssize(bytes);
+  next_offset_ += std::ssize(bytes);
+  while (!bytes.empty()) {
+    std::span<std::byte>& out = unfilled_.front();
+    const std::size_t count = std::min(out.size(), bytes.size());
+    std::memcpy(out.data(), bytes.data(), count);
+    bytes.remove_prefix(count);
+    out = out.subspan(count);
+    if (out.empty()) unfilled_.pop_front();
+  }
+  return true;
+}
+
+// The ETag is compared too, since some web servers ignore If-Match.
+bool Attempts::is_right_range() const {
+  const Reply& reply = transfer_.reply;
+  return reply.status == 206 && reply.header("etag") == request_.etag &&
+         reply.header("content-range")
+             .starts_with(fmt::format("bytes {}-{}/", next_offset_, next_offset_ + asked_bytes_ - 1));
+}
+
+void Attempts::watch(Transfers& transfers, Time now) {
+  constexpr int times_longer_if_slow = 4;
+  if (std::exchange(moved_bytes_, transfer_.moved_bytes) != transfer_.moved_bytes) moved_at_ = now;
+  // Its peers may have become slower since it began.
+  if (now >= overdue_at_) overdue_at_ = began_at_ + time_limit();
+  const Time max_silence = patience_.timeout * (request_.is_slow ? times_longer_if_slow : 1);
+  const Time silent_since = moved_bytes_ == 0 ? failing_since_.value_or(moved_at_) : moved_at_;
+  if (now < overdue_at_ && now - silent_since < max_silence) return;
+  transfers.cancel(transfer_);
+  transfer_.error = silent_since < began_at_ && now < overdue_at_ ? last_error_ : "it has stalled";
+  ++straggles_;
+}
+
+bool Attempts::has_last_reply(Time now) {
+  Reply& reply = transfer_.reply;
+  if (transfer_.state == State::untrusted) {
+    throw Refused(fmt::format("{}: the server cannot be trusted: {}; if it has a private authority, name that in AWS_CA_BUNDLE",
+                              request_.url, transfer_.error), 0, "");
+  }
+  if (asked_bytes_ > 0 && reply.is_ok() && has_stopped_body_) {
+    const std::string etag = reply.header("etag");
+    if (!etag.empty() && etag != request_.etag) throw Changed(request_.url);
+    throw Refused(request_.url + ": the server did not send the range that was asked for; download the file", reply.status, "");
+  }
+  // A copy, or the completion of an upload, may fail after it has sent status 200.
+  if (request_.is_slow && reply.is_ok() && xml_text(reply.body, "ETag").empty()) reply.status = 500;
+  if (asked_bytes_ > 0 && missing_bytes_ == 0) transfer_.state = State::done;
+  if (transfer_.state == State::broken && !has_stopped_body_) {
+    fail(transfer_.error, now);
+  } else if (is_passing_trouble(reply) || (reply.is_ok() && missing_bytes_ > 0)) {
+    fail(fmt::format("status {} {}", reply.status, xml_text(reply.body, "Code")), now);
+  } else if (reply.is_ok() || !has_learned_from_refusal()) {
+    const std::int64_t bytes = asked_bytes_ + std::ssize(reply.body) + std::ssize(request_.body);
+    if (!request_.is_slow) Shared<Paces>::with([&](Paces& paces) { paces[kind_].add(bytes, now - began_at_); });
+    return true;
+  }
+  return false;
+}
+
+bool Attempts::has_learned_from_refusal() {
+  constexpr int max_lessons = 3;  // the region, the time, and new keys
+  return access_ && lessons_++ < max_lessons && correct_access(request_.url, *access_, reply());
+}
+
+void Attempts::fail(const std::string& why, Time now) {
+  last_error_ = why;
+  if (missing_bytes_ < asked_bytes_) {  // It has made progress all the same.
+    failing_since_.reset();
+    failures_ = 0;
+  }
+  if (!failing_since_) failing_since_ = moved_at_;
+  if (now - *failing_since_ >= patience_.timeout) {
+    throw Unreachable(fmt::format("{}: {} has not answered for {:g} s ({}); try again when it does",
+                                  request_.url, host_of(transfer_.url),
+                                  Time(patience_.timeout).count(), why));
+  }
+  retry_at_ = now + std::min<Time>(wait_after(++failures_), patience_.timeout / 4);
+}
+
+}  // namespace bw::objects

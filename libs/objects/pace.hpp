@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <vector>
+
+namespace bw::objects {
+
+// How long the latest requests of one kind to one server took, and so how long the next should.
+class Pace {
+ public:
+  using Seconds = std::chrono::duration<double>;
+
+  void add(std::int64_t bytes, Seconds time) {
+    constexpr std::size_t max_samples = 32;
+    if (samples_.size() == max_samples) samples_.erase(samples_.begin());
+    samples_.push_back(time / weight_of(bytes));
+  }
+
+  // A request that takes longer than this is a straggler. The slowest tenth of its peers are not
+  // counted, since they may have been stragglers too.
+  Seconds limit(std::int64_t bytes) const {
+    constexpr double times_longer_than_peers = 4;
+    constexpr Seconds shortest{0.5};  // A busy machine delays any request by nearly this much.
+    if (samples_.empty()) return 4 * shortest * weight_of(bytes);
+    std::vector<Seconds> sorted = samples_;
+    const auto slow = sorted.begin() + (std::ssize(sorted) - 1) * 9 / 10;
+    std::ranges::nth_element(sorted, slow);
+    return std::max(shortest, times_longer_than_peers * *slow * weight_of(bytes));
+  }
+
+ private:
+  // A store takes about as long to begin a reply as to send two megabytes of it.
+  static double weight_of(std::int64_t bytes) { return 1 + static_cast<double>(bytes) / (2 << 20); }
+
+  std::vector<Seconds> samples_;
+};
+
+}  // namespace bw::objects
