@@ -30,7 +30,8 @@ std::chrono::milliseconds input_timeout() {
   char* end = nullptr;
   const double seconds = std::strtod(text, &end);
   if (*end != '\0' || !(seconds >= 0.001 && seconds <= 1e9)) {
-    throw std::invalid_argument(fmt::format("BLOCKWORK_INPUT_TIMEOUT is '{}'; give a number of seconds", text));
+    throw std::invalid_argument(
+        fmt::format("BLOCKWORK_INPUT_TIMEOUT is '{}'; give a number of seconds", text));
   }
   return std::chrono::milliseconds(std::llround(seconds * 1000));
 }

@@ -50,23 +50,29 @@ std::string first_of(std::initializer_list<std::string> choices) {
 Access find_access(const std::string& bucket, const Settings& settings) {
   const Profile profile = Profile::read(settings.profile);
   Access access;
-  access.endpoint = first_of({settings.endpoint, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
-                              profile["s3.endpoint_url"], profile["endpoint_url"]});
+  access.endpoint =
+      first_of({settings.endpoint, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
+                profile["s3.endpoint_url"], profile["endpoint_url"]});
   if (access.endpoint.ends_with('/')) access.endpoint.pop_back();
   if (!access.endpoint.empty() && (!is_url(access.endpoint) || is_s3(access.endpoint))) {
-    throw BadInput("the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
+    throw BadInput(
+        "the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
   }
-  access.region = first_of({settings.region, variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"), profile["region"], "us-east-1"});
-  access.ca_bundle = first_of({settings.ca_bundle, variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
+  access.region = first_of({settings.region, variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"),
+                            profile["region"], "us-east-1"});
+  access.ca_bundle =
+      first_of({settings.ca_bundle, variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   // AWS's certificates do not cover a host with further dots in it.
   const std::string style = profile["s3.addressing_style"];
-  access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() && bucket.find('.') == std::string::npos);
+  access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() &&
+                                                     bucket.find('.') == std::string::npos);
   access.keys = settings.keys ? *settings.keys : find_keys(profile, access.region);
   return access;
 }
 
 // `correct` may change what was found, which is then remembered.
-std::shared_ptr<const Access> look_up(const std::string& url, const std::function<void(Access&)>& correct) {
+std::shared_ptr<const Access> look_up(const std::string& url,
+                                      const std::function<void(Access&)>& correct) {
   constexpr std::int64_t max_margin_s = 300;
   const std::string bucket = S3Name::of(url).bucket;
   const std::string variables = aws_variables();
@@ -108,15 +114,20 @@ std::shared_ptr<const Access> access_to(const std::string& url) { return look_up
 bool correct_access(const std::string& url, const Access& used, const Reply& reply) {
   constexpr std::int64_t max_skew_s = 300;  // A store allows three times this.
   if (reply.status > 403 && xml_text(reply.body, "Code") != "InvalidAccessKeyId") return false;
-  const std::string region = first_of({reply.header("x-amz-bucket-region"), xml_text(reply.body, "Region")});
+  const std::string region =
+      first_of({reply.header("x-amz-bucket-region"), xml_text(reply.body, "Region")});
   const std::int64_t date_s = parse_time(reply.header("date"));
   const std::shared_ptr<const Access> next = look_up(url, [&](Access& access) {
-    if (!region.empty() && percent_encode(region) == region && region.find('.') == std::string::npos) access.region = region;
+    if (!region.empty() && percent_encode(region) == region &&
+        region.find('.') == std::string::npos)
+      access.region = region;
     const std::int64_t offset_s = date_s - std::time(nullptr);
-    if (date_s > 0 && std::abs(offset_s - access.clock_offset_s) > max_skew_s) access.clock_offset_s = offset_s;
+    if (date_s > 0 && std::abs(offset_s - access.clock_offset_s) > max_skew_s)
+      access.clock_offset_s = offset_s;
   });
   const auto signed_with = [](const Access& access) {
-    return std::tie(access.region, access.clock_offset_s, access.keys.id, access.keys.secret, access.keys.session_token);
+    return std::tie(access.region, access.clock_offset_s, access.keys.id, access.keys.secret,
+                    access.keys.session_token);
   };
   return signed_with(*next) != signed_with(used);
 }

@@ -44,8 +44,8 @@ void configure(const std::string& prefix, Settings settings);
 // It is remembered until the variables change or the keys are about to expire. Throws BadInput.
 std::shared_ptr<const Access> access_to(const std::string& url);
 
-// Whether a request that was refused with this reply may succeed now, because the reply has told the
-// bucket's region or the time, or because there are new keys.
+// Whether a request that was refused with this reply may succeed now, because the reply has told
+// the bucket's region or the time, or because there are new keys.
 bool correct_access(const std::string& url, const Access& used, const Reply& reply);
 
 }  // namespace bw::objects

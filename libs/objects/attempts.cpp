@@ -101,7 +101,8 @@ bool Attempts::take_body(std::string_view bytes) {
   const bool is_whole_for_range = reply.status == 200 && transfer_.headers.contains("range");
   if (asked_bytes_ == 0 || !reply.is_ok()) {
     reply.body += bytes;
-    has_stopped_body_ = (is_whole_for_range || !reply.is_ok()) && reply.body.size() > max_error_bytes;
+    has_stopped_body_ =
+        (is_whole_for_range || !reply.is_ok()) && reply.body.size() > max_error_bytes;
     return !has_stopped_body_;
   }
   if (!std::exchange(has_checked_range_, true)) has_stopped_body_ = !is_right_range();
@@ -124,7 +125,8 @@ bool Attempts::is_right_range() const {
   const Reply& reply = transfer_.reply;
   return reply.status == 206 && reply.header("etag") == request_.etag &&
          reply.header("content-range")
-             .starts_with(fmt::format("bytes {}-{}/", next_offset_, next_offset_ + asked_bytes_ - 1));
+             .starts_with(
+                 fmt::format("bytes {}-{}/", next_offset_, next_offset_ + asked_bytes_ - 1));
 }
 
 void Attempts::watch(Transfers& transfers, Time now) {
@@ -143,13 +145,17 @@ void Attempts::watch(Transfers& transfers, Time now) {
 bool Attempts::has_last_reply(Time now) {
   Reply& reply = transfer_.reply;
   if (transfer_.state == State::untrusted) {
-    throw Refused(fmt::format("{}: the server cannot be trusted: {}; if it has a private authority, name that in AWS_CA_BUNDLE",
-                              request_.url, transfer_.error), 0, "");
+    throw Refused(fmt::format("{}: the server cannot be trusted: {}; if it has a private "
+                              "authority, name that in AWS_CA_BUNDLE",
+                              request_.url, transfer_.error),
+                  0, "");
   }
   if (asked_bytes_ > 0 && reply.is_ok() && has_stopped_body_) {
     const std::string etag = reply.header("etag");
     if (!etag.empty() && etag != request_.etag) throw Changed(request_.url);
-    throw Refused(request_.url + ": the server did not send the range that was asked for; download the file", reply.status, "");
+    throw Refused(
+        request_.url + ": the server did not send the range that was asked for; download the file",
+        reply.status, "");
   }
   // A copy, or the completion of an upload, may fail after it has sent status 200.
   if (request_.is_slow && reply.is_ok() && xml_text(reply.body, "ETag").empty()) reply.status = 500;
@@ -160,7 +166,8 @@ bool Attempts::has_last_reply(Time now) {
     fail(fmt::format("status {} {}", reply.status, xml_text(reply.body, "Code")), now);
   } else if (reply.is_ok() || !has_learned_from_refusal()) {
     const std::int64_t bytes = asked_bytes_ + std::ssize(reply.body) + std::ssize(request_.body);
-    if (!request_.is_slow) Shared<Paces>::with([&](Paces& paces) { paces[kind_].add(bytes, now - began_at_); });
+    if (!request_.is_slow)
+      Shared<Paces>::with([&](Paces& paces) { paces[kind_].add(bytes, now - began_at_); });
     return true;
   }
   return false;

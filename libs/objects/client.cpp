@@ -20,8 +20,9 @@ std::string quoted(const std::string& etag) {
 
 void add_page(Listing& listing, const std::string& xml, const std::string& bucket) {
   for (const std::string_view one : xml_elements(xml, "Contents")) {
-    listing.objects.push_back({S3Name{bucket, xml_text(one, "Key")}.url(), parse_integer(xml_text(one, "Size")),
-                               quoted(xml_text(one, "ETag")), parse_time(xml_text(one, "LastModified"))});
+    listing.objects.push_back({S3Name{bucket, xml_text(one, "Key")}.url(),
+                               parse_integer(xml_text(one, "Size")), quoted(xml_text(one, "ETag")),
+                               parse_time(xml_text(one, "LastModified"))});
   }
   for (const std::string_view one : xml_elements(xml, "CommonPrefixes")) {
     listing.folders.push_back(S3Name{bucket, xml_text(one, "Prefix")}.url());
@@ -31,7 +32,8 @@ void add_page(Listing& listing, const std::string& xml, const std::string& bucke
 }  // namespace
 
 Object object_in(const Reply& reply, const std::string& url) {
-  Object object{url, parse_integer(reply.header("content-length")), reply.header("etag"), parse_time(reply.header("last-modified"))};
+  Object object{url, parse_integer(reply.header("content-length")), reply.header("etag"),
+                parse_time(reply.header("last-modified"))};
   if (reply.status == 206) {
     const std::string range = reply.header("content-range");
     object.bytes = parse_integer(range.substr(range.find('/') + 1));
@@ -68,7 +70,8 @@ std::optional<Object> Client::head(const std::string& url) const {
 std::optional<Contents> Client::get(const std::string& url) const { return fetch({"GET", url}); }
 
 std::optional<Contents> Client::get_start(const std::string& url, std::int64_t max_bytes) const {
-  std::optional<Contents> start = fetch({"GET", url, {}, {{"range", fmt::format("bytes=0-{}", max_bytes - 1)}}});
+  std::optional<Contents> start =
+      fetch({"GET", url, {}, {{"range", fmt::format("bytes=0-{}", max_bytes - 1)}}});
   if (start && std::ssize(start->bytes) != std::min(start->object.bytes, max_bytes)) {
     throw Refused(url + ": the server cannot send parts of a file; download it", 200, "");
   }
@@ -90,12 +93,17 @@ void Client::read_all(std::span<const Read> reads, const OnRead& on_read) const 
       on_read(i, nullptr);
       continue;
     }
-    requests.push_back({.method = "GET", .url = read.url, .outs = read.outs, .offset = read.offset, .etag = read.etag});
+    requests.push_back({.method = "GET",
+                        .url = read.url,
+                        .outs = read.outs,
+                        .offset = read.offset,
+                        .etag = read.etag});
     indexes.push_back(i);
   }
   send_all(requests, patience_, [&](std::size_t i, const Reply& reply, std::exception_ptr error) {
     try {
-      if (reply.status == 412 || is_absent(requests[i].url, reply) || reply.status == 416) throw Changed(requests[i].url);
+      if (reply.status == 412 || is_absent(requests[i].url, reply) || reply.status == 416)
+        throw Changed(requests[i].url);
       if (!error && !reply.is_ok()) refuse(requests[i].url, reply);
     } catch (const BadInput&) {
       error = std::current_exception();
@@ -107,9 +115,11 @@ void Client::read_all(std::span<const Read> reads, const OnRead& on_read) const 
 Listing Client::list(const std::string& prefix, const ListOptions& options) const {
   const S3Name name = S3Name::of(prefix);
   Request request{"GET", S3Name{name.bucket, ""}.url(), {{"list-type", "2"}, {"prefix", name.key}}};
-  if (options.is_shallow) request.query["delimiter"] = "/";
+  if (options.is_shallow) request.query.emplace("delimiter", "/");
   if (!options.after.empty()) request.query["start-after"] = S3Name::of(options.after).key;
-  const auto is_beyond = [&](const Object& object) { return !options.last.empty() && object.url > options.last; };
+  const auto is_beyond = [&](const Object& object) {
+    return !options.last.empty() && object.url > options.last;
+  };
   Listing listing;
   for (std::size_t pages = 1;; ++pages) {
     const Reply reply = send_one(request, patience_);
@@ -117,8 +127,10 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
     // A listing that was cut short unnoticed would turn chunks into fill values.
     const std::string token = xml_text(reply.body, "NextContinuationToken");
     const bool has_more = xml_text(reply.body, "IsTruncated") != "false";
-    if (reply.body.find("</ListBucketResult>") == std::string::npos || (has_more && token.empty())) {
-      throw Refused(prefix + ": the server does not list objects as S3 does; check the endpoint", reply.status, "");
+    if (reply.body.find("</ListBucketResult>") == std::string::npos ||
+        (has_more && token.empty())) {
+      throw Refused(prefix + ": the server does not list objects as S3 does; check the endpoint",
+                    reply.status, "");
     }
     add_page(listing, reply.body, name.bucket);
     if (std::erase_if(listing.objects, is_beyond) > 0 || !has_more) break;
@@ -134,7 +146,8 @@ std::string Client::put(const std::string& url, std::string_view bytes) const {
   return send({"PUT", url, {}, {}, bytes}).header("etag");
 }
 
-std::optional<std::string> Client::put_if_absent(const std::string& url, std::string_view bytes) const {
+std::optional<std::string> Client::put_if_absent(const std::string& url,
+                                                 std::string_view bytes) const {
   const Reply reply = send_one({"PUT", url, {}, {{"if-none-match", "*"}}, bytes}, patience_);
   if (reply.status == 412) return std::nullopt;
   if (!reply.is_ok()) refuse(url, reply);
@@ -148,7 +161,8 @@ void Client::remove(const std::string& url) const {
 
 void Client::make_bucket(const std::string& url) const {
   const Reply reply = send_one({"PUT", url}, patience_);
-  if (!reply.is_ok() && xml_text(reply.body, "Code") != "BucketAlreadyOwnedByYou") refuse(url, reply);
+  if (!reply.is_ok() && xml_text(reply.body, "Code") != "BucketAlreadyOwnedByYou")
+    refuse(url, reply);
 }
 
 }  // namespace bw::objects

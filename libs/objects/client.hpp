@@ -24,7 +24,7 @@ namespace bw::objects {
 struct Object {
   std::string url;
   std::int64_t bytes = 0;
-  std::string etag;  // with its quotes; empty if a web server gives no strong one
+  std::string etag;             // with its quotes; empty if a web server gives no strong one
   std::int64_t modified_s = 0;  // since 1970, by the store's clock; 0 if it does not say
 };
 
@@ -42,9 +42,9 @@ struct Read {
 };
 
 struct ListOptions {
-  bool is_shallow = false;  // What lies beyond a further slash is given as a folder.
-  std::string after{};      // Only the URLs that are greater than this,
-  std::string last{};       // and no greater than this, unless it is empty.
+  bool is_shallow = false;           // What lies beyond a further slash is given as a folder.
+  std::string after{};               // Only the URLs that are greater than this,
+  std::string last{};                // and no greater than this, unless it is empty.
   std::size_t max_pages = SIZE_MAX;  // of about 1,000 objects each
 };
 

@@ -10,7 +10,9 @@ namespace {
 
 std::string trimmed(const std::string& text) {
   const std::size_t begin = text.find_first_not_of(" \t\r");
-  return begin == std::string::npos ? "" : text.substr(begin, text.find_last_not_of(" \t\r") - begin + 1);
+  return begin == std::string::npos
+             ? ""
+             : text.substr(begin, text.find_last_not_of(" \t\r") - begin + 1);
 }
 
 std::string path_of(const char* name, const char* usual) {
@@ -34,7 +36,8 @@ bool read_section(const std::string& path, const std::string& section, Values& v
       is_within = trimmed(line.substr(1, line.find(']') - 1)) == section;
       has_section = has_section || is_within;
       parent.clear();
-    } else if (const std::size_t equals = line.find('='); is_within && equals != std::string::npos) {
+    } else if (const std::size_t equals = line.find('=');
+               is_within && equals != std::string::npos) {
       const std::string key = trimmed(line.substr(0, equals));
       const std::string value = trimmed(line.substr(equals + 1));
       if (raw[0] != ' ' && raw[0] != '\t') parent.clear();
@@ -54,7 +57,8 @@ std::string variable(const char* name) {
 
 Profile Profile::read(const std::string& name) {
   Profile profile{name, !name.empty()};
-  for (const std::string& other : {variable("AWS_PROFILE"), variable("AWS_DEFAULT_PROFILE"), std::string("default")}) {
+  for (const std::string& other :
+       {variable("AWS_PROFILE"), variable("AWS_DEFAULT_PROFILE"), std::string("default")}) {
     if (profile.name.empty()) profile.name = other;
   }
   const std::string config = path_of("AWS_CONFIG_FILE", "/.aws/config");
@@ -63,9 +67,11 @@ Profile Profile::read(const std::string& name) {
   if (is_default) read_section(config, "default", profile.values);
   const bool is_configured = read_section(config, "profile " + profile.name, profile.values);
   if (!read_section(credentials, profile.name, profile.values) && !is_configured && !is_default) {
-    throw BadInput(fmt::format("neither {} nor {} has the profile '{}'; correct AWS_PROFILE", config, credentials, profile.name));
+    throw BadInput(fmt::format("neither {} nor {} has the profile '{}'; correct AWS_PROFILE",
+                               config, credentials, profile.name));
   }
-  if (!profile["services"].empty()) read_section(config, "services " + profile["services"], profile.values);
+  if (!profile["services"].empty())
+    read_section(config, "services " + profile["services"], profile.values);
   return profile;
 }
 

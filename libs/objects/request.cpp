@@ -34,22 +34,27 @@ class RunningClock {
 std::string remedy_for(const std::string& url, int status, const std::string& code) {
   if (status == 404 && code == "NoSuchBucket") return "there is no such bucket";
   if (status == 404 && (code == "NoSuchKey" || !is_s3(url))) return "there is no such object";
-  const bool is_of_keys = code.find("Token") != std::string::npos || code.find("AccessKey") != std::string::npos || code.find("User") != std::string::npos;
+  const bool is_of_keys = code.find("Token") != std::string::npos ||
+                          code.find("AccessKey") != std::string::npos ||
+                          code.find("User") != std::string::npos;
   if (status != 401 && status != 403 && !is_of_keys) return "the server has refused the request";
   if (!is_s3(url)) return "access is denied; put your password in ~/.netrc";
   const std::shared_ptr<const Access> access = access_to(url);
   if (access->keys.id.empty()) {
-    return "access is denied without keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
+    return "access is denied without keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
+           "AWS_PROFILE";
   }
   const char* what = code.find("Expired") != std::string::npos ? "have expired; renew them"
-                     : code == "AccessDenied" ? "are not allowed to do this; check the bucket's policy"
-                                              : "are not accepted; check them and the endpoint";
+                     : code == "AccessDenied"
+                         ? "are not allowed to do this; check the bucket's policy"
+                         : "are not accepted; check them and the endpoint";
   return fmt::format("the keys from {} {}", access->keys.source, what);
 }
 
 }  // namespace
 
-void send_all(std::span<const Request> requests, const Patience& patience, const OnReply& on_reply) {
+void send_all(std::span<const Request> requests, const Patience& patience,
+              const OnReply& on_reply) {
   struct Open {
     std::size_t index;
     std::optional<Attempts> attempts;
@@ -58,7 +63,8 @@ void send_all(std::span<const Request> requests, const Patience& patience, const
   Transfers transfers;  // It is destroyed first, and so cancels what `open` holds.
   RunningClock clock;
   for (std::size_t next = 0; next < requests.size() || !open.empty();) {
-    while (next < requests.size() && open.size() < max_in_flight) open.emplace_back().index = next++;
+    while (next < requests.size() && open.size() < max_in_flight)
+      open.emplace_back().index = next++;
     if (patience.is_abandoned != nullptr && *patience.is_abandoned) {
       throw Unreachable(requests[open.front().index].url + ": the request was abandoned");
     }
@@ -87,10 +93,11 @@ void send_all(std::span<const Request> requests, const Patience& patience, const
 
 Reply send_one(const Request& request, const Patience& patience) {
   Reply last;
-  send_all({&request, 1}, patience, [&](std::size_t, Reply& reply, const std::exception_ptr& error) {
-    if (error) std::rethrow_exception(error);
-    last = std::move(reply);
-  });
+  send_all({&request, 1}, patience,
+           [&](std::size_t, Reply& reply, const std::exception_ptr& error) {
+             if (error) std::rethrow_exception(error);
+             last = std::move(reply);
+           });
   return last;
 }
 

@@ -177,7 +177,8 @@ struct Transfers::Session {
       Handle& handle = *std::ranges::find(handles, ended->easy_handle, &Handle::easy);
       const CURLcode result = ended->data.result;
       handle.transfer->state = state_after(result);
-      handle.transfer->error = handle.error[0] != 0 ? handle.error.data() : curl_easy_strerror(result);
+      handle.transfer->error =
+          handle.error[0] != 0 ? handle.error.data() : curl_easy_strerror(result);
       release(handle);
     }
   }
@@ -212,7 +213,8 @@ void Transfers::start(Transfer& transfer) {
   const ForkGuard guard;
   std::list<Handle>& handles = session_->handles;
   const auto unused = std::ranges::find(handles, nullptr, &Handle::transfer);
-  Handle& handle = unused != handles.end() ? *unused : handles.emplace_back(Handle{curl_easy_init()});
+  Handle& handle =
+      unused != handles.end() ? *unused : handles.emplace_back(Handle{curl_easy_init()});
   BW_REQUIRE(handle.easy != nullptr);
   handle.transfer = &transfer;
   transfer.state = State::running;

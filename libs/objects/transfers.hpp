@@ -29,8 +29,8 @@ struct Transfer {
   std::string url;
   Headers headers;
   std::string_view body;
-  std::string ca_bundle;       // If it is empty, the host's certificates are trusted.
-  bool is_of_web = false;      // It follows redirects, and takes passwords from ~/.netrc.
+  std::string ca_bundle;   // If it is empty, the host's certificates are trusted.
+  bool is_of_web = false;  // It follows redirects, and takes passwords from ~/.netrc.
   bool avoids_proxy = false;
   // Takes the next bytes of the body, once the reply has its status and headers. False ends it.
   std::function<bool(std::string_view)> on_body;

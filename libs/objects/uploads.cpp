@@ -13,10 +13,12 @@ Request request_for_part(const Upload& upload, int number) {
   return {"PUT", upload.url, {{"partNumber", std::to_string(number)}, {"uploadId", upload.id}}};
 }
 
-std::string send_copy(Request request, const std::string& from, const std::string& etag, const Patience& patience) {
+std::string send_copy(Request request, const std::string& from, const std::string& etag,
+                      const Patience& patience) {
   const S3Name source = S3Name::of(from);
   request.is_slow = true;
-  request.headers["x-amz-copy-source"] = source.bucket + "/" + percent_encode(source.key, /*keep_slashes=*/true);
+  request.headers["x-amz-copy-source"] =
+      source.bucket + "/" + percent_encode(source.key, /*keep_slashes=*/true);
   if (!etag.empty()) request.headers["x-amz-copy-source-if-match"] = etag;
   const Reply reply = send_one(request, patience);
   const bool is_source_gone = xml_text(reply.body, "Code") == "NoSuchKey";
@@ -40,7 +42,8 @@ std::string etag_of(std::span<const Part> parts) {
 
 }  // namespace
 
-std::string Client::copy(const std::string& from, const std::string& to, const std::string& etag) const {
+std::string Client::copy(const std::string& from, const std::string& to,
+                         const std::string& etag) const {
   return send_copy({"PUT", to}, from, etag, patience_);
 }
 
@@ -54,21 +57,27 @@ Part Client::put_part(const Upload& upload, int number, std::string_view bytes) 
   return {number, send(request).header("etag")};
 }
 
-Part Client::copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset, std::int64_t bytes) const {
+Part Client::copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
+                       std::int64_t bytes) const {
   Request request = request_for_part(upload, number);
   if (bytes != source.bytes) {
-    request.headers["x-amz-copy-source-range"] = fmt::format("bytes={}-{}", offset, offset + bytes - 1);
+    request.headers["x-amz-copy-source-range"] =
+        fmt::format("bytes={}-{}", offset, offset + bytes - 1);
   }
   return {number, send_copy(request, source.url, source.etag, patience_)};
 }
 
-std::optional<std::string> Client::complete_upload(const Upload& upload, std::span<const Part> parts, bool if_absent) const {
+std::optional<std::string> Client::complete_upload(const Upload& upload,
+                                                   std::span<const Part> parts,
+                                                   bool if_absent) const {
   std::string xml = "<CompleteMultipartUpload>";
   for (const Part& part : parts) {
-    xml += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part.number, xml_escape(part.etag));
+    xml += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part.number,
+                       xml_escape(part.etag));
   }
   xml += "</CompleteMultipartUpload>";
-  Request request{"POST", upload.url, {{"uploadId", upload.id}}, {{"content-type", "application/xml"}}, xml};
+  Request request{
+      "POST", upload.url, {{"uploadId", upload.id}}, {{"content-type", "application/xml"}}, xml};
   request.is_slow = true;
   if (if_absent) request.headers.emplace("if-none-match", "*");
   const Reply reply = send_one(request, patience_);
@@ -93,7 +102,8 @@ std::vector<Upload> Client::list_uploads(const std::string& prefix) const {
   while (true) {
     const std::string xml = send(request).body;
     for (const std::string_view one : xml_elements(xml, "Upload")) {
-      uploads.push_back({S3Name{name.bucket, xml_text(one, "Key")}.url(), xml_text(one, "UploadId")});
+      uploads.push_back(
+          {S3Name{name.bucket, xml_text(one, "Key")}.url(), xml_text(one, "UploadId")});
     }
     if (xml_text(xml, "IsTruncated") != "true") return uploads;
     request.query["key-marker"] = xml_text(xml, "NextKeyMarker");

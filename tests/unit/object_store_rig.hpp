@@ -12,8 +12,8 @@
 
 namespace bw::storage_rig {
 
-// A real S3 server with the bucket s3://bucket, behind a proxy that injects faults. It sets the AWS_
-// variables of this process. See tests/cluster/object_store.py.
+// A real S3 server with the bucket s3://bucket, behind a proxy that injects faults. It sets the
+// AWS_ variables of this process. See tests/cluster/object_store.py.
 class ObjectStore {
  public:
   ObjectStore() {
@@ -39,15 +39,18 @@ class ObjectStore {
   }
   ObjectStore(const ObjectStore&) = delete;
   ~ObjectStore() {
-    if (is_running() && ::send(socket_.get(), "\n", 1, MSG_NOSIGNAL) == 1) ::waitpid(child_, nullptr, 0);
+    if (is_running() && ::send(socket_.get(), "\n", 1, MSG_NOSIGNAL) == 1)
+      ::waitpid(child_, nullptr, 0);
   }
 
   bool is_running() const { return !endpoint_.empty(); }  // False without Go; skip the test then.
   const std::string& endpoint() const { return endpoint_; }
 
-  // Changes the proxy's settings, as in "reset=0.1&latency_ms=30". Returns its counts since the last call.
+  // Changes the proxy's settings, as in "reset=0.1&latency_ms=30". Returns its counts since the
+  // last call.
   nlohmann::json faults(const std::string& settings = "") const {
-    return nlohmann::json::parse(objects::send_one({"POST", endpoint_ + "/_proxy?" + settings}, {}).body);
+    return nlohmann::json::parse(
+        objects::send_one({"POST", endpoint_ + "/_proxy?" + settings}, {}).body);
   }
 
  private:

@@ -63,9 +63,11 @@ class Objects : public testing::Test {
 
     const Upload upload = client.begin_upload(prefix + "parts");
     const std::string first = noise(5 << 20, 2);
-    const std::array parts{client.put_part(upload, 1, first), client.copy_part(upload, 2, *client.head(url), 10, 1000)};
+    const std::array parts{client.put_part(upload, 1, first),
+                           client.copy_part(upload, 2, *client.head(url), 10, 1000)};
     EXPECT_FALSE(client.head(upload.url));
-    const std::optional<std::string> whole = client.complete_upload(upload, parts, /*if_absent=*/true);
+    const std::optional<std::string> whole =
+        client.complete_upload(upload, parts, /*if_absent=*/true);
     EXPECT_EQ(whole, client.head(upload.url)->etag);
     EXPECT_EQ(client.complete_upload(upload, parts), whole);
     EXPECT_TRUE(client.get(upload.url)->bytes == first + data.substr(10, 1000));
@@ -92,10 +94,13 @@ TEST_F(Objects, EveryOperationWorksOnOneConnection) {
 }
 
 TEST_F(Objects, FaultsCostOnlyTime) {
-  store.faults("slow_down=0.15&reset=0.15&lose_reply=0.15&truncate=0.3&stall=0.05&hang=0.02&stall_s=3");
-  in_parallel(4, 4, [&](std::size_t i) { use_every_operation("s3://bucket/" + std::to_string(i) + "/"); });
+  store.faults(
+      "slow_down=0.15&reset=0.15&lose_reply=0.15&truncate=0.3&stall=0.05&hang=0.02&stall_s=3");
+  in_parallel(
+      4, 4, [&](std::size_t i) { use_every_operation("s3://bucket/" + std::to_string(i) + "/"); });
   const nlohmann::json counts = store.faults();
-  for (const char* fault : {"slow_down", "reset", "lose_reply", "truncate"}) EXPECT_GT(counts.value(fault, 0), 0);
+  for (const char* fault : {"slow_down", "reset", "lose_reply", "truncate"})
+    EXPECT_GT(counts.value(fault, 0), 0);
 }
 
 TEST_F(Objects, AStalledRangeIsResumedWhereItStopped) {
@@ -120,7 +125,10 @@ TEST_F(Objects, ManyRangesAreInFlightAtOnce) {
     std::string out(data.size(), 0);
     std::vector<Read> reads;
     for (int at = 0; at < 200'000; at += 2000) {
-      reads.push_back({"s3://bucket/a", at == 4000 ? "\"old\"" : etag, at, {std::as_writable_bytes(std::span(out).subspan(at, 2000))}});
+      reads.push_back({"s3://bucket/a",
+                       at == 4000 ? "\"old\"" : etag,
+                       at,
+                       {std::as_writable_bytes(std::span(out).subspan(at, 2000))}});
     }
     std::vector<std::size_t> failed;
     client.read_all(reads, [&](std::size_t i, const std::exception_ptr& error) {
@@ -158,17 +166,20 @@ TEST_F(Objects, ListingsGoOnOverPages) {
   client.put("s3://bucket/one", "");
   EXPECT_EQ(client.list("s3://bucket/many/").objects.size(), 1100);
   EXPECT_FALSE(client.list("s3://bucket/many/", {.max_pages = 1}).is_complete);
-  EXPECT_EQ(urls_in(client.list("s3://bucket/", {.after = url(4), .last = url(6)})), (std::vector{url(5), url(6)}));
+  EXPECT_EQ(urls_in(client.list("s3://bucket/", {.after = url(4), .last = url(6)})),
+            (std::vector{url(5), url(6)}));
   const Listing top = client.list("s3://bucket", {.is_shallow = true});
   EXPECT_EQ(urls_in(top), std::vector<std::string>{"s3://bucket/one"});
   EXPECT_EQ(top.folders, std::vector<std::string>{"s3://bucket/many/"});
-  EXPECT_THAT([&] { client.list("s3://absent/"); }, ThrowsMessage<Refused>(HasSubstr("no such bucket")));
+  EXPECT_THAT([&] { client.list("s3://absent/"); },
+              ThrowsMessage<Refused>(HasSubstr("no such bucket")));
 }
 
 TEST_F(Objects, AStoreThatStaysAwayIsNotBadInput) {
   for (const char* fault : {"reset=1", "reset=0&slow_down=1", "slow_down=0&hang=1"}) {
     store.faults(fault);
-    EXPECT_THAT([] { Client({300ms}).get("s3://bucket/a"); }, ThrowsMessage<Unreachable>(HasSubstr("s3://bucket/a")));
+    EXPECT_THAT([] { Client({300ms}).get("s3://bucket/a"); },
+                ThrowsMessage<Unreachable>(HasSubstr("s3://bucket/a")));
   }
   const std::atomic<bool> is_abandoned = true;
   EXPECT_THROW(Client({1h, &is_abandoned}).get("s3://bucket/a"), Unreachable);
@@ -197,28 +208,36 @@ TEST_F(Objects, WrongKeysAreNamedButNotShown) {
   for (const char* name : {"AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"}) {
     ::setenv(name, "wrong-value", 1);
     EXPECT_THAT([&] { client.head("s3://bucket/a"); },
-                ThrowsMessage<Refused>(AllOf(HasSubstr("the keys from AWS_ACCESS_KEY_ID"), Not(HasSubstr("wrong-value")))));
+                ThrowsMessage<Refused>(AllOf(HasSubstr("the keys from AWS_ACCESS_KEY_ID"),
+                                             Not(HasSubstr("wrong-value")))));
   }
   ::unsetenv("AWS_ACCESS_KEY_ID");
-  EXPECT_THAT([&] { client.get("s3://bucket/a"); }, ThrowsMessage<Refused>(HasSubstr("without keys")));
-  EXPECT_THAT([&] { client.get("https://me:hidden@host/a"); }, ThrowsMessage<BadInput>(Not(HasSubstr("hidden"))));
+  EXPECT_THAT([&] { client.get("s3://bucket/a"); },
+              ThrowsMessage<Refused>(HasSubstr("without keys")));
+  EXPECT_THAT([&] { client.get("https://me:hidden@host/a"); },
+              ThrowsMessage<BadInput>(Not(HasSubstr("hidden"))));
 }
 
 TEST_F(Objects, ProfilesGiveTheEndpointAndTheKeysAndTheStoreCorrectsTheRegion) {
   client.put("s3://bucket/a", "a");
   const std::string id = std::getenv("AWS_ACCESS_KEY_ID");
   const std::string secret = std::getenv("AWS_SECRET_ACCESS_KEY");
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_ENDPOINT_URL", "AWS_REGION"}) ::unsetenv(name);
+  for (const char* name :
+       {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_ENDPOINT_URL", "AWS_REGION"})
+    ::unsetenv(name);
   std::ofstream(std::getenv("AWS_CONFIG_FILE"))
       << "[default]\nendpoint_url = " << store.endpoint() << "\nregion=eu-west-3\n"
       << "# a comment\n[profile program]\nservices = mine\ncredential_process = echo '"
       << nlohmann::json{{"AccessKeyId", id}, {"SecretAccessKey", secret}} << "'\n"
       << "[services mine]\ns3 =\n  endpoint_url = " << store.endpoint() << "\n";
   const auto write_keys = [&](const std::string& its_secret) {
-    std::ofstream(std::getenv("AWS_SHARED_CREDENTIALS_FILE")) << "[default]\naws_access_key_id = " << id << "\naws_secret_access_key = " << its_secret << "\r\n";
+    std::ofstream(std::getenv("AWS_SHARED_CREDENTIALS_FILE"))
+        << "[default]\naws_access_key_id = " << id << "\naws_secret_access_key = " << its_secret
+        << "\r\n";
   };
   write_keys("stale");
-  EXPECT_THAT([&] { client.get("s3://bucket/a"); }, ThrowsMessage<Refused>(HasSubstr("the profile 'default'")));
+  EXPECT_THAT([&] { client.get("s3://bucket/a"); },
+              ThrowsMessage<Refused>(HasSubstr("the profile 'default'")));
   write_keys(secret);
   EXPECT_EQ(client.get("s3://bucket/a")->bytes, "a");
   EXPECT_EQ(access_to("s3://bucket/a")->region, "us-east-1");

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
-#include "base/require.hpp"
 #include "base/fork_guard.hpp"
+#include "base/require.hpp"
 #include "protocol/timeouts.hpp"
 
 namespace bw::storage {
