@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/require.hpp"
+
 namespace bw::components {
 namespace {
 
@@ -9,7 +11,10 @@ namespace {
 // for most values of `later`, so it sorts by counting first.
 void sum_overlaps(std::vector<Overlap>& overlaps, std::size_t later_count) {
   std::vector<std::size_t> starts(later_count + 1);
-  for (const Overlap& overlap : overlaps) ++starts[overlap.later];
+  for (const Overlap& overlap : overlaps) {
+    BW_REQUIRE(overlap.later < later_count);
+    ++starts[overlap.later];
+  }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<Overlap> sorted(overlaps.size());
   for (const Overlap& overlap : overlaps) sorted[--starts[overlap.later]] = overlap;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -26,6 +28,7 @@ bool contains(const ChunkPart& outer, const ChunkPart& inner) {
 
 ChunkView ChunkFetcher::Fetch::view(const Box& box) const {
   const Box& all = order.part.box;
+  BW_REQUIRE(state == State::arrived && all.intersect(box) == box);
   ChunkPart part{.chunk = order.part.chunk, .box = box, .strides = all.shape()};
   std::int64_t stride = part.chunk.array->encoding().cell_bytes();
   for (int axis = all.lower.size() - 1; axis >= 0; --axis) {
@@ -132,6 +135,7 @@ void ChunkFetcher::forget(Fetches::iterator fetch) {
   serials_.erase(serial);
   bytes_ -= bytes_of(order.part);
   kept_.erase(fetch);
+  BW_REQUIRE(serials_.size() == kept_.size() && (bytes_ == 0 || !kept_.empty()));
 }
 
 void ChunkFetcher::on_cells(detail::Peer from, const CellsGiven& given, const Bytes& cells) {

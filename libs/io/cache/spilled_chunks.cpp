@@ -8,6 +8,8 @@
 #include <array>
 #include <vector>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -38,6 +40,7 @@ std::size_t SpilledChunks::room_for(std::size_t chunk_bytes) {
 }
 
 bool SpilledChunks::write(const Place& place, std::span<const std::byte> cells) const {
+  BW_REQUIRE(cells.size() == place.chunk_bytes);  // or it would overwrite the next chunk
   const auto put = [&](std::size_t offset, std::span<const std::byte> bytes) {
     return pwrite(descriptor_, bytes.data(), bytes.size(), place.offset + offset) ==
            std::ssize(bytes);
@@ -57,6 +60,7 @@ bool SpilledChunks::write(const Place& place, std::span<const std::byte> cells) 
 bool SpilledChunks::read(const Place& place, std::size_t first_byte,
                          std::span<std::byte> out) const {
   const std::size_t end_byte = first_byte + out.size();
+  BW_REQUIRE(end_byte <= place.chunk_bytes);
   const std::size_t first_page = first_byte / page_bytes;
   std::vector<Checksum> expected(pages_in(end_byte) - first_page);
   const std::span checksums = std::as_writable_bytes(std::span(expected));
