@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/fork_guard.hpp"
 #include "base/require.hpp"
-#include "core/fork_guard.hpp"
 #include "protocol/timeouts.hpp"
 
 namespace bw::storage {
