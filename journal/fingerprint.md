@@ -5,7 +5,7 @@
 ## The problem
 [A review](reviews/wrong-answers.md) left two ways in which a resume gave the earlier answer with status 0. A callback's variables were not covered, such as a threshold
 from a settings file, and a call of the library has no `add_to_fingerprint`. Nor were the slices and functions of a graph that is left to Dask.
-We then found two more: the type in `astype`, and the attributes by which a variable is decoded.
+We then found three more: the type in `astype`, the attributes by which a variable is decoded, and the file of a lazy array that a callback uses, such as a mask.
 
 The opposite mistake is as bad in practice. Each of 1,000 machines runs the script for itself, and they refuse each other if the hash differs.
 
@@ -23,7 +23,7 @@ A variable that does differ between machines now gets the job refused. That is r
 `leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so in such a function a number that is near the present time is left out.
 
 ## What it cannot see
-- Files that a callback reads and that are not declared re-readable, and the environment.
+- Files that a callback opens itself and that are not declared re-readable, arrays that are open for writing, and the environment.
 - The contents of another library's objects, such as a fitted model; and the attributes of a DataArray that are not numbers.
 - The variables that a C++ lambda captures.
 

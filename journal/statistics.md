@@ -80,3 +80,13 @@ The first was quicker in all of the five pairs, but its gain is within that host
 ## Wrong guesses
 - The benchmark first showed Dask in 0.2 GB. It followed only the children of a process's main thread, and Dask starts its workers from another.
 - A test of `--memory` only asked that the job succeed. A job that passes its limit does succeed, so the test now measures the peak from outside.
+
+## Later: lazy groups, lazy results and whole series
+A reviewer found that a lazy `by` was loaded into the script, which took 7 GB for a field of 1 GB, and so was a result on which one did arithmetic.
+`Groups` may now be a field, which each block reads with its cells. xarray still turns labels or bins into the groups' numbers, but lazily. If it is given no labels,
+the script finds them first, a chunk at a time. Groups that lack one of the field's dimensions are still loaded, since every block along it would read them again.
+A result with an `output` is now an array of Dask. Its chunks are Dask's usual size and not the file's, of which there may be 65,536.
+
+The recipe for rechunking gave whole time series only on the sample data: a block of over half a million cells was cut into chunks along its first axis, which is time.
+Cutting the divided axes first for every output would have changed the census's labels too, whose readers want maps. So it is asked for, by `FieldOutput::keep_axes_whole`,
+and `map_overlap` asks when it is given `blocks`.

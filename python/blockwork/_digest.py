@@ -17,14 +17,14 @@ import re
 import sys
 import sysconfig
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from . import _identity
-from ._datasets import Variable
+from ._datasets import Dataset, Variable
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 # The objects of these packages are values, which their pickles describe.
@@ -101,18 +101,21 @@ class Digest:
     """Hashes values, and collects the arrays in files and stores that it meets on the way.
 
     Attributes:
-        arrays: those of Zarr, netCDF4 and xarray's backends.
+        arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files are not
+            hashed, not even by path, since each machine may have a copy.
         left_out: the names of variables to pass over.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
-        self.left_out: set[str] = set()
+        self.left_out = left_out
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
+        self._assumed: dict[int, Any] = {}  # those that it has not met yet
         self._layers: Mapping[str, Any] = {}  # of the graph that is being hashed
 
     def assume(self, value: Any, fingerprint: int) -> None:
         self._known[id(value)] = value, str(fingerprint)
+        self._assumed[id(value)] = value
 
     def of(self, *values: Any) -> str:
         limit = sys.getrecursionlimit()
@@ -132,6 +135,9 @@ class Digest:
             return self._hash(self._layers[value]) if value in self._layers else repr(_RANDOM_NAME.sub("", value))
         if kind is tuple:  # not remembered, since a key of Dask hashes differently within its own layer
             return self._joined("tuple", value)
+        if id(value) in self._assumed:
+            self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
+                            for leaf in _identity.leaves_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
@@ -169,11 +175,12 @@ class Digest:
         if isinstance(array, np.ma.MaskedArray):
             return [np.ma.getmask(array), array.filled()]
         about = [str(array.dtype), array.shape]
-        if files := sorted(_identity.paths_of(array)):  # it is mapped, and may be larger than memory
+        if _identity.paths_of(array):  # it is mapped, and may be larger than memory
+            self.arrays.append(array)
             owner = array
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
-            return [*about, files, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0)]
+            return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0)]
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -230,11 +237,12 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            return [names, value.shape, str(value.dtype), sorted(filter(os.path.exists, _identity.paths_of(value)))]
+            return [names, value.shape, str(value.dtype)]
         if "zarr.Group" in kinds:
             return sorted(value.members())
-        if isinstance(value, Variable):
-            return [value.name, value.shape, str(value.dtype), value._selections]
+        if isinstance(value, (Variable, Dataset)):
+            self.arrays.append(value)
+            return [value.name, value.shape, str(value.dtype), value._selections] if hasattr(value, "dtype") else []
         if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
             seed = getattr(value.bit_generator.seed_seq, "entropy", None)
             return [seed] if isinstance(seed, int) and seed < 2**64 else []

@@ -86,9 +86,11 @@ def _paths_of_leaf(lazy: Any) -> Iterator[str]:
     elif type(lazy).__module__.startswith("netCDF4"):
         parts = getattr(lazy, "_recVar", [lazy])  # an MFDataset has a variable in each file
         yield from filter(os.path.exists, [part.group().filepath() for part in parts])
+    elif type(lazy).__module__.startswith("h5py"):
+        yield from filter(os.path.exists, [lazy.file.filename] if lazy else [])
     elif root := getattr(getattr(zarr_array, "store", None), "root", None):
         yield os.path.join(root, zarr_array.path)
-    elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str):
+    elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str) and os.path.exists(file):
         yield file
 
 

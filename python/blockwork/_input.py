@@ -3,6 +3,7 @@
 import itertools
 import math
 import operator
+import os
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -30,34 +31,45 @@ def files_to_watch(declared: Sequence[Any], without: Iterable[str] = ()) -> list
                                  without)
 
 
+def _is_read_only(array: Any) -> bool:
+    """Callbacks may write their results to any other."""
+    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)
+
+
 class Input:
     """Reads for the blocks of one grid."""
 
     def __init__(self) -> None:
         self._files = Files()
 
-    def prepare(self, declared: Sequence[Any], named: Iterable[Any]) -> Any:
+    def prepare(self, declared: Sequence[Any], named: Iterable[Any], digest: Digest) -> None:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
 
-        Returns the engine's Rereadable.
+        `digest` is told of the translations, which are quicker to hash than a graph.
         """
-        self._files.add([*declared, *_flattened(named)])
-        stored = {path: variable for source in declared
-                  for path, variable in self._files.stored_under(source).items()}
-        own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
-        paths = files_to_watch(declared, without=stored)
-        return _engine.Rereadable(
-            paths, [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]])
-
-    def digest(self, sources: Iterable[Any]) -> Digest:
-        """One that takes the translation of any of `sources` in place of its graph. Call `prepare` first."""
-        digest = Digest()
-        for source in _flattened(sources):
+        self._files.add(sources := [*declared, *_flattened(named)])
+        for source in sources:
             if type(source).__module__.startswith("xarray."):
                 for variable in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
                     if (view := self._files.view_of(variable)) and (known := view.fingerprint()) is not None:
                         digest.assume(cells_of(variable), known)
-        return digest
+
+    def rereadable(self, declared: Sequence[Any], others: Sequence[Any]) -> tuple[Any, list]:
+        """The engine's Rereadable, and the sizes and times of the files that only `others` read.
+
+        Those are all the arrays that the job can reach. They count even if the job is not re-readable.
+        """
+        stored = {path: variable for source in declared
+                  for path, variable in self._files.stored_under(source).items()}
+        own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
+        paths = files_to_watch(declared, without=stored)
+        others = [one for one in others if _is_read_only(one) and not any(one is source for source in declared)]
+        watched = set(paths)
+        more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]
+        more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]
+        stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, more_paths)]
+        parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
+        return _engine.Rereadable(paths + more_paths, parts + more), [stamps, *(one.stamps() for one in more)]
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""

@@ -12,7 +12,7 @@ from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _
                _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
-from ._digest import cells_of
+from ._digest import Digest, cells_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -399,15 +399,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         self._generators.find(named)
-        rereadable = self.grid._input.prepare(inputs, named)
-        digest = self.grid._input.digest([*inputs, *named])
-        digest.left_out = self._left_out
+        self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         remote = _remote.RemoteInput(digest.arrays)
         _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
         with remote:
-            identity = repr((_identity.hash_of_code(), values, remote.stamps, self._identity,
+            identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             return self._launch(run_options, identity, rereadable, remote, finish)
 

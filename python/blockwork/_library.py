@@ -1,5 +1,6 @@
 """What the calls of the analysis library share: checking their fields, and making a job for them."""
 
+import importlib.util
 import os
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
@@ -205,8 +206,17 @@ def load_xarray() -> None:
 
 
 def open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
-    """Lazily."""
+    """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     import xarray
 
     path = _outputs.absolute(path)
-    return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None)[name]
+    array = xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None)[name]
+    if not array.dims or not importlib.util.find_spec("dask"):
+        return array
+    from dask.array.core import normalize_chunks
+
+    # The file's own chunks may be so small and many that Dask would spend its time on their tasks.
+    stored = array.encoding.get("preferred_chunks") or {}
+    chunks = normalize_chunks("auto", array.shape, dtype=array.dtype,
+                              previous_chunks=tuple(stored.get(dim, length) for dim, length in array.sizes.items()))
+    return array.copy(deep=False, data=array.variable.chunk(dict(zip(array.dims, chunks))).data)

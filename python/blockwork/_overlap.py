@@ -56,7 +56,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         fill: the halo's value beyond other edges. A field of integers that cannot hold it becomes float64.
         output: a .zarr or .nc path. It gets the variable `result`, of the type that `func` returns, with the
             fields' coordinates and the first one's attributes.
-        blocks: how many along some dimensions; the others stay whole. By default any may be divided.
+        blocks: how many along some dimensions; the others stay whole, also in the output's chunks.
+            By default any may be divided.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -108,8 +109,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
             result = _checked(apply(lent, *arrays), with_halo)
         return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
 
+    file = call.output(output, "result")
+    if blocks:
+        file.keep_axes_whole()
     with contextlib.nullcontext() if windows is None else call.job.each_window():
-        call.job._plan.write_field(call.output(output, "result"), arrays_of)
+        call.job._plan.write_field(file, arrays_of)
     call.run(depths, fill)
     return open_output(output, "result")
 

@@ -1,7 +1,8 @@
 """Turns the arguments of a reduction into the engine's, and its result into a DataArray."""
 
+import functools
 import math
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -14,6 +15,32 @@ if TYPE_CHECKING:
     import xarray
 
 Part = tuple[list[int], list[int], np.ndarray]  # the corners of a box of the result, and its values
+
+
+def _is_left_to_workers(by: Any, dims: Collection[Hashable]) -> bool:
+    """Groups that are lazy and as large as the field, such as eddies or classes of density."""
+    return getattr(by, "chunks", None) is not None and len(dims) > 1 and set(by.dims) == set(dims)
+
+
+def _with_lazy_groups(cells: "xarray.Dataset", by: Any) -> tuple["xarray.Dataset", Any]:
+    """xarray leaves groups lazy only if it is told their labels, so find those, a chunk at a time."""
+    import xarray
+
+    labels = cells.coords.get(by) if isinstance(by, str) else by
+    if not isinstance(labels, xarray.DataArray) or labels.chunks is None:
+        return cells, by
+    if not _is_left_to_workers(labels, cells.dims) or labels.dtype.kind not in "biuf" or labels.name in cells.dims:
+        return (cells.assign_coords({by: labels.compute()}), by) if isinstance(by, str) else (cells, by.compute())
+    name, found = labels.name or "group", _distinct(labels.data)
+    return cells.assign_coords({name: labels.variable}), {name: xarray.groupers.UniqueGrouper(labels=found)}
+
+
+def _distinct(array: Any) -> np.ndarray:
+    """The values of an array of Dask, apart from NaN, in order."""
+    import dask
+
+    found = np.unique(np.concatenate(dask.compute(*map(dask.delayed(np.unique), array.to_delayed().flat))))
+    return found[found == found]
 
 
 class _Groups:
@@ -29,8 +56,9 @@ class _Groups:
         along_each = {f"_along_{axis}": (dim, np.zeros(length, bool))
                       for axis, (dim, length) in enumerate(sizes.items())}
         try:
-            grouped = xarray.Dataset(along_each, coords).groupby(by.compute() if hasattr(by, "compute") else by)
-            codes = grouped.encoded.codes.compute()
+            cells, by = _with_lazy_groups(xarray.Dataset(along_each, coords), by)
+            grouped = cells.groupby(by)
+            codes = grouped.encoded.codes
         except (AssertionError, AttributeError, KeyError, TypeError, ValueError) as error:
             reason = f"its coordinates are {list(coords)}" if isinstance(error, KeyError) else error
             what = by if isinstance(by, str) else "that"
@@ -38,7 +66,9 @@ class _Groups:
         if any(sizes.get(dim) != length for dim, length in codes.sizes.items()):
             raise BadInput(f"`by` has the sizes {dict(codes.sizes)}, but the field {dict(sizes)}")
         self.dims = [dim for dim in sizes if dim in codes.dims]
-        self.of_cell = np.ascontiguousarray(codes.variable.set_dims(list(sizes)).values, np.int32)
+        self.lazy = codes.variable if _is_left_to_workers(codes, sizes) else None
+        self.of_cell = None if self.lazy is not None else np.ascontiguousarray(
+            codes.variable.compute().set_dims(list(sizes)).values, np.int32)
         self.coords = {one.name: xarray.Variable(one.name, one.full_index, one.unique_coord.attrs)
                        for one in grouped.groupers}
         self.shape = tuple(map(len, self.coords.values()))
@@ -69,12 +99,18 @@ class Reduction:
 
         dims = list(sizes)
         self._group_axis = dims.index(self._groups.dims[0]) if self._groups else None
+        self._arguments = statistics[how], list(sizes.values()), [dims.index(name) for name in self._reduced]
+        of_cell = self._groups and self._groups.of_cell
         self.engine = _engine.Reduction(
-            statistics[how], list(sizes.values()), [dims.index(name) for name in self._reduced],
-            *([self._groups.of_cell, self._groups.count, self._group_axis] if self._groups else []))
+            *self._arguments, *([] if of_cell is None else [of_cell, self._groups.count, self._group_axis]))
         self._label(coords)
-        self.identity = repr((how, self._reduced, self.dims,
-                              self._groups and (self._groups.shape, _identity.checksum(self._groups.of_cell))))
+        self.identity = repr((how, self._reduced, self.dims, self._groups and self._groups.shape,
+                              None if of_cell is None else _identity.checksum(of_cell)))
+
+    def read_groups_with(self, field_of: Callable[[Any], Any]) -> None:
+        """Call it with `Job._field` before `engine` is used in a step. Until then that lacks any lazy groups."""
+        if (groups := self._groups) and groups.lazy is not None:
+            self.engine = _engine.Reduction(*self._arguments, field_of(groups.lazy), groups.count, self._group_axis)
 
     def _dims_to_reduce(self, dim: Any, groups: _Groups | None) -> list[Hashable]:
         if dim is None or dim is ...:
@@ -126,15 +162,18 @@ class Reduction:
         if dtype.kind == "f" or not self.has_empty_groups():
             return extremes.astype(dtype, copy=False)
         extremes = extremes.astype(float)
-        np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups()] = np.nan
+        np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups] = np.nan
         return extremes
 
     def has_empty_groups(self) -> bool:
-        return self._groups is not None and len(self._empty_groups()) > 0
+        return self._groups is not None and len(self._empty_groups) > 0
 
+    @functools.cached_property
     def _empty_groups(self) -> np.ndarray:
         assert self._groups is not None
-        return np.setdiff1d(np.arange(self._groups.count), self._groups.of_cell)
+        lazy = self._groups.lazy
+        met = self._groups.of_cell if lazy is None else _distinct(lazy.data)
+        return np.setdiff1d(np.arange(self._groups.count), met)
 
 
 def array_of(part: Part) -> np.ndarray:

@@ -18,7 +18,7 @@ from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
 from ._stamps import store_of
 
-_READS_OF_ZARR = [f"get_{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
+_SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
 
 _redirected: list[Any] = []  # in a worker, the job's remote arrays
 _to_close: weakref.WeakSet = weakref.WeakSet()
@@ -56,6 +56,8 @@ def _place_of_file(file: Any) -> tuple[str, Any] | None:
 def _place_of(array: Any) -> tuple[str, Any] | None:
     """Its name, and what `stamp_of` takes. None for an array that a fork can read."""
     package = type(array).__module__.partition(".")[0]
+    if package in ("blockwork", "numpy"):
+        return None
     if package == "zarr":
         return _place_of_zarr(array)
     if package == "netCDF4":
@@ -172,8 +174,10 @@ class RemoteInput(contextlib.AbstractContextManager):
         self._reader = _reader_process.ReaderProcess()
         for array, pickled, place in self._arrays:
             kind = type(array)
-            reads = _READS_OF_ZARR if kind.__module__.startswith("zarr") else ["__getitem__"]
+            selections = _SELECTIONS_OF_ZARR if kind.__module__.startswith("zarr") else []
+            reads = [f"get_{one}" for one in selections] or ["__getitem__"]
             members = {method: self._read_by(method, pickled, place) for method in reads}
+            members |= {f"set_{one}": _refuse_writing for one in selections}
             # A copy, or an array in a restored state, must not go back to reading for itself.
             members["__reduce_ex__"] = lambda _, protocol, number=len(_redirected): (_redirected_array, (number,))
             object.__setattr__(array, "__class__", type(kind)(kind.__name__, (kind,), members | {"__slots__": ()}))
@@ -190,6 +194,10 @@ class RemoteInput(contextlib.AbstractContextManager):
                 raise _changed(place) from None
 
         return read
+
+
+def _refuse_writing(*_: Any, **__: Any) -> None:
+    raise BadInput("a callback cannot write to a remote array that the script has opened: use write_field")
 
 
 def _changed(place: _Place, consequence: str = "") -> BadInput:

@@ -26,7 +26,8 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         field: a DataArray, in memory or lazy.
         how: "sum", "mean", "std", "min", "max" or "count".
         dim: the dimension to reduce, or a list of them. By default those of `by`, or else all.
-        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name.
+        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name. One that is
+            an array of Dask with all of the field's dimensions is never loaded whole.
         output: a .zarr or .nc path, for a result that is to be kept or is too large for memory.
         periodic: makes no difference to the result.
         blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen.
@@ -51,6 +52,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
     call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
+    reduction.read_groups_with(call.job._field)
     call.job._meanwhile = load_xarray
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
     dtype = _sources.type_of(field)

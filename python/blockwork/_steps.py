@@ -49,6 +49,7 @@ class StatisticsSteps:
     _open_scopes: list
     _identity: list[str]
     _source: Callable[[Any], Any]
+    _field: Callable[[Any], Any]
     _callback: Callable[[Callable, int], Callable]
 
     def quantile(self, cells: Any, q: Any) -> Merged:
@@ -157,6 +158,7 @@ class StatisticsSteps:
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
         reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), getattr(cells, "coords", {}))
+        reduction.read_groups_with(self._field)
         self._identity.append(reduction.identity)
         self.grid._dimensions.check_labels_at_run(by)
         if receive is None:

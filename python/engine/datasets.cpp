@@ -104,7 +104,13 @@ void bind_dataset(nb::module_& module) {
              bw::Rereadable all{files};
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
-           });
+           })
+      .def("stamps", [](const bw::Rereadable& self) {
+        Numbers numbers;
+        for (const auto& [path, stamp] : self.inspected)
+          numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
+        return numbers;
+      });
 }
 
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,

@@ -109,6 +109,7 @@ void bind_field(nb::module_& module) {
               const Names& dimensions, const Attributes& attributes) {
              new (self) Field(path, decomposition, dimensions, converted(attributes));
            })
+      .def("keep_axes_whole", &Field::keep_axes_whole)
       .def("along_loop", &Field::along_loop)
       .def("variable",
            [](Field& field, const std::string& name, const Attributes& attributes) {

@@ -103,6 +103,12 @@ void bind_reductions(nb::module_& module) {
   nb::class_<bw::Reduction>(module, "Reduction")
       .def("__init__", make_reduction, "statistic"_a, "shape"_a, "axes"_a,
            "group_of_cell"_a = nb::none(), "group_count"_a = 0, "group_axis"_a = 0)
+      .def("__init__",
+           [](bw::Reduction* self, bw::Statistic statistic, const Integers& shape,
+              const std::vector<int>& axes, const bw::Field& groups, std::int32_t count, int axis) {
+             new (self) bw::Reduction(statistic, bw::Coords(shape), axes,
+                                      bw::Groups{{}, count, axis, groups});
+           })
       .def("choose_blocks", [](const bw::Reduction& self, const std::vector<Integers>& chunks,
                                const bw::RunOptions& options) {
         const bw::Grid grid = self.choose_grid(chunks, options.resources());

@@ -89,3 +89,13 @@ def test_a_mistake_is_refused_and_leaves_no_output(tmp_path, func, arguments, me
     with pytest.raises(bw.BadInput, match=message):
         bw.map_overlap(func, random_field(np.random.default_rng(0), 2), **arguments)
     assert not (tmp_path / "out.zarr").exists()
+
+
+@pytest.mark.parametrize("name", ["series.zarr", "series.nc"])
+def test_large_blocks_give_chunks_that_are_whole_time_series(tmp_path, name):
+    field = xr.DataArray(np.random.default_rng(0).random((1500, 47, 64), "f4"), dims=("time", "lat", "lon"))
+    series = bw.map_overlap(lambda cells: cells, field, depth=0, blocks={"lat": 2, "lon": 2}, output=tmp_path / name,
+                            processes=2, dir=tmp_path / "job")
+    assert series.encoding["preferred_chunks"]["time"] == 1500
+    assert (series - field).chunks, "arithmetic on a result must not load it"
+    np.testing.assert_array_equal(series, field)

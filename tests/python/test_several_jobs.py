@@ -235,11 +235,17 @@ bw.top(field, 1)
     "field = (lazy * n).rolling(x=2).mean()",
     "field = lazy.rolling(x=2).mean()[n:n + 2]",
     "field = lazy.astype(['', 'i1', 'f4'][n])",
+    "mask = xr.open_dataarray(f'mask{n}.nc')\n"
+    "bw.map_overlap(lambda cells: cells + float(mask[0]), field, depth=0, output='a.nc')",
+    "mask, job = bw.open(f'mask{n}.nc', 'mask'), bw.Job(blocks=1)\njob.load(lambda: mask.values)\njob.run()",
+    "field = xr.open_dataarray(f'mask{n}.nc', chunks=2, inline_array=True)",
     "bw.map_overlap(lambda cells: cells > n, field, depth=0, output='warm.nc')",
 ])
 def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     folder = jobs.folder
     xr.DataArray([1., 2., 3., 4.], dims="x", name="sst").to_netcdf(folder / "sst.nc")
+    for n in 1, 2:
+        xr.DataArray([n] * 4, dims="x", name="mask").to_netcdf(folder / f"mask{n}.nc")
     (folder / "analysis.py").write_text(CHANGING.format(change=change))
     (folder / "settings").write_text("1")
     (folder / "stop").touch()

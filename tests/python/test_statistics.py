@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import operator
 import sys
 
@@ -270,3 +271,26 @@ def test_the_same_steps_in_cpp_through_a_death(jobs):
     assert outcome["first_bin"] == np.histogram(values[~np.isnan(values)], 4)[0][0]
     np.testing.assert_array_equal(xr.load_dataarray(jobs.folder / "rise.nc"), sst.roll(lon=-1) - sst.roll(lon=1))
     np.testing.assert_allclose(xr.load_dataarray(jobs.folder / "mean.nc"), np.nanmean(values, 0), rtol=1e-12)
+
+
+@pytest.mark.parametrize("how, dtype", [("mean", "f4"), ("count", "f4"), ("max", "i4")])
+@pytest.mark.parametrize("form", ["array", "name", "labels", "bins"])
+def test_groups_as_large_as_the_field_are_left_to_the_workers(tmp_path, options, how, dtype, form):
+    random, here, script = np.random.default_rng(0), [], os.getpid()
+    field = xr.DataArray(random.integers(99, size=(6, 20, 30)).astype(dtype), dims=("time", "lat", "lon"))
+    eddy = field.copy(data=random.choice([0, 1, 2, 7, np.nan], field.shape)).T.rename("eddy")
+
+    def noting(cells):
+        here.append(cells.size * (os.getpid() == script))
+        return cells
+
+    def reduce(eddy, **arguments):
+        by = dict(array=eddy, name="eddy", labels={"eddy": xr.groupers.UniqueGrouper(labels=[7., 1., 5.])},
+                  bins={"eddy": BinGrouper([-1, 1, 3, 4, 9])})[form]
+        return bw.reduce(field.assign_coords(eddy=eddy), how, by=by, blocks={"time": 2, "lon": 4}, **arguments)
+
+    lazy = eddy.copy(data=eddy.chunk(time=2).data.map_blocks(noting, meta=eddy.data[:0]))
+    result = reduce(lazy, output=tmp_path / "out.nc" if form == "name" else None, **options())
+    xr.testing.assert_identical(result.rename(None), reduce(eddy, **options()))
+    # The script looks through them once, a chunk at a time, if it must find their labels or the empty ones.
+    assert sum(here) <= field.size * ((form in ("array", "name")) + (dtype == "i4"))

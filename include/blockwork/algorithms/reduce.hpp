@@ -35,6 +35,9 @@ struct Groups {
   Array<std::int32_t> of_cell;
   std::int32_t count = 0;
   int axis = 0;  // a reduced axis, along which the result has the groups
+  // In place of `of_cell`, for groups as large as the grid: the blocks read them with their cells.
+  // It has the grid's shape, and may vary only along reduced axes.
+  std::optional<Field> field{};
 };
 
 // What to compute, and the work on each block. It is immutable and cheap to copy.

@@ -51,6 +51,9 @@ class FieldOutput {
   // Asks for chunks of up to this many cells, which may span several blocks. Each is a file of a
   // Zarr store, so large ones suit a field that compresses well. Call it before Job::write_field.
   void chunk_cells(std::int64_t max_cells);
+  // Or asks for chunks that are whole along each axis that the blocks leave whole, such as time
+  // series. Otherwise a large block's chunks are divided along its first axes.
+  void keep_axes_whole();
 
   // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
   template <class T>

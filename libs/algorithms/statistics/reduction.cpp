@@ -131,12 +131,12 @@ std::int64_t broadcast_offset(const Box& box, Coords cell) {
 
 // Calls `visit(group, cells)` for each run of a row's cells that are in one group.
 template <class T>
-void for_each_run(const Groups* groups, const Coords& first, std::span<const T> row,
+void for_each_run(const Array<std::int32_t>* groups, const Coords& first, std::span<const T> row,
                   const auto& visit) {
   if (groups == nullptr) return visit(0, row);
-  const Box& box = groups->of_cell.box();
-  const std::int32_t* group = &groups->of_cell.values()[broadcast_offset(box, first)];
-  const bool is_constant = box.upper[first.size() - 1] == 1;
+  const Box& box = groups->box();
+  const std::int32_t* group = &groups->values()[broadcast_offset(box, first)];
+  const bool is_constant = box.shape()[first.size() - 1] == 1;
   for (std::size_t begin = 0, end = 0; begin < row.size(); begin = end) {
     end = is_constant ? row.size() : begin + 1;
     while (end < row.size() && group[end] == group[begin]) ++end;
@@ -144,7 +144,24 @@ void for_each_run(const Groups* groups, const Coords& first, std::span<const T> 
   }
 }
 
+Array<std::int32_t> read_groups(const Groups& groups, const Box& cells) {
+  Array<std::int32_t> of_cell(cells);
+  groups.field->read(cells).for_each_row(cells, [&](const Coords& first, auto row) {
+    std::ranges::transform(row, &of_cell[first], [&](auto value) {
+      const auto group = static_cast<double>(value);
+      if (group >= -1 && group < groups.count) return static_cast<std::int32_t>(group);
+      throw BadInput(fmt::format("a cell's group is {}, and must be from 0 to {}, or -1", group,
+                                 groups.count - 1));
+    });
+  });
+  return of_cell;
+}
+
 void check_groups(const Groups& groups, const Reduction& reduction) {
+  if (groups.field) {
+    if (groups.field->shape() == reduction.grid_shape() && reduction.reduces(groups.axis)) return;
+    throw BadInput("a field of groups must have the grid's shape, and their axis must be reduced");
+  }
   const Box& box = groups.of_cell.box();
   bool fits = box.lower.size() == reduction.grid_shape().size() && reduction.reduces(groups.axis);
   for (int axis = 0; fits && axis < box.lower.size(); ++axis) {
@@ -197,6 +214,7 @@ Coords Reduction::result_shape() const { return result_box({grid_shape_, grid_sh
 std::int64_t Reduction::partial_bytes(const Coords& blocks) const {
   std::int64_t bytes = 0;
   with_kind<double>(statistic_, [&]<class Kind>(Kind) { bytes = sizeof Kind::empty; });
+  if (groups_ && groups_->field) return bytes * result_shape().product() * blocks.product();
   std::int64_t sharers = 1;
   std::int64_t sharers_of_a_run = 1;  // of cells in one group
   for (int axis = 0; axis < blocks.size(); ++axis) {
@@ -225,10 +243,13 @@ Reduction::Partial Reduction::start(const Block& block) const {
 
 void Reduction::add(Partial& partial, const Values& values, const Box& cells) const {
   const bool reduces_rows = reduces(grid_shape_.size() - 1);
+  const bool reads_groups = groups_ && groups_->field;
+  const auto read = reads_groups ? read_groups(*groups_, cells) : Array<std::int32_t>();
+  const Array<std::int32_t>* groups = reads_groups ? &read : groups_ ? &groups_->of_cell : nullptr;
   values.for_each_row(cells, [&]<class T>(const Coords& first, std::span<const T> row) {
     const std::int64_t offset = broadcast_offset(partial.box, first);
     with_kind<T>(statistic_, [&]<class Kind>(Kind) {
-      for_each_run(groups_.get(), first, row, [&](std::int32_t group, std::span<const T> run) {
+      for_each_run(groups, first, row, [&](std::int32_t group, std::span<const T> run) {
         const auto [found, is_new] = partial.sums.try_emplace(group);
         if (is_new) found->second = Planes<Kind>::make(partial.box.cells());
         const auto sums = Planes<Kind>::in(found->second).from(offset);
@@ -251,6 +272,8 @@ Reduced Reduction::finish(Partial partial) const {
   Reduced reduced{result_box(partial.box), {}};
   if (partial.sums.empty()) {  // in a window that has no cells here, or none in any group
     reduced.numbers = std::vector<double>(reduced.box.cells(), std::nan(""));
+    if (statistic_ == Statistic::count)
+      reduced.numbers = std::vector<std::int64_t>(reduced.box.cells());
     return reduced;
   }
   const std::int64_t group_count = groups_ ? groups_->count : 1;

@@ -176,6 +176,8 @@ FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposi
 
 void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(max_cells); }
 
+void FieldOutput::keep_axes_whole() { file_->keep_axes_whole(); }
+
 void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
                              std::int64_t period) {
   if (iterations < 1 || period < 1) {

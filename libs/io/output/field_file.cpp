@@ -60,6 +60,10 @@ void FieldFile::set_chunk_cells(std::int64_t max_cells) {
   chunks_.join_chunks(max_cells);
 }
 
+void FieldFile::keep_axes_whole() {
+  chunks_ = ChunkGrid(chunks_.decomposition(), usual_chunk_cells, /*keeps_axes_whole=*/true);
+}
+
 std::int64_t FieldFile::record_of(const Block& block) const {
   if (records_.dimension.empty()) return 0;
   const auto record = static_cast<std::int64_t>(block.iteration()) / records_.period;

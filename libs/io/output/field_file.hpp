@@ -50,6 +50,7 @@ class FieldFile final : public Output {
 
   void set_records(Records records);
   void set_chunk_cells(std::int64_t max_cells);
+  void keep_axes_whole();
   void add_variable(Variable variable);
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
   void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
