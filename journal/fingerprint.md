@@ -20,7 +20,8 @@ values, and takes only the type of any other. In a graph, the name of a layer st
 A graph that [we translate](xarray-variables.md) is still hashed by its translation, which does not grow with the number of chunks.
 
 A variable that does differ between machines now gets the job refused. That is right for unseeded random numbers, and a nuisance for a scratch folder, so
-`leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so in such a function a number that is near the present time is left out.
+`leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so a start time is left out too. Our first rule for that was any time within a month of the present,
+in a function that used a name such as `time`. A reviewer saw that it would drop a cutoff date beside `ds.time`. Now the function must call the clock itself, and the value must lie within the life of the process.
 
 ## What it cannot see
 - Files that a callback opens itself and that are not declared re-readable, arrays that are open for writing, and the environment.

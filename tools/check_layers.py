@@ -1,6 +1,8 @@
 #!/usr/bin/python3
-"""Fails if a file includes what its place in the tree forbids."""
+"""Fails if a file includes what its place in the tree forbids, or Python's modules import in a circle."""
 
+import ast
+import graphlib
 import re
 import sys
 from pathlib import Path
@@ -53,7 +55,22 @@ def objection(path, header):
     return None
 
 
+def imported_by(file):
+    """The package's modules that it imports, also inside a function or only for annotations."""
+    for node in ast.walk(ast.parse(file.read_text())):
+        if isinstance(node, ast.ImportFrom) and node.level == 1:
+            yield from [node.module] if node.module else (alias.name for alias in node.names)
+
+
+def circles(package):
+    try:
+        graphlib.TopologicalSorter({file.stem: set(imported_by(file)) for file in package.glob("*.py")}).prepare()
+    except graphlib.CycleError as error:
+        yield f"{package}: a circle of imports: {' imports '.join(reversed(error.args[1]))}"
+
+
 def objections(root):
+    yield from circles(root / "python/blockwork")
     for top in ("include", "src", "libs", "apps", "examples"):
         for file in sorted((root / top).rglob("*.[ch]pp")):
             path = file.relative_to(root)

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
-from . import _outputs
+from . import _outputs, _particle_step, _persistence_step
 from ._block import Answer
 from ._errors import BadInput
 from ._grid import Grid
@@ -90,9 +90,7 @@ class AlgorithmSteps:
             >>> job.run().get(peaks)["id"].tolist()
             [1, 3]
         """
-        from . import _persistence
-
-        return _persistence.declare(self, self._source(cells), of, min_persistence)
+        return _persistence_step.declare(self, self._source(cells), of, min_persistence)
 
     def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
                duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:
@@ -112,6 +110,4 @@ class AlgorithmSteps:
             >>> job.run().get(ends).y.values
             array([5.])
         """
-        from . import _particles
-
-        return _particles.declare_in_own_job(self, u, v, x, y, step, start, end, duration, record_every, sphere)
+        return _particle_step.declare_in_own_job(self, u, v, x, y, step, start, end, duration, record_every, sphere)

@@ -35,8 +35,6 @@ _PACKAGES_OF_VALUES = {"argparse", "array", "builtins", "cftime", "collections",
 _PARTS_OF_DASK = {"Blockwise": ("task", "indices", "output_indices", "new_axes", "concatenate", "numblocks", "io_deps"),
                   "GraphNode": ("func", "args", "kwargs", "target", "value"), "TaskRef": ("key",)}
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
-_CLOCKS = {"monotonic", "now", "perf_counter", "time", "utcnow"}
-_FURTHEST_DEADLINE_SECONDS = 30 * 86400
 
 
 def _instructions(code: CodeType) -> Iterator[dis.Instruction]:
@@ -80,15 +78,31 @@ def _is_analysts(module: str) -> bool:
         file.startswith(sysconfig.get_path("stdlib") + os.sep) or re.search("/(site|dist)-packages/", file))
 
 
-def _is_reading_of_clock(value: Any) -> bool:
-    """A start or a deadline, which differs in every run, in a function that looks at a clock."""
-    if isinstance(value, datetime.datetime):
-        value = value.timestamp()
-    if not isinstance(value, float):
-        return False
-    is_monotonic = value != round(value, 6) and abs(value - time.monotonic()) < min(
-        _FURTHEST_DEADLINE_SECONDS, time.monotonic() / 2)
-    return is_monotonic or abs(value - time.time()) < _FURTHEST_DEADLINE_SECONDS
+def _age_of_process_seconds() -> float:
+    with open("/proc/self/stat", "rb") as stat:
+        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+
+
+def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
+    """Those of a function's variables that were read, in this process, from a clock that it calls too.
+
+    They differ in every run, as in `time.time() - started`. No setting looks like one by chance.
+    """
+    def calls(clock: Any, *owners: Any) -> bool:
+        return any(value is clock or (clock.__name__ in names and any(value is owner for owner in owners))
+                   for value in variables.values())
+
+    def is_reading(value: Any, now: float) -> bool:
+        return type(value) is float and 0 <= now - value <= _age_of_process_seconds()
+
+    found = {name for clock in (time.time, time.monotonic, time.perf_counter) if calls(clock, time)
+             for name, value in variables.items()
+             if is_reading(value, clock()) and (clock is time.time or value != round(value, 2))}
+    if calls(datetime.datetime.now, datetime, datetime.datetime):
+        found |= {name for name, value in variables.items()
+                  if type(value) is datetime.datetime and is_reading(value.timestamp(), time.time())}
+    return found
 
 
 @functools.cache
@@ -210,8 +224,9 @@ class Digest:
         for name, value in list(variables.items()):
             if isinstance(value, ModuleType) and _is_analysts(value.__name__):  # as in `settings.threshold`
                 variables |= {f"{name}.{inner}": vars(value)[inner] for inner in names & vars(value).keys()}
-        used = {name: value for name, value in variables.items() if name.rpartition(".")[2] not in self.left_out
-                and not (names & _CLOCKS and _is_reading_of_clock(value))}
+        starts = _start_times(variables, names)
+        used = {name: value for name, value in variables.items()
+                if name.rpartition(".")[2] not in self.left_out and name not in starts}
         return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
                 sorted(used.items())]
 

@@ -8,13 +8,13 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _pickling,
-               _remote, _sources, _state)
+from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook, _options,
+               _pickling, _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
 from ._digest import Digest, cells_of
 from ._dimensions import names_of
-from ._errors import BadInput
+from ._errors import BadInput, JobFailed
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._output_steps import OutputSteps
 from ._random import Generators
@@ -25,6 +25,18 @@ from ._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
+
+
+@contextlib.contextmanager
+def _explaining_refusals() -> Iterator[None]:
+    """The engine knows only that two fingerprints differ."""
+    try:
+        yield
+    except (BadInput, JobFailed) as error:
+        if "another program, plan" in str(error):
+            error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
+                          "inside the callback, or name it in job.leave_out_of_fingerprint",)
+        raise
 
 
 class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
@@ -198,7 +210,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         self._variables.check(*fields)
         finders = [finder_of(field, self.grid) for field in fields]
-        self._plan.swap_ghosts(_fields.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
+        self._plan.swap_ghosts(_ghosts.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
                  receive: Callable[..., Any]) -> None:
@@ -408,7 +420,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         with remote:
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
-            return self._launch(run_options, identity, rereadable, remote, finish)
+            with _explaining_refusals():
+                return self._launch(run_options, identity, rereadable, remote, finish)
 
     def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput,
                 finish: Callable[[Result], None] | None) -> Result:

@@ -13,8 +13,6 @@ from ._errors import BadInput, warn
 if TYPE_CHECKING:
     import pandas
 
-    from ._job import Job
-
 SUMMARIES = "sum", "min", "max"
 
 
@@ -73,7 +71,7 @@ class LabelStep:
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
     """
 
-    def __init__(self, job: "Job", cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
+    def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):

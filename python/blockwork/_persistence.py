@@ -1,30 +1,13 @@
-"""Merge trees: `bw.persistence`, and the same as a step of a job."""
+"""Merge trees in one call."""
 
-import numbers
 from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
-from . import _engine
-from ._block import Answer
-from ._errors import BadInput
 from ._library import LibraryCall
+from ._persistence_step import declare
 
 if TYPE_CHECKING:
     import pandas
-
-    from ._job import Job
-
-
-def declare(job: "Job", source: Any, of: str, min_persistence: float) -> Answer:
-    if of not in ("maxima", "minima"):
-        raise BadInput(f'`of` must be "maxima" or "minima", and not {of!r}')
-    if not isinstance(min_persistence, numbers.Real):
-        raise BadInput(f"min_persistence must be a number, and not {min_persistence!r}")
-    import pandas
-
-    job._identity.append(repr((of, float(min_persistence))))
-    columns_of = _engine.Persistence(job._plan, source, of == "maxima", float(min_persistence)).gather(job._plan)
-    return Answer(job.grid, lambda result: pandas.DataFrame(columns_of(result), copy=False))
 
 
 def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,

@@ -17,10 +17,10 @@ import warnings
 from multiprocessing.connection import Connection
 from typing import Any
 
+from . import _engine
 from ._node import HANDOVER_VARIABLE
 from ._stamps import stamp_of
 
-_DEADLINE_SECONDS = 600
 _START = "import sys; sys.path[:] = sys.argv[2:]; from blockwork._reader_process import serve; serve(int(sys.argv[1]))"
 
 
@@ -52,8 +52,7 @@ class ReaderProcess:
                 self._start()
             try:
                 self._connection.send((function, arguments))
-                if not self._connection.poll(_DEADLINE_SECONDS):
-                    raise TimeoutError(f"no answer in {_DEADLINE_SECONDS} s")
+                self._await_reply()
                 error, value = self._connection.recv()
             except BaseException as broken:
                 self.stop()  # or the next request would get this one's reply
@@ -63,6 +62,19 @@ class ReaderProcess:
         if error is None:
             return value
         raise Changed if error == Changed.__name__ else OSError(f"cannot read {name}: {error}: {value}")
+
+    def _await_reply(self) -> None:
+        """A read may take any time while data arrives, which shows as processor time."""
+        before = None
+        while (used := self._processor_ticks()) != before:
+            if _engine.wait_for_input(self._connection.poll):
+                return
+            before = used
+        raise TimeoutError(_engine.describe_timeout())
+
+    def _processor_ticks(self) -> list[bytes]:
+        with open(f"/proc/{self._process.pid}/stat", "rb") as stat:
+            return stat.read().rpartition(b")")[2].split()[11:13]
 
     def stop(self) -> None:
         if self._owner == os.getpid():

@@ -33,3 +33,14 @@ def test_what_a_file_may_include(tmp_path, file, header, allowed):
     done = subprocess.run([CHECK, tmp_path], capture_output=True, text=True)
     assert (done.returncode == 0) == allowed
     assert (file in done.stderr) != allowed
+
+
+@pytest.mark.parametrize("text, allowed", [
+    ("from . import _c", True), ("from . import _a, _c", False), ("def late():\n    from ._a import name", False)])
+def test_python_has_no_circle_of_imports(tmp_path, text, allowed):
+    (package := tmp_path / "python/blockwork").mkdir(parents=True)
+    (package / "_a.py").write_text("from ._b import name")
+    (package / "_b.py").write_text(text)
+    done = subprocess.run([CHECK, tmp_path], capture_output=True, text=True)
+    assert (done.returncode == 0) == allowed
+    assert ("_a imports _b" in done.stderr) != allowed

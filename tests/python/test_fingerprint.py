@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -21,6 +22,8 @@ n = settings.n
 lazy, plain = xr.open_dataarray("sst.nc", chunks=dict(t=2, x=3)), xr.open_dataarray("sst.nc")
 log, lock, random = logging.getLogger(uuid.uuid4().hex), threading.Lock(), np.random.default_rng()
 started, ticks, today = time.time(), time.perf_counter(), datetime.datetime.now()
+cutoff = datetime.datetime.fromtimestamp(settings.now - 86400 * n)
+deadline = settings.now + n
 
 @dataclasses.dataclass
 class Model:
@@ -44,6 +47,8 @@ lambda cells: settings.limit(cells)
 lambda cells: cells > Limits.top
 lambda: (log, lock, random, np.random.rand(), n)
 lambda: (time.time() - started, time.perf_counter() - ticks, datetime.datetime.now() - today, n)
+lambda cells: cells.time > cutoff
+lambda: time.time() > deadline
 functools.partial(ndimage.gaussian_filter, sigma=n)
 numba.njit(helper)
 functools.cache(helper)
@@ -97,7 +102,8 @@ def digests(tmp_path_factory):
     """From three interpreters, of which the last has another setting."""
     folder = tmp_path_factory.mktemp("digests")
     xr.DataArray(np.arange(36.).reshape(6, 6), dict(x=range(6)), ("t", "x"), "sst").to_netcdf(folder / "sst.nc")
-    (folder / "settings.py").write_text("import sys\nn = int(sys.argv[1])\ndef limit(cells): return cells > n\n")
+    (folder / "settings.py").write_text(
+        f"import sys\nn, now = int(sys.argv[1]), {time.time() + 3600}\ndef limit(cells): return cells > n\n")
     (folder / "job.py").write_text(PRELUDE + f"print(json.dumps(list(map(digest_of, [{', '.join(VALUES)}]))))")
     runs = [subprocess.Popen([sys.executable, "job.py", n], cwd=folder, stdout=subprocess.PIPE,
                              env=os.environ | {"PYTHONHASHSEED": str(seed)}) for seed, n in enumerate("112", 1)]

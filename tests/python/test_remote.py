@@ -13,6 +13,7 @@ import sys
 import tempfile
 import textwrap
 import threading
+import time
 from urllib.parse import unquote
 
 import numpy as np
@@ -43,6 +44,8 @@ class Server(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         version = "new" if (self.server.folder / "replace").exists() else "old"
+        while (self.server.folder / "stall").exists():
+            time.sleep(0.1)
         path, _, query = self.path.partition("?")
         file = self.server.folder / version / path.lstrip("/")
         data = self.opendap(version, query) if path == "/u.dods" else file.read_bytes() if file.is_file() else None
@@ -65,9 +68,9 @@ class Server(http.server.BaseHTTPRequestHandler):
     def opendap(version, query):
         ranges = [part.rstrip("]").split(":") for part in unquote(query).split("[")[1:]]
         ranges = ranges or [[0, STEPS - 1], [0, 7], [0, 7]]
-        time, y, x = [range(int(along[0]), int(along[-1]) + 1) for along in ranges]
-        cells = np.repeat(np.array(time) + 1000 * (version == "new"), len(y) * len(x)).astype(">f4")
-        dds = f"Dataset {{\n Float32 u[time = {len(time)}][y = {len(y)}][x = {len(x)}];\n}} u;\nData:\n"
+        steps, y, x = [range(int(along[0]), int(along[-1]) + 1) for along in ranges]
+        cells = np.repeat(np.array(steps) + 1000 * (version == "new"), len(y) * len(x)).astype(">f4")
+        dds = f"Dataset {{\n Float32 u[time = {len(steps)}][y = {len(y)}][x = {len(x)}];\n}} u;\nData:\n"
         return dds.encode() + np.array([cells.size] * 2, ">i4").tobytes() + cells.tobytes()
 
     def log_message(self, *_):
@@ -147,6 +150,20 @@ def test_a_remote_array_that_changes_during_the_job_is_refused(analyse, source):
     job = analyse(SOURCES[source], REPLACING)
     assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
     assert "finished" not in job.stdout
+
+
+def test_a_server_that_stops_answering_is_named(analyse, tmp_path):
+    job = analyse(SOURCES["bytes"], """
+        import os
+        os.environ["BLOCKWORK_INPUT_TIMEOUT"] = "3"
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: open("stall", "w").close() or u[9].values)
+        try:
+            job.run(processes=1)
+        finally:
+            os.remove("stall")
+        """)
+    assert job.returncode == 1 and re.search("cannot read .*u.nc.*no progress in 3 s", job.stderr), job.stderr
 
 
 def test_a_source_that_cannot_be_watched_gives_a_warning(analyse, tmp_path):

@@ -256,6 +256,7 @@ def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     (folder / "settings").write_text("2")
     refused = blockwork("resume", folder / "job")
     assert refused.returncode != 0 and "another program, plan, arguments, input" in refused.stderr
+    assert "leave_out_of_fingerprint" in refused.stderr
     (folder / "settings").write_text("1")
     resumed = blockwork("resume", folder / "job")
     assert resumed.returncode == 0, resumed.stderr

@@ -1,0 +1,241 @@
+"""Declares the steps that carry particles through a flow, for `bw.advect` and `Job.advect`."""
+
+import dataclasses
+import datetime
+import hashlib
+import math
+import numbers
+import re
+from collections.abc import Hashable, Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _engine
+from ._block import Answer
+from ._errors import BadInput, warn
+from ._matching import Fields
+
+if TYPE_CHECKING:
+    import xarray
+
+_NAMES = {"x": r"x|lon.*|x[tuqh_].*", "y": r"y|lat.*|y[tuqh_].*"}
+_DEGREES = {"x": r"degrees?_?e(ast)?", "y": r"degrees?_?n(orth)?"}
+_SPEED = r"(c|centi)?m(et(er|re)s?)?\s*(/\s*|per )?[ .*]?s(ec(ond)?)?(\^?-1|\*\*-1)?"
+_SECONDS_IN = {"s": 1, "sec": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400}
+
+
+def _is_axis(field: Any, dim: Hashable, axis: str) -> bool:
+    attrs = field[dim].attrs
+    return bool(re.fullmatch(_NAMES[axis], str(dim), re.I) or attrs.get("axis") == axis.upper()
+                or re.fullmatch(_DEGREES[axis], str(attrs.get("units")), re.I))
+
+
+def _is_time(field: Any, dim: Hashable) -> bool:
+    return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
+
+
+def _flow_dims(field: Any) -> tuple[Hashable, ...]:
+    """(time, y, x), or (y, x), by their names and attributes; or in their order, if those say nothing."""
+    times = [dim for dim in field.dims if _is_time(field, dim)]
+    space = [dim for dim in field.dims if dim not in times and field.sizes[dim] > 1]
+    if len(times) > 1 or len(space) != 2:
+        raise BadInput(f"the flow has the dimensions {field.dims}, but particles move in two, and in time: select "
+                       "one level with .isel(), or name the dimensions with dims=(time, y, x)")
+    if _is_axis(field, space[0], "x") or _is_axis(field, space[1], "y"):
+        space.reverse()
+    return (*times, *space)
+
+
+def arranged(u: Any, v: Any, dims: Sequence[Hashable] | None) -> list[Any]:
+    """The two fields with exactly the dimensions time, y and x."""
+    if not all(hasattr(field, "coords") and not hasattr(field, "data_vars") for field in (u, v)):
+        raise BadInput("u and v must be xarray.DataArrays, with the coordinates of their cells")
+    dims = tuple(dims or _flow_dims(u))
+    fields = []
+    for name, field in ("u", u), ("v", v):
+        field = field.squeeze([dim for dim in field.dims if dim not in dims and field.sizes[dim] == 1])
+        if set(field.dims) != set(dims) or len(dims) not in (2, 3):
+            raise BadInput(f"{name} has the dimensions {field.dims}, and not {dims}: u and v must be on the same "
+                           "cells, so bring a staggered velocity to the cells' centers first")
+        fields.append(field.transpose(*dims))
+    for dim in dims[-2:]:
+        if dim not in u.coords:
+            raise BadInput(f"{dim} has no coordinate, so the particles' positions would have no meaning: give it one "
+                           "with assign_coords. Grids with two-dimensional coordinates are not supported")
+    if len(dims) == 3:
+        return fields
+    return [field.drop_vars("time", errors="ignore").expand_dims("time") for field in fields]
+
+
+def _velocity_scale(field: Any, name: str) -> float:
+    """To m/s."""
+    units = str(field.attrs.get("units", "m/s"))
+    if not (form := re.fullmatch(_SPEED, units.strip(), re.I)):
+        raise BadInput(f"on the sphere {name} must be in m/s or cm/s, but its units are {units!r}")
+    return 0.01 if form[1] else 1
+
+
+def _is_plain_number(span: Any) -> bool:
+    return isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64)
+
+
+def _check_units(u: Any, sphere: bool, scale: float) -> None:
+    if scale != 1:
+        warn(f"the velocity is divided by 100, since its units are {u.attrs['units']!r}. Arithmetic may keep "
+             'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
+    length_unit = str(u[u.dims[-1]].attrs.get("units")).strip().lower()
+    speed = re.fullmatch(_SPEED, str(u.attrs.get("units")).strip(), re.I)
+    if not sphere and speed and re.fullmatch(r"km|kilomet.*" + ("|m|met(er|re)s?" if speed[1] else ""), length_unit):
+        raise BadInput(f"on a plane nothing is converted, but the velocity is in {speed[0]} and the coordinates are in "
+                       f"{length_unit}: scale one of them, and correct its `units`")
+
+
+def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
+    low, high = min(axis), max(axis)
+    if outside := np.count_nonzero((seeds < low) | (seeds > high)):
+        warn(f"{outside} of {seeds.size} particles start with {name} outside the grid, whose {dim} goes from {low:g} "
+             f"to {high:g}, so they are NaN. If {dim} wraps around, name it in `periodic`")
+
+
+@dataclasses.dataclass
+class _Clock:
+    """Turns times into numbers: seconds since the first snapshot for dates, or else the axis's own."""
+
+    coordinate: Any
+    on_sphere: bool
+
+    def __post_init__(self) -> None:
+        self.origin = self.coordinate.values[0]
+        self.has_dates = self.coordinate.dtype.kind in "MmO"
+        self.unit = 1.0  # of a plain number on the axis
+        if self.on_sphere and not self.has_dates:
+            unit = str(self.coordinate.attrs.get("units", "")).split(" ")[0].lower()
+            unit = unit if unit == "s" else unit.rstrip("s")
+            if unit not in _SECONDS_IN and self.coordinate.size > 1:
+                raise BadInput(f"{self.coordinate.name} holds plain numbers of an unknown unit: give it dates, or "
+                               'a `units` attribute such as "days"')
+            self.unit = _SECONDS_IN.get(unit, 1)
+
+    def length(self, span: Any, name: str) -> float:
+        import pandas
+
+        if _is_plain_number(span):
+            if self.has_dates:
+                raise BadInput(f'`{name}` needs a unit, as in "6h", since the flow has dates')
+            return float(span) * self.unit
+        if not self.has_dates and not self.on_sphere:
+            raise BadInput(f"`{name}` must be a plain number, as the flow's times are")
+        try:
+            if isinstance(span, str) and re.fullmatch(r"[-+\d.\s]+", span):
+                raise ValueError("pandas would take it for nanoseconds")
+            return pandas.Timedelta(span).total_seconds()
+        except ValueError:
+            raise BadInput(f'`{name}` must be a length of time such as "6h", and not {span!r}') from None
+
+    def number(self, time: Any, name: str) -> float:
+        time = getattr(time, "values", time)
+        time = time[()] if isinstance(time, np.ndarray) else time
+        try:
+            if not self.has_dates:
+                return float(time) * self.unit
+            if self.coordinate.dtype.kind == "M":
+                time = np.datetime64(time)
+            elif self.coordinate.dtype.kind == "O" and isinstance(time, str):
+                fields = dict(zip(["year", "month", "day", "hour", "minute", "second"],
+                                  [*map(int, re.findall(r"\d+", time)), 0, 0, 0]))
+                time = self.origin.replace(**fields, microsecond=0)
+            return self.length(time - self.origin, name)
+        except (TypeError, ValueError):
+            raise BadInput(f"`{name}` must be a time like those of the flow, and not {time!r}") from None
+
+    def time(self, number: float) -> Any:
+        if not self.has_dates:
+            return number / self.unit
+        is_numpy = self.coordinate.dtype.kind != "O"
+        return self.origin + (np.timedelta64(round(number * 1e6), "us") if is_numpy
+                              else datetime.timedelta(seconds=number))
+
+
+def _seeds(x: Any, y: Any) -> "tuple[xarray.DataArray, xarray.DataArray]":
+    import xarray
+
+    try:
+        if not (hasattr(x, "coords") and hasattr(y, "coords")):
+            x, y = np.broadcast_arrays(np.asarray(x, float), np.asarray(y, float))
+            dims = ["particle"] if x.ndim == 1 else [f"particle_{axis}" for axis in range(x.ndim)]
+            return xarray.DataArray(x, dims=dims), xarray.DataArray(y, dims=dims)
+        y, x = xarray.broadcast(*xarray.align(y, x, join="exact"))
+    except (TypeError, ValueError) as error:
+        raise BadInput(f"x and y must be numbers of matching shapes: {error}") from None
+    clashes = {name: f"{name}0" for name in ("x", "y", "time") if name in x.dims or name in x.coords}
+    return x.rename(clashes), y.rename(clashes)
+
+
+def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end: Any, duration: Any,
+            record_every: int | None, sphere: bool | None) -> Answer:
+    """`u` and `v` have the dimensions time, y and x."""
+    import xarray
+
+    time_dim, y_dim, x_dim = u.dims
+    if sphere is None:
+        sphere = str(x_dim).lower().startswith("lon") or "degree" in str(u[x_dim].attrs.get("units")).lower()
+    scale = _velocity_scale(u, "u") if sphere else 1
+    if sphere and _velocity_scale(v, "v") != scale:
+        raise BadInput("u and v have different units")
+    _check_units(u, sphere, scale)
+    clock = _Clock(u[time_dim], sphere)
+    times = [clock.number(time, "time") for time in clock.coordinate.values]
+    if times != sorted(times):
+        raise BadInput(f"the flow's times must rise: use .sortby({time_dim!r}), and a negative `duration` to go back")
+    if end is not None and duration is not None:
+        raise BadInput("give `end` or `duration`, but not both")
+    if end is None and duration is None and len(times) == 1:
+        raise BadInput("the flow is steady, so give a `duration`")
+    if (sphere and len(times) == 1 and not clock.has_dates and duration is not None
+            and _is_plain_number(step) != _is_plain_number(duration)):
+        raise BadInput('give a unit to both `step` and `duration`, as in "5D", or give both in seconds')
+    length = None if duration is None else clock.length(duration, "duration")
+    first = clock.number(start, "start") if start is not None else times[-1 if length and length < 0 else 0]
+    last = first + length if length is not None else times[-1] if end is None else clock.number(end, "end")
+    if len(times) > 1 and not times[0] <= min(first, last) <= max(first, last) <= times[-1]:
+        raise BadInput(f"the particles move from {clock.time(first)} to {clock.time(last)}, but the flow lasts only "
+                       f"from {clock.time(times[0])} to {clock.time(times[-1])}")
+    if not (max_step := abs(clock.length(step, "step"))) > 0:
+        raise BadInput("`step` must not be zero")
+    if record_every is not None and (not isinstance(record_every, numbers.Integral) or record_every < 1):
+        raise BadInput(f"`record_every` is a number of steps, from 1 up, and not {record_every!r}")
+    every = int(record_every or 1)
+    steps = every * max(1, math.ceil(abs(last - first) / max_step / every * (1 - 1e-12)))
+
+    x, y = _seeds(x, y)
+    flat = [np.ascontiguousarray(seeds.values, float).ravel() for seeds in (x, y)]
+    axes = [times, *(u[dim].values.astype(float).tolist() for dim in (y_dim, x_dim))]
+    for name, seeds, axis in ("x", flat[0], 2), ("y", flat[1], 1):
+        if axis not in job.grid._periodic_axes:
+            _warn_of_seeds_outside(seeds, axes[axis], name, u.dims[axis])
+    job._identity.append(repr((hashlib.sha256(b"".join(flat)).hexdigest(), axes, sphere, first, last, steps, every)))
+    positions_of = _engine.advect(job._plan, job._field(u), job._field(v), axes, sphere, scale, *flat, first, last,
+                                  steps, every if record_every else 0)
+
+    def read(result: Any) -> "xarray.Dataset":
+        dims = ("time", *x.dims) if record_every else x.dims
+        shape = (steps // every + 1, *x.shape) if record_every else x.shape
+        recorded = [clock.time(at) for at in np.linspace(first, last, steps // every + 1 if record_every else 2)]
+        return xarray.Dataset({name: (dims, values.reshape(shape), u[dim].attrs.get("units") and
+                                      {"units": u[dim].attrs["units"]})
+                               for name, dim, values in zip("xy", (x_dim, y_dim), positions_of(result))},
+                              coords={**x.coords, "time": recorded if record_every else recorded[-1]})
+
+    return Answer(job.grid, read)
+
+
+def declare_in_own_job(job: Any, u: Any, v: Any, *others: Any) -> Answer:
+    if len(job.grid.cells) != 3:
+        raise BadInput("particles need a job with the dimensions time, y and x, as Job.like(u) makes it")
+    u, v = arranged(u, v, job.grid._dimensions.declared)
+    Fields({"u": u, "v": v})
+    if _is_axis(u, u.dims[1], "x") or _is_axis(u, u.dims[2], "y") or any(_is_time(u, dim) for dim in u.dims[1:]):
+        raise BadInput(f"particles need a job with the dimensions time, y and x in that order, and not {u.dims}: "
+                       "transpose u before Job.like(u)")
+    return declare(job, u, v, *others)
