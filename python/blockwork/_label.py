@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING, Any
 from ._errors import BadInput, warn
 from ._input import names_in
 from ._label_step import LabelStep, checked_measure
-from ._library import Fields, LibraryCall, without_epoch
+from ._library import LibraryCall
+from ._matching import Fields, without_epoch
 
 if TYPE_CHECKING:
     import pandas

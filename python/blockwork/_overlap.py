@@ -10,7 +10,8 @@ import numpy as np
 
 from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
 from ._errors import BadInput, warn
-from ._library import Fields, LibraryCall, open_output
+from ._library import LibraryCall, open_output
+from ._matching import Fields
 
 if TYPE_CHECKING:
     import xarray

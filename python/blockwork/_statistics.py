@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
-from ._library import Fields, LibraryCall, load_xarray, open_output, without_epoch
+from ._library import LibraryCall, load_xarray, open_output
+from ._matching import Fields, without_epoch
 from ._reduction import Reduction
 
 if TYPE_CHECKING:
