@@ -30,6 +30,7 @@ in a function that used a name such as `time`. A reviewer saw that it would drop
 
 ## Warnings
 `map_overlap` returned an answer that its own check had found to depend on the blocks: `a - a.mean(0)` was off by 1.8 m/s, under one line of warning.
+The check shrank a block, so it was blind where blocks are one snapshot thick, which is the usual case. It now widens those instead.
 The rule is now that a check which finds an answer wrong raises an error. We went through every warning in both languages.
 
 | warning | now |

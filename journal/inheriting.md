@@ -35,6 +35,7 @@ which start one pool of threads for the life of the process.
 The [walk that makes the fingerprint](fingerprint.md) also finds the arrays, wherever they lie. In the worker, each remote one gets a subclass whose reads go to that
 interpreter. So `block.read`, a graph of Dask and a callback's own `u[3].values` all take one route. The script tries an interpreter of its own first, and so
 refuses an array that cannot be opened afresh before anything is forked. What is not an array, such as a file system of fsspec or a pool of threads, is refused if a callback names it.
+One that lies deeper, say in an object of settings, may never be used, so it does not stop the job. In a worker, any use of it raises the same error.
 
 ## Changes during the job
 A stamp (ETag, time and size) is part of the fingerprint, and is asked for again after every read. If it is the same after the read, the read saw the right version.
@@ -47,5 +48,5 @@ keep the script's variables alive through the engine, so HDF5 was left to close 
 
 ## What is left
 - A file that is replaced between its opening and the start of the job is read as it is now, with the old coordinates.
-- A live object that lies inside an object of your own class is not refused. Its sockets are dead, and a callback that hangs is [timed out](quarantine.md).
+- We know the live objects of only some libraries. Another's sockets are dead, and a callback that hangs on its threads is [timed out](quarantine.md).
 - The reading interpreters are outside `--memory`, and share no chunks.

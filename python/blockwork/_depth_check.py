@@ -1,7 +1,7 @@
 """Tests whether the function of `map_overlap` looks further than its `depth`.
 
-A smaller block with its own halo is as good a block as any, so the function must give it the same values.
-This is a spot check: it proves nothing if they agree, and it cannot shrink a block that is one cell thick.
+A smaller or larger block with its own halo is as good a block as any, so the function must give it the same
+values. This is a spot check: it proves nothing if they agree.
 """
 
 import contextlib
@@ -26,22 +26,36 @@ def _differ(a: np.ndarray, b: np.ndarray) -> bool:
     return not np.allclose(a, b, rtol=0, atol=_ROUNDING * np.abs(a[np.isfinite(a)]).max(initial=0), equal_nan=True)
 
 
-def axis_with_too_little_depth(func: Callable, arrays: Sequence[np.ndarray], result: np.ndarray,
-                               depths: Sequence[int], divided_axes: Sequence[int]) -> int | None:
-    """`result` is what `func` returned for `arrays`. They all have the halo."""
+def axis_with_too_little_depth(func: Callable, read: Callable[[Sequence[int]], list[np.ndarray]], result: np.ndarray,
+                               depths: Sequence[int], bounds: Sequence[slice], cells: Sequence[int]) -> int | None:
+    """`read(depths)` gives a block's arrays with that halo, and `result` is what `func` returned for them.
+
+    The block has these `bounds` in a grid of so many `cells`.
+    """
     interior = tuple(slice(width, -width or None) for width in depths)
-
-    def apply_to(part: tuple[slice, ...]) -> np.ndarray:
-        return _fields.unmasked(func(*[array[part].copy() for array in arrays]))[interior]
-
-    for axis in divided_axes:
-        length = result.shape[axis] - 2 * depths[axis]
-        if length < 2:
+    for axis, own in enumerate(bounds):
+        length = own.stop - own.start
+        if length == cells[axis]:
             continue
-        part = (*[slice(None)] * axis, slice((length + 3) // 4, result.shape[axis] - length // 4))
+        # Along this axis, the other block has the cells from `first` to `end`, counted from this one's first.
+        first, end = ((length + 3) // 4, length - length // 4) if length > 1 else (
+            -(own.start > 0), 1 + (own.stop < cells[axis]))
+        wider = read([width + (other == axis) for other, width in enumerate(depths)])
+        arrays = [_cut(array, axis, 1 + first, 1 + end + 2 * depths[axis]) for array in wider]
+        start, stop = max(first, 0), min(end, length)  # the cells that both have
+
+        def again() -> np.ndarray:
+            returned = _fields.unmasked(func(*map(np.copy, arrays)))
+            return _cut(returned[interior], axis, start - first, stop - first).copy()
+
         # A function that fails on a shape which the job never gives it has done nothing wrong.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            smaller = apply_to(part)
-            if _differ(result[part][interior], smaller) and not _differ(smaller, apply_to(part)):  # or it is random
+            other = again()
+            is_different = _differ(_cut(result[interior], axis, start, stop), other)
+            if is_different and not _differ(other, again()):  # or else it is random
                 return axis
     return None
+
+
+def _cut(array: np.ndarray, axis: int, start: int, stop: int) -> np.ndarray:
+    return array[(*[slice(None)] * axis, slice(start, stop))]

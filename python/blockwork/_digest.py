@@ -25,6 +25,7 @@ import numpy as np
 
 from . import _identity
 from ._datasets import Dataset, Variable
+from ._stamps import is_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 # The objects of these packages are values, which their pickles describe.
@@ -117,11 +118,13 @@ class Digest:
     Attributes:
         arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files are not
             hashed, not even by path, since each machine may have a copy.
+        others: the objects of which only the type counts.
         left_out: the names of variables to pass over.
     """
 
     def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
+        self.others: list[Any] = []
         self.left_out = left_out
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
         self._assumed: dict[int, Any] = {}  # those that it has not met yet
@@ -253,7 +256,7 @@ class Digest:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
             return [names, value.shape, str(value.dtype)]
-        if "zarr.Group" in kinds:
+        if "zarr.Group" in kinds and not is_remote(value.store):
             return sorted(value.members())
         if isinstance(value, (Variable, Dataset)):
             self.arrays.append(value)
@@ -270,7 +273,10 @@ class Digest:
         is_value = _package(value) in _PACKAGES_OF_VALUES and not kinds & {
             "numpy.RandomState", "numpy.BitGenerator", "numpy.SeedSequence", "dask.SerializableLock",
             "xarray.SerializableLock"}
-        return self._parts_of_pickle(value) if is_value or _is_analysts(type(value).__module__) else []
+        if is_value or _is_analysts(type(value).__module__):
+            return self._parts_of_pickle(value)
+        self.others.append(value)
+        return []
 
     @staticmethod
     def _parts_of_xarray(value: Any) -> Iterable[Any]:

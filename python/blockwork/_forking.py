@@ -11,10 +11,12 @@ import os
 import sys
 from collections.abc import Iterable
 from pathlib import Path
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from ._digest import names_in_code
 from ._errors import BadInput
+from ._stamps import is_remote
 
 # These share a pool of threads that is started once, so in a fork they wait for it for ever.
 _ON_TOKIO = {"icechunk", "obstore"}
@@ -35,26 +37,50 @@ def _is_live(value: Any) -> bool:
         return bool(getattr(value, "_threads", None)) or ("concurrent", "ProcessPoolExecutor") in kinds
     if kinds & {("fsspec", "AbstractBufferedFile"), ("fsspec", "FSMap"), ("fsspec", "OpenFile")}:
         return _is_live(value.fs)
+    if kinds & {("zarr", "Group"), ("zarr", "Store")}:
+        return is_remote(value.store if ("zarr", "Group") in kinds else value)
     if ("h5py", "HLObject") in kinds and value:  # an object of a file that is open
         return value.file.driver == "fileobj" and not value.file.filename.startswith("<_io.")
     return bool(kinds & {("asyncio", "AbstractEventLoop"), ("distributed", "Client"), ("multiprocessing", "Pool"),
                          ("fsspec", "AsyncFileSystem")})
 
 
-def refuse_live_objects(functions: Iterable[Any], values: Iterable[Any]) -> None:
-    """Raises BadInput if the callbacks' `functions`, or the `values` that they use, cannot work after a fork."""
-    values = [getattr(value, "__self__", value) if type(value).__name__ == "method" else value for value in values]
-    found = [f"the script's {type(value).__module__.partition('.')[0]}.{type(value).__name__}"
-             for value in values if _is_live(value)]
-    if _ON_TOKIO & sys.modules.keys() and _has_started_tokio():
-        modules = [value.__name__ if type(value) is type(sys) else
-                   getattr(value if callable(value) else type(value), "__module__", "") for value in values]
-        modules += [name for function in functions for name in names_in_code(function.__code__)]
-        found += [f"{name}, whose threads the script has started" for name in
-                  sorted(_ON_TOKIO & {str(module).partition(".")[0] for module in modules})]
-    if found:
-        raise BadInput(f"the job uses {found[0]}, and that cannot work in a forked worker. To read data, open it with "
-                       "xarray or Zarr before the job, and use that array. Make anything else inside the callback")
+def _refusal(what: str) -> BadInput:
+    return BadInput(f"the job uses {what}, and that cannot work in a forked worker. To read data, open it with "
+                    "xarray or Zarr before the job, and use that array. Make anything else inside the callback")
+
+
+def _package_of(value: Any) -> str:
+    is_code = isinstance(value, (type, FunctionType, BuiltinFunctionType))
+    name = value.__name__ if isinstance(value, ModuleType) else (value if is_code else type(value)).__module__
+    return str(name).partition(".")[0]
+
+
+def live_objects(functions: Iterable[Any], named: Iterable[Any], reached: Iterable[Any]) -> list[Any]:
+    """Those of all that a job has `reached` which cannot work after a fork, for `start_worker`.
+
+    Raises BadInput if such an object is `named` by the callbacks' `functions`, since they then surely use it.
+    """
+    stuck = _ON_TOKIO if _ON_TOKIO & sys.modules.keys() and _has_started_tokio() else set()
+    named = [value.__self__ if isinstance(value, MethodType) else value for value in named]
+    for value in filter(_is_live, named):
+        raise _refusal(f"the script's {_package_of(value)}.{type(value).__name__}")
+    imported = [name.partition(".")[0] for function in functions for name in names_in_code(function.__code__)]
+    for package in sorted(stuck.intersection([*map(_package_of, named), *imported])):
+        raise _refusal(f"{package}, whose threads the script has started")
+    return [value for value in reached if _package_of(value) in stuck or _is_live(value)]
+
+
+def _disable(value: Any) -> None:
+    """Makes any use of it raise BadInput, where it might otherwise hang."""
+    kind, what = type(value), f"the script's {_package_of(value)}.{type(value).__name__}"
+
+    def refuse(*_: Any) -> None:
+        raise _refusal(what)
+
+    with contextlib.suppress(TypeError):  # its class is written in C or Rust
+        members = {"__slots__": (), "__getattribute__": refuse}
+        object.__setattr__(value, "__class__", type(kind)(kind.__name__, (kind,), members))
 
 
 def flush_streams() -> None:
@@ -63,11 +89,13 @@ def flush_streams() -> None:
             stream.flush()
 
 
-def start_worker(threads: int) -> None:
+def start_worker(threads: int, live: Iterable[Any]) -> None:
     """Runs in each worker before any callback. `threads` is its share of the machine's cores."""
     gc.freeze()  # a collection would write to, and so copy, every inherited page
     os.environ.setdefault("OMP_NUM_THREADS", str(threads))  # the engine's setenv does not show here
     _limit_numba(threads)
+    for value in live:
+        _disable(value)
     if "dask" in sys.modules:  # its pools and clients did not survive the fork
         sys.modules["dask"].config.set(scheduler="synchronous")
     if isinstance(sys.stdout, io.TextIOWrapper):  # a worker is ended without warning

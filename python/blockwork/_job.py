@@ -416,14 +416,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                            self._variables.callbacks)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         remote = _remote.RemoteInput(digest.arrays)
-        _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
+        live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             with _explaining_refusals():
-                return self._launch(run_options, identity, rereadable, remote, finish)
+                return self._launch(run_options, identity, rereadable, remote, live, finish)
 
-    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput,
+    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput, live: list[Any],
                 finish: Callable[[Result], None] | None) -> Result:
         results = []
 
@@ -436,7 +436,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             return {name: printable(note) for name, note in result.notes.items()}
 
         def start_worker(threads: int) -> None:
-            _forking.start_worker(threads)
+            _forking.start_worker(threads, live)
             remote.start_worker()
             _state.save_with_states(self.grid._dimensions.axis_of)
 

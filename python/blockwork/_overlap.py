@@ -3,12 +3,13 @@
 import contextlib
 import inspect
 import os
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
+from ._block import Block
 from ._errors import BadInput, warn
 from ._library import LibraryCall, open_output
 from ._matching import Fields
@@ -48,7 +49,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
-            A few blocks test that, by calling it again on a part of their arrays, and raise BadInput if it
+            A few blocks test that, by calling it again as a smaller or larger block, and raise BadInput if it
             is not so. With `check=True` all do.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
@@ -89,25 +90,26 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     run_options = _options.run_options(options)
     grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
-    readers = [_reader(call.inputs[name], _sources.type_of(field), depths, fill) for name, field in inputs.items()]
+    readers = [_reader(call.inputs[name], _sources.type_of(field), fill) for name, field in inputs.items()]
     apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
     call.job._variables.check(func)
     interior = tuple(slice(width, -width or None) for width in depths)
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
-        arrays = [read(lent, with_halo) for read in readers]
-        if run_options.check or _depth_check.is_sampled(call.job.grid, lent.window(), lent.id()):
-            # The function may change its arguments, and may return the same buffer each time.
-            result = _checked(apply(lent, *map(np.copy, arrays)), with_halo).copy()
-            divided = [axis for axis, length in enumerate(shape) if length < inputs.shape[axis]]
-            if (axis := _depth_check.axis_with_too_little_depth(func, arrays, result, depths, divided)) is not None:
-                dim = inputs.dims[axis]
-                raise BadInput(f"the function of map_overlap looks further along {dim} than its depth of "
+
+        def read(widths: Sequence[int]) -> list[np.ndarray]:
+            return [reader(lent, shape, widths) for reader in readers]
+
+        result = _checked(apply(lent, *read(depths)), with_halo)
+        if 0 not in shape and (run_options.check or _depth_check.is_sampled(call.job.grid, lent.window(), lent.id())):
+            result = result.copy()  # the function may return the same buffer each time
+            bounds = Block(call.job.grid, lent).bounds
+            axis = _depth_check.axis_with_too_little_depth(func, read, result, depths, bounds, inputs.shape)
+            if axis is not None:
+                raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
-                               f"`blocks` that leave {dim} whole")
-        else:
-            result = _checked(apply(lent, *arrays), with_halo)
+                               f"`blocks` that leave {inputs.dims[axis]} whole")
         return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
 
     file = call.output(output, "result")
@@ -137,12 +139,12 @@ def _check_takes(func: Callable, count: int) -> None:
                        f"{error}") from None
 
 
-def _reader(field: Any, dtype: np.dtype, depths: list[int], fill: Any) -> Callable[[Any, tuple], np.ndarray]:
+def _reader(field: Any, dtype: np.dtype, fill: Any) -> Callable[..., np.ndarray]:
     dtype = _type_with_fill(dtype, fill)
     working_type = _sources.working_type(dtype)
 
-    def read(lent: Any, shape: tuple[int, ...]) -> np.ndarray:
-        cells = np.empty(shape, working_type)
+    def read(lent: Any, shape: Sequence[int], depths: Sequence[int]) -> np.ndarray:
+        cells = np.empty([length + 2 * width for length, width in zip(shape, depths)], working_type)
         _engine.read_with_halo(field, lent, depths, cells, working_type.type(fill).item())
         return cells.astype(dtype, copy=False)
 

@@ -16,7 +16,7 @@ from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import store_of
+from ._stamps import is_in_memory, is_remote, unwrapped
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
 
@@ -32,14 +32,8 @@ class _Place:
     whole_stamp: str = ""
 
 
-def _is_in_this_process(file_system: Any) -> bool:
-    return "memory" in getattr(file_system, "sync_fs", file_system).protocol
-
-
 def _place_of_zarr(array: Any) -> tuple[str, Any] | None:
-    store = store_of(array)
-    if type(store).__name__ in ("LocalStore", "MemoryStore", "ZipStore") or (
-            hasattr(store, "fs") and _is_in_this_process(store.fs)):
+    if not is_remote(store := unwrapped(array.store)):
         return None
     return f"{array.path or 'the array'} in {getattr(store, 'path', None) or 'a ' + type(store).__name__}", array
 
@@ -48,7 +42,7 @@ def _place_of_file(file: Any) -> tuple[str, Any] | None:
     if isinstance(file, str):
         return (file, file) if re.match(r"(\[.*\])?(?!file:)\w+://", file) else None
     if hasattr(file, "fs") and hasattr(file, "path"):
-        return None if _is_in_this_process(file.fs) else (file.path, (file.fs, file.path))
+        return None if is_in_memory(file.fs) else (file.path, (file.fs, file.path))
     is_local = not hasattr(file, "read") or isinstance(getattr(file, "raw", file), (io.BytesIO, io.FileIO))
     return None if is_local else (f"a {type(file).__name__}", None)
 

@@ -48,14 +48,24 @@ def _stamp_of_url(url: str) -> str:
         return _stamp_from(dict(reply.headers))
 
 
-def store_of(array: Any) -> Any:
-    """A Zarr array's, without the wrappers that log or cache."""
+def unwrapped(store: Any) -> Any:
+    """A store of Zarr, without the wrappers that log or cache."""
     from zarr.storage import WrapperStore
 
-    store = array.store
     while isinstance(store, WrapperStore):
         store = store._store
     return store
+
+
+def is_in_memory(file_system: Any) -> bool:
+    return "memory" in getattr(file_system, "sync_fs", file_system).protocol
+
+
+def is_remote(store: Any) -> bool:
+    """Any store of Zarr is, unless it is known to work in a fork."""
+    store = unwrapped(store)
+    return type(store).__name__ not in ("LocalStore", "MemoryStore", "ZipStore") and not (
+        hasattr(store, "fs") and is_in_memory(store.fs))
 
 
 async def _stamp_of_key(store: Any, key: str) -> str:
@@ -104,7 +114,7 @@ async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[s
 
 
 async def _stamp_of_array(array: Any, with_chunks: bool) -> str:
-    store, prefix = store_of(array), f"{array.path}/" if array.path else ""
+    store, prefix = unwrapped(array.store), f"{array.path}/" if array.path else ""
     stamp = await _stamp_of_key(store, prefix + ("zarr.json" if array.metadata.zarr_format == 3 else ".zarray"))
     if not (stamp and with_chunks) or hasattr(store, "session"):
         return stamp

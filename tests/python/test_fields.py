@@ -5,7 +5,8 @@ import pytest
 import xarray as xr
 
 import blockwork as bw
-from blockwork._library import Fields, LibraryCall
+from blockwork._library import LibraryCall
+from blockwork._matching import Fields
 from blockwork._sources import BroadcastReader
 
 DIMS = ("time", "lat", "lon")

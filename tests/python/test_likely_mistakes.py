@@ -43,6 +43,13 @@ def test_too_little_depth_is_refused(tmp_path, func, depth, dim):
     assert not (tmp_path / "out.nc").exists()
 
 
+@pytest.mark.parametrize("func, depth", [(lambda cells: cells - cells.mean(axis=0), 0),
+                                         (lambda cells: np.roll(cells, 2, 0), {"time": 1})])
+def test_too_little_depth_is_refused_in_blocks_of_one_snapshot(func, depth):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("time")):
+        overlap(func, depth, blocks={"time": 4})
+
+
 def test_too_little_depth_fails_a_check(tmp_path):
     with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lat")):
         overlap(lambda cells: np.gradient(cells, axis=1), check=True)

@@ -185,6 +185,18 @@ def test_what_cannot_be_opened_afresh_is_refused_before_the_job_starts(analyse, 
     assert "the job's directory" not in job.stderr
 
 
+@pytest.mark.parametrize("use, message", [
+    ("1", None), ("settings['session'].snapshot_id", "icechunk.Session"), ("settings['group']['u'][0]", "zarr.Group")])
+def test_a_live_object_that_lies_deeper_fails_only_if_it_is_used(analyse, use, message):
+    job = analyse(ICECHUNK, f"""
+        settings = dict(session=session, group=zarr.open_group(session.store))
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: settings and {use})
+        job.run(processes=1)
+        """)
+    assert job.returncode == (2 if message else 0) and (message or "") in job.stderr, job.stderr
+
+
 def test_a_pool_of_threads_that_the_script_has_used_is_refused(run):
     with concurrent.futures.ThreadPoolExecutor(1) as pool:
         pool.submit(int).result()
