@@ -35,15 +35,17 @@ class NodeProcess final : public Process, private NodeHost {
   Store& store() override;
   Ledger& ledger() override { return ledger_; }
   void send(const Address& node, Lane lane, NodeMessage message) override;
+  void send_probe(const Address& node, const Probe& probe) override;
+  void set_idle(bool is_idle) override { is_idle_ = is_idle; }
   Congestion take_measured_congestion() override;
   void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
   WorkerGroup start_workers(IncarnationId incarnation) override;
   void tell_worker(std::uint16_t slot, ToWorker message) override;
-  std::optional<CallbackMark> callback_mark(std::uint16_t slot) override {
-    return worker_group_.at(slot)->callback_mark();
+  WorkerSample sample_worker(std::uint16_t slot) override {
+    return worker_group_.at(slot)->sample();
   }
-  std::uint64_t worker_activity(std::uint16_t slot) override {
-    return worker_group_.at(slot)->activity();
+  KernelSample ask_kernel(std::uint16_t slot) override {
+    return worker_group_.at(slot)->kernel_sample();
   }
   ProcessorUse processor_use() override;
   void output_grew(Hash head) override;
@@ -59,6 +61,7 @@ class NodeProcess final : public Process, private NodeHost {
   std::deque<WorkerProcess> workers_;
   std::vector<WorkerProcess*> worker_group_;
   bool ended_ = false;
+  bool is_idle_ = false;
   std::optional<Node> node_;
 };
 
