@@ -19,6 +19,13 @@ The walk follows the analyst's own code wherever it leads, but not the globals o
 values, and takes only the type of any other. In a graph, the name of a layer stands for the hash of that layer, so `a - b` differs from `b - a` whatever their names are.
 A graph that [we translate](xarray-variables.md) is still hashed by its translation, which does not grow with the number of chunks.
 
+| processor time on a busy shared host, one run | the walk | Dask's optimization, which the job needs anyway |
+| --- | --- | --- |
+| an array of 1 GiB | 0.3 s | |
+| a list of a million numbers | 0.6 s | |
+| `cumsum` of 16,384 chunks | 0.3 s | 1.1 s |
+| a rolling mean of them | 13.5 s | 28.1 s |
+
 A variable that does differ between machines now gets the job refused. That is right for unseeded random numbers, and a nuisance for a scratch folder, so
 `leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so a start time is left out too. Our first rule for that was any time within a month of the present,
 in a function that used a name such as `time`. A reviewer saw that it would drop a cutoff date beside `ds.time`. Now the function must call the clock itself, and the value must lie within the life of the process.
