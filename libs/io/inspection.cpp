@@ -10,9 +10,9 @@
 #include <unordered_map>
 
 #include "base/arithmetic.hpp"
+#include "base/deadline.hpp"
 #include "base/threads.hpp"
 #include "io/coordinates.hpp"
-#include "io/deadline.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/stored_array.hpp"
