@@ -8,8 +8,8 @@
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
 
+#include "base/deadline.hpp"
 #include "engine.hpp"
-#include "io/deadline.hpp"
 
 namespace engine {
 namespace {
@@ -140,9 +140,9 @@ nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
 void bind_datasets(nb::module_& module) {
   bind_variable(module);
   bind_dataset(module);
-  module.def("grid_like", grid_like).def("describe_timeout", bw::io::describe_timeout);
+  module.def("grid_like", grid_like).def("describe_timeout", bw::describe_timeout);
   module.def("wait_for_input", [](nb::handle wait_seconds) {
-    return bw::io::wait_for_input([&](std::chrono::duration<double> time) {
+    return bw::wait_for_input([&](std::chrono::duration<double> time) {
       return nb::cast<bool>(wait_seconds(time.count()));
     });
   });
