@@ -17,14 +17,15 @@ import re
 import sys
 import sysconfig
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from . import _identity
-from ._datasets import Variable
+from ._datasets import Dataset, Variable
+from ._stamps import is_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 # The objects of these packages are values, which their pickles describe.
@@ -35,8 +36,6 @@ _PACKAGES_OF_VALUES = {"argparse", "array", "builtins", "cftime", "collections",
 _PARTS_OF_DASK = {"Blockwise": ("task", "indices", "output_indices", "new_axes", "concatenate", "numblocks", "io_deps"),
                   "GraphNode": ("func", "args", "kwargs", "target", "value"), "TaskRef": ("key",)}
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
-_CLOCKS = {"monotonic", "now", "perf_counter", "time", "utcnow"}
-_FURTHEST_DEADLINE_SECONDS = 30 * 86400
 
 
 def _instructions(code: CodeType) -> Iterator[dis.Instruction]:
@@ -80,15 +79,31 @@ def _is_analysts(module: str) -> bool:
         file.startswith(sysconfig.get_path("stdlib") + os.sep) or re.search("/(site|dist)-packages/", file))
 
 
-def _is_reading_of_clock(value: Any) -> bool:
-    """A start or a deadline, which differs in every run, in a function that looks at a clock."""
-    if isinstance(value, datetime.datetime):
-        value = value.timestamp()
-    if not isinstance(value, float):
-        return False
-    is_monotonic = value != round(value, 6) and abs(value - time.monotonic()) < min(
-        _FURTHEST_DEADLINE_SECONDS, time.monotonic() / 2)
-    return is_monotonic or abs(value - time.time()) < _FURTHEST_DEADLINE_SECONDS
+def _age_of_process_seconds() -> float:
+    with open("/proc/self/stat", "rb") as stat:
+        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+
+
+def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
+    """Those of a function's variables that were read, in this process, from a clock that it calls too.
+
+    They differ in every run, as in `time.time() - started`. No setting looks like one by chance.
+    """
+    def calls(clock: Any, *owners: Any) -> bool:
+        return any(value is clock or (clock.__name__ in names and any(value is owner for owner in owners))
+                   for value in variables.values())
+
+    def is_reading(value: Any, now: float) -> bool:
+        return type(value) is float and 0 <= now - value <= _age_of_process_seconds()
+
+    found = {name for clock in (time.time, time.monotonic, time.perf_counter) if calls(clock, time)
+             for name, value in variables.items()
+             if is_reading(value, clock()) and (clock is time.time or value != round(value, 2))}
+    if calls(datetime.datetime.now, datetime, datetime.datetime):
+        found |= {name for name, value in variables.items()
+                  if type(value) is datetime.datetime and is_reading(value.timestamp(), time.time())}
+    return found
 
 
 @functools.cache
@@ -101,18 +116,23 @@ class Digest:
     """Hashes values, and collects the arrays in files and stores that it meets on the way.
 
     Attributes:
-        arrays: those of Zarr, netCDF4 and xarray's backends.
+        arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files are not
+            hashed, not even by path, since each machine may have a copy.
+        others: the objects of which only the type counts.
         left_out: the names of variables to pass over.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
-        self.left_out: set[str] = set()
+        self.others: list[Any] = []
+        self.left_out = left_out
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
+        self._assumed: dict[int, Any] = {}  # those that it has not met yet
         self._layers: Mapping[str, Any] = {}  # of the graph that is being hashed
 
     def assume(self, value: Any, fingerprint: int) -> None:
         self._known[id(value)] = value, str(fingerprint)
+        self._assumed[id(value)] = value
 
     def of(self, *values: Any) -> str:
         limit = sys.getrecursionlimit()
@@ -132,6 +152,9 @@ class Digest:
             return self._hash(self._layers[value]) if value in self._layers else repr(_RANDOM_NAME.sub("", value))
         if kind is tuple:  # not remembered, since a key of Dask hashes differently within its own layer
             return self._joined("tuple", value)
+        if id(value) in self._assumed:
+            self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
+                            for leaf in _identity.leaves_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
@@ -169,11 +192,12 @@ class Digest:
         if isinstance(array, np.ma.MaskedArray):
             return [np.ma.getmask(array), array.filled()]
         about = [str(array.dtype), array.shape]
-        if files := sorted(_identity.paths_of(array)):  # it is mapped, and may be larger than memory
+        if _identity.paths_of(array):  # it is mapped, and may be larger than memory
+            self.arrays.append(array)
             owner = array
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
-            return [*about, files, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0)]
+            return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0)]
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -203,8 +227,9 @@ class Digest:
         for name, value in list(variables.items()):
             if isinstance(value, ModuleType) and _is_analysts(value.__name__):  # as in `settings.threshold`
                 variables |= {f"{name}.{inner}": vars(value)[inner] for inner in names & vars(value).keys()}
-        used = {name: value for name, value in variables.items() if name.rpartition(".")[2] not in self.left_out
-                and not (names & _CLOCKS and _is_reading_of_clock(value))}
+        starts = _start_times(variables, names)
+        used = {name: value for name, value in variables.items()
+                if name.rpartition(".")[2] not in self.left_out and name not in starts}
         return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
                 sorted(used.items())]
 
@@ -230,11 +255,12 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            return [names, value.shape, str(value.dtype), sorted(filter(os.path.exists, _identity.paths_of(value)))]
-        if "zarr.Group" in kinds:
+            return [names, value.shape, str(value.dtype)]
+        if "zarr.Group" in kinds and not is_remote(value.store):
             return sorted(value.members())
-        if isinstance(value, Variable):
-            return [value.name, value.shape, str(value.dtype), value._selections]
+        if isinstance(value, (Variable, Dataset)):
+            self.arrays.append(value)
+            return [value.name, value.shape, str(value.dtype), value._selections] if hasattr(value, "dtype") else []
         if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
             seed = getattr(value.bit_generator.seed_seq, "entropy", None)
             return [seed] if isinstance(seed, int) and seed < 2**64 else []
@@ -247,7 +273,10 @@ class Digest:
         is_value = _package(value) in _PACKAGES_OF_VALUES and not kinds & {
             "numpy.RandomState", "numpy.BitGenerator", "numpy.SeedSequence", "dask.SerializableLock",
             "xarray.SerializableLock"}
-        return self._parts_of_pickle(value) if is_value or _is_analysts(type(value).__module__) else []
+        if is_value or _is_analysts(type(value).__module__):
+            return self._parts_of_pickle(value)
+        self.others.append(value)
+        return []
 
     @staticmethod
     def _parts_of_xarray(value: Any) -> Iterable[Any]:
