@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from . import _versions
 from ._census_copy import VELOCITIES, open_file, used_names
 from ._lazy import NOT_RECOGNISED, require
 from ._packing import PACKING
@@ -108,6 +109,8 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
 
 def files_of(dataset: Any, named: Collection[str]) -> list[str] | None:
     """The files that hold just this Dataset, or None. `named` are the variables that options name."""
+    if _versions.untested():
+        return None
     with contextlib.suppress(OSError, *NOT_RECOGNISED):
         return _find_files(dataset, named) or None
     return None

@@ -12,8 +12,9 @@ import tempfile
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from . import _census_copy, _census_in_place, _model_grids
+from . import _census_copy, _census_in_place, _model_grids, _versions
 from ._errors import BadInput
+from ._xarray import Files
 
 
 def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callable[[], str]) -> list[str]:
@@ -21,6 +22,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
+    Files().inspect([dataset.variables[name] for name in _census_copy.used_names(dataset, named)])
     description = _census_copy.Description(dataset, options, named)
     try:
         model, files_suffice = _recognise(description, options), True
@@ -35,6 +37,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         _refuse_lost_coordinates(dataset, u, model)
     paths = _census_in_place.files_of(dataset, named) if files_suffice else None
     if paths is None:
+        _versions.warn_if_untested()
         return description.write(folder_for_copy())
     if (in_files := _model_grids.recognise(paths, options).summary) != model.summary:
         raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "

@@ -25,6 +25,7 @@ import numpy as np
 
 from . import _identity
 from ._datasets import Variable
+from ._errors import BadInput
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 # The objects of these packages are values, which their pickles describe.
@@ -231,6 +232,10 @@ class Digest:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
             return [names, value.shape, str(value.dtype), sorted(filter(os.path.exists, _identity.paths_of(value)))]
+        if "distributed.Future" in kinds:
+            raise BadInput("the job uses an array that was persisted on a cluster of Dask, or another Future, which its "
+                           "workers cannot reach: use the array from before .persist(), or .compute() it, or write it "
+                           "to Zarr and open that")
         if "zarr.Group" in kinds:
             return sorted(value.members())
         if isinstance(value, Variable):

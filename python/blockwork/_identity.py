@@ -60,21 +60,22 @@ def _topmost_entries(path: str) -> list[str]:
     return entries
 
 
-def leaves_under(lazy: Any) -> Iterator[Any]:
-    """The arrays at the bottom of xarray's wrappers, or of a graph of Dask."""
+def stacks_under(lazy: Any) -> Iterator[list[Any]]:
+    """For each array that xarray has opened, its wrappers from the outermost on, and then the array."""
     if hasattr(lazy, "dask"):
         for name, layer in lazy.dask.layers.items():
             for opened in layer.values() if name.startswith("original-") else ():
-                yield from leaves_under(opened)
+                yield from stacks_under(opened)
         return
-    while hasattr(lazy, "array"):
-        lazy = lazy.array
-    yield lazy
+    stack = [lazy]
+    while hasattr(stack[-1], "array"):
+        stack.append(stack[-1].array)
+    yield stack
 
 
 def _paths_under(lazy: Any) -> Iterator[str]:
     """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
-    return (path for leaf in leaves_under(lazy) for path in _paths_of_leaf(leaf))
+    return (path for stack in stacks_under(lazy) for path in _paths_of_leaf(stack[-1]))
 
 
 def _paths_of_leaf(lazy: Any) -> Iterator[str]:

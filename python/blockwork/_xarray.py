@@ -3,25 +3,27 @@
 Such a variable is a stack of wrappers, or a graph of Dask (see `_dask`), above arrays in files. If
 the wrappers only decode, index and transpose, the stack is translated into a lazy array: the stored
 values come from the engine, and are decoded by xarray's own functions. This looks at xarray's
-private parts, so whatever it does not recognise is left to xarray.
+private parts, so whatever it does not recognise is left to xarray, as is everything unless `_versions`
+knows them.
 """
 
 import contextlib
+import functools
 import itertools
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
-from . import _engine
+from . import _engine, _versions
 from ._dask import Translator
 from ._errors import BadInput
-from ._identity import leaves_under
+from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
+from ._replaced import ReplacementCheck
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
-_PACKING = "scale_factor", "add_offset", "_FillValue", "missing_value"
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
 
 
@@ -38,17 +40,17 @@ def _array_in_file(leaf: Any) -> tuple[str, str | None]:
     return path, leaf.variable_name
 
 
-def _packing(attributes: dict[str, Any]) -> dict[str, Any]:
-    """Those that decode a variable, as text, so that NaN equals NaN."""
-    return {name: str(np.ravel(attributes[name]).astype(float).tolist()) for name in _PACKING if name in attributes}
+def _variables_of(source: Any) -> list[Any]:
+    """Nothing unless it is an object of xarray."""
+    if not type(source).__module__.startswith("xarray."):
+        return []
+    return [getattr(one, "variable", one)
+            for one in (source.data_vars.values() if hasattr(type(source), "data_vars") else [source])]
 
 
 def _data_of(source: Any) -> list[Any]:
-    """What lies beneath each variable of an xarray object. Nothing for any other object."""
-    if not type(source).__module__.startswith("xarray."):
-        return []
-    variables = source.data_vars.values() if hasattr(type(source), "data_vars") else [source]
-    return [getattr(getattr(one, "variable", one), "_data", None) for one in variables]
+    """What lies beneath each variable of an xarray object."""
+    return [getattr(variable, "_data", None) for variable in _variables_of(source)]
 
 
 class Files:
@@ -58,37 +60,45 @@ class Files:
 
     def __init__(self) -> None:
         self._files: dict[str, Any] = {}
+        self._checked: dict[int, Any] = {}  # xarray's arrays in files, by their ids
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
 
     def add(self, sources: Sequence[Any]) -> None:
         """Also forgets all views, since a variable may have been loaded and changed."""
+        self.inspect(sources)
+        self._views.clear()
+        if any(any(self._arrays_under(source)) for source in sources):
+            _versions.warn_if_untested()
+        for source in sources:  # once, and not in every worker
+            self.view_of(source)
+
+    def inspect(self, sources: Sequence[Any]) -> None:
+        """Reads the headers. Raises BadInput if a file is no longer the one that xarray opened."""
         paths = sorted({path for source in sources for path, _ in self._arrays_under(source)}
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):
             self._files.update(zip(paths, _engine.Dataset(paths).files()) if paths else ())
-        for leaf in (leaf for source in sources for data in _data_of(source) for leaf in leaves_under(data)):
-            if path := self._path_if_replaced(leaf):
-                raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
-        self._views.clear()
-        for source in sources:  # once, and not in every worker
-            self.view_of(source)
+        check = functools.cache(ReplacementCheck)
+        for variable in (variable for source in sources for variable in _variables_of(source)):
+            for stack in stacks_under(getattr(variable, "_data", None)):
+                if id(stack[-1]) not in self._checked and (path := self._path_if_replaced(variable, stack, check)):
+                    raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
+                self._checked[id(stack[-1])] = stack[-1]
 
-    def _path_if_replaced(self, leaf: Any) -> str | None:
-        """The engine would read the new file, and xarray decode that by the old one's attributes."""
+    def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         with contextlib.suppress(*NOT_RECOGNISED):
-            require(type(leaf).__name__ == "NetCDF4ArrayWrapper")
-            (path, name), manager = _array_in_file(leaf), leaf.datastore._manager
-            as_opened = manager._cache[manager._key].variables[name].__dict__  # unless xarray has closed the file
-            now = {attribute: value for attribute, (_, value) in self._stored(path, name).attributes().items()}
-            return path if _packing(as_opened) != _packing(now) else None
+            path, name = _array_in_file(stack[-1])
+            remembered = variable.attrs | variable.encoding if variable.encoding.get("source") == path else None
+            stored = name and self._stored(path, name)  # a Zarr array is compared by Zarr itself
+            return path if check().is_replaced(stack, path, stored, remembered) else None
         return None
 
     @staticmethod
     def _arrays_under(source: Any) -> Iterator[tuple[str, str | None]]:
-        for leaf in itertools.chain(*map(leaves_under, _data_of(source))):
+        for stack in itertools.chain(*map(stacks_under, _data_of(source))):
             with contextlib.suppress(*NOT_RECOGNISED):
-                yield _array_in_file(leaf)
+                yield _array_in_file(stack[-1])
 
     def _stored(self, path: str, name: str | None) -> Any:
         return self._files[path].variable(name or self._files[path].first_name())
@@ -103,7 +113,7 @@ class Files:
 
     def view_of(self, source: Any) -> LazyArray | None:
         """None unless `source` is an xarray variable that is lazy, and whose values the result is sure to give."""
-        if not hasattr(type(source), "shape") or not _data_of(source):
+        if not hasattr(type(source), "shape") or not _data_of(source) or _versions.untested():
             return None
         data, = _data_of(source)
         key = data.name if hasattr(data, "dask") else id(data)

@@ -1,0 +1,140 @@
+"""Notices that a file or store is no longer the one that xarray opened.
+
+xarray keeps the old file's attributes, and often the old file itself, while the engine opens the
+path. The new numbers would then be unpacked by the old scale, or given the old coordinates.
+"""
+
+import contextlib
+import functools
+import os
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from ._lazy import NOT_RECOGNISED, View
+
+
+def _packing(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    """What these attributes do to the stored numbers."""
+    def numbers(*names: str) -> list[float]:
+        return [float(one) for name in names if attributes.get(name) is not None for one in np.ravel(attributes[name])]
+
+    fills = {fill for fill in numbers("_FillValue", "missing_value") if not np.isnan(fill)}
+    return {"scale": numbers("scale_factor") or [1], "offset": numbers("add_offset") or [0], "fills": fills}
+
+
+def _packing_as_opened(stack: list[Any]) -> dict[str, Any] | None:
+    """None if xarray did not unpack as it opened. Above the last CopyOnWriteArray lies what the script did later."""
+    kinds = [type(wrapper).__name__ for wrapper in stack]
+    as_opened = stack[len(kinds) - kinds[::-1].index("CopyOnWriteArray"):]
+    keywords = {name: value for wrapper in as_opened
+                for name, value in getattr(getattr(wrapper, "func", None), "keywords", {}).items()}
+    if not keywords.keys() & {"scale_factor", "encoded_fill_values"}:
+        return None
+    return _packing(keywords | {"_FillValue": list(keywords.get("encoded_fill_values", ()))})
+
+
+def _has_other_packing(stack: list[Any], stored: Any, remembered: Mapping[str, Any] | None) -> bool:
+    attributes = {name: value for name, (_, value) in stored.attributes().items()}
+    now, then = _packing(attributes), _packing_as_opened(stack)
+    if then is None:  # either there was no packing, or the variable still has it as attributes
+        is_decoded_later = any(hasattr(wrapper, "func") for wrapper in stack)
+        return remembered is not None and not is_decoded_later and now not in (_packing({}), _packing(remembered))
+    if "_Unsigned" in attributes:  # xarray has converted the fill values
+        then["fills"] = now["fills"]
+    return then != now
+
+
+def _has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:
+    """Snapshots may have been appended."""
+    return tuple(then[1:]) != tuple(now[1:]) or tuple(now[:1]) < tuple(then[:1])
+
+
+def _is_other_zarr_array(opened: Any, path: str) -> bool:
+    import zarr
+
+    def meaning(array: Any) -> str:
+        metadata = array.metadata.to_dict() | {"shape": None, "attributes": None}
+        names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
+        return repr((sorted(metadata.items()), [array.attrs.get(name) for name in names]))
+
+    now = zarr.open_array(path, mode="r")
+    return meaning(opened) != meaning(now) or _has_other_shape(opened.shape, now.shape)
+
+
+@functools.cache
+def _start_of_process() -> float:
+    with open("/proc/self/stat", "rb") as file:
+        ticks = int(file.read().rpartition(b")")[2].split()[19])
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK") - 1
+
+
+def _some_rows(shape: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
+    """The middle row of the first, the middle and the last plane."""
+    planes = {tuple(min(size * third // 2, size - 1) for size in shape[:-2]) for third in range(3)}
+    for plane in sorted(planes):
+        yield *(slice(at, at + 1) for at in (*plane, *(size // 2 for size in shape[-2:-1]))), slice(0, shape[-1])
+
+
+def _all_planes(shape: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
+    for plane in np.ndindex(shape[:-2]):
+        yield *(slice(at, at + 1) for at in plane), *(slice(0, size) for size in shape[-2:])
+
+
+def _has_other_cells(leaf: Any, stored: Any, boxes: Iterator[tuple[slice, ...]]) -> bool:
+    from xarray.core.indexing import BasicIndexer
+
+    for box in boxes:
+        ours = View(stored, ((),)).read([along.start for along in box], [along.stop for along in box])
+        try:
+            theirs = np.asarray(leaf[BasicIndexer(box)])
+        except (OSError, RuntimeError):  # it was overwritten in place, and HDF5 looks where the old chunks lay
+            return True
+        if not np.array_equal(ours, theirs.astype(ours.dtype), equal_nan=True):
+            return True
+    return False
+
+
+class ReplacementCheck:
+    """Looks once at the files that this process holds open."""
+
+    def __init__(self) -> None:
+        self._inodes: set[tuple[int, int]] = set()
+        self._names: set[str] = set()
+        for descriptor in os.listdir("/proc/self/fd"):
+            with contextlib.suppress(OSError):  # it was that of the listing
+                about = os.stat(f"/proc/self/fd/{descriptor}")
+                self._inodes.add((about.st_dev, about.st_ino))
+                self._names.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+
+    def is_replaced(self, stack: list[Any], path: str, stored: Any, remembered: Mapping[str, Any] | None) -> bool:
+        """Whether the engine's variable `stored`, in `path`, is another than the one that xarray opened.
+
+        Args:
+            stack: xarray's wrappers, from the outermost to the array in the file.
+            remembered: the attributes and encoding of a variable that has come from `path` unchanged.
+        """
+        leaf = stack[-1]
+        if type(leaf).__name__ == "ZarrArrayWrapper":
+            return _is_other_zarr_array(leaf._array, path)
+        if _has_other_shape(leaf.shape or (1,), stored.shape()) or leaf.dtype.itemsize != np.dtype(stored.type()).itemsize:
+            return True
+        with contextlib.suppress(*NOT_RECOGNISED):
+            if _has_other_packing(stack, stored, remembered):
+                return True
+        manager = leaf.datastore._manager
+        return manager._key in manager._cache and self._holds_another_file(leaf, path, stored)
+
+    def _holds_another_file(self, leaf: Any, path: str, stored: Any) -> bool:
+        """netCDF does not tell which descriptor is its own. So if the script holds both files, cells must decide."""
+        about = os.stat(path)
+        if (about.st_dev, about.st_ino) not in self._inodes:
+            return True
+        if not leaf.shape or 0 in leaf.shape:
+            return False
+        if f"{os.path.realpath(path)} (deleted)" in self._names:
+            return _has_other_cells(leaf, stored, _all_planes(leaf.shape))
+        is_recent = max(about.st_ctime, os.lstat(path).st_ctime) >= _start_of_process()
+        return is_recent and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
