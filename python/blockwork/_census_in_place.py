@@ -61,8 +61,8 @@ def _files_behind(variable: Any, name: str) -> list[str]:
 def _is_decoded_alike(ours: Any, theirs: Any) -> bool:
     """Not if the script has corrected an attribute before `decode_cf`, or has dropped the encoding."""
     mine, stored = ours.attrs | ours.encoding, theirs.attrs | theirs.encoding
-    return "_Unsigned" not in mine | stored and all(
-        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in PACKING[:-1])
+    return str(mine.get("_Unsigned")) == str(stored.get("_Unsigned")) and all(
+        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in PACKING if key != "_Unsigned")
 
 
 def _is_joined_axis(axis: Any, paths: list[str]) -> bool:

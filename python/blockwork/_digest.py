@@ -168,7 +168,7 @@ class Digest:
 
     def _parts_of_array(self, array: Any) -> Iterable[Any]:
         if isinstance(array, np.ma.MaskedArray):
-            return [np.ma.getmask(array), array.filled()]
+            return [np.ma.getmask(array), array.compressed(), array.shape]
         about = [str(array.dtype), array.shape]
         if files := sorted(_identity.paths_of(array)):  # it is mapped, and may be larger than memory
             owner = array
@@ -233,9 +233,9 @@ class Digest:
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
             return [names, value.shape, str(value.dtype), sorted(filter(os.path.exists, _identity.paths_of(value)))]
         if "distributed.Future" in kinds:
-            raise BadInput("the job uses an array that was persisted on a cluster of Dask, or another Future, which its "
-                           "workers cannot reach: use the array from before .persist(), or .compute() it, or write it "
-                           "to Zarr and open that")
+            raise BadInput("the job uses an array that was persisted on a cluster of Dask, or another Future, which "
+                           "its workers cannot reach: use the array from before .persist(), or .compute() it, or "
+                           "write it to Zarr and open that")
         if "zarr.Group" in kinds:
             return sorted(value.members())
         if isinstance(value, Variable):

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import _engine, _identity, _input, _options, _outputs, _sources
 from ._datasets import Variable
-from ._errors import BadInput, warn
+from ._errors import BadInput
 from ._job import Job
 from ._packing import has_unmasked_land
 from ._result import Result
@@ -40,8 +40,9 @@ def _checked(field: Any, name: str) -> Any:
         field = xarray.DataArray(field)
     _sources.working_type(field.dtype, name)
     if has_unmasked_land(field):
-        warn(f"xarray has not masked the land of {name}, whose fill value does not fit its stored type, so land counts "
-             "as a value: mask it with .where(), or open it with bw.open")
+        raise BadInput(f"xarray has not masked the land of {name}, whose fill value does not fit its stored type, so "
+                       "land would count as a value: mask it with .where(), or open it with bw.open. If it has no "
+                       "land, call .drop_encoding()")
     if len(set(field.dims)) < len(field.dims):
         raise BadInput(f"{name} has a dimension twice: {field.dims}")
     return field

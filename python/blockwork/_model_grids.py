@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _engine
 from ._datasets import Paths, expanded_paths
-from ._errors import BadInput
+from ._errors import BadInput, warn
 
 Pair = tuple[NDArray[Any], NDArray[Any]]
 _METRES = {"degrees": None, "m": (1.0, 1.0), "km": (1e3, 1e3)}
@@ -52,7 +52,7 @@ def recognise(paths: Sequence[str], options: Mapping[str, Any]) -> Any:
     """The engine's ModelGrid. `options` are the census's, of which only those about the input count."""
     known = _engine.ModelOptions()
     kinds = dict.fromkeys(("u", "v", "x", "y", "mask", "ssh"), str) | dict(
-        stagger=_stagger, components=_orientation, zero_is_land=bool)
+        stagger=_stagger, components=_orientation, zero_is_land=bool, ignore_dates=bool)
     for name, kind in kinds.items():
         if options.get(name) is not None:
             setattr(known, name, kind(options[name]))
@@ -178,6 +178,7 @@ class ModelGrid:
         components: "grid" if u and v point toward rising columns and rows, or "east".
         mask: the name of a variable that is missing or 0 on land.
         zero_is_land: whether a cell is land if both of its velocities are 0.
+        ignore_dates: take the snapshots as given, although their dates fall, repeat or differ between u and v.
 
     Attributes:
         paths: the files.
@@ -193,12 +194,15 @@ class ModelGrid:
     def __init__(self, paths: Paths, *, u: str | None = None, v: str | None = None, x: str | None = None,
                  y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
                  components: Literal["grid", "east"] | None = None, mask: str | None = None,
-                 zero_is_land: bool = False) -> None:
+                 zero_is_land: bool = False, ignore_dates: bool = False) -> None:
         if hasattr(paths, "dims"):
             raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
         self.paths: list[str] = expanded_paths(paths)
         self._model = model = recognise(self.paths, dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
-                                                         mask=mask, zero_is_land=zero_is_land))
+                                                         mask=mask, zero_is_land=zero_is_land,
+                                                         ignore_dates=ignore_dates))
+        for warning in model.warnings:
+            warn(warning)
         self.summary: str = model.summary
         self.shape: tuple[int, ...] = tuple(model.shape())
         self.stagger: str = model.stagger.name

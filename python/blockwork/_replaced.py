@@ -119,7 +119,8 @@ class ReplacementCheck:
         leaf = stack[-1]
         if type(leaf).__name__ == "ZarrArrayWrapper":
             return _is_other_zarr_array(leaf._array, path)
-        if _has_other_shape(leaf.shape or (1,), stored.shape()) or leaf.dtype.itemsize != np.dtype(stored.type()).itemsize:
+        has_other_type = leaf.dtype.itemsize != np.dtype(stored.type()).itemsize
+        if has_other_type or _has_other_shape(leaf.shape or (1,), stored.shape()):
             return True
         with contextlib.suppress(*NOT_RECOGNISED):
             if _has_other_packing(stack, stored, remembered):

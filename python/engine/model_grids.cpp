@@ -73,10 +73,12 @@ void bind_model(nb::module_& module) {
       .def_rw("ssh", &Options::ssh)
       .def_rw("stagger", &Options::stagger)
       .def_rw("components", &Options::components)
+      .def_rw("ignore_dates", &Options::ignore_dates)
       .def_rw("zero_is_land", &Options::zero_is_land);
   module.def("find_model_grid", bw::find_model_grid);
   nb::class_<Model>(module, "ModelGrid")
       .def_ro("summary", &Model::summary)
+      .def_ro("warnings", &Model::warnings)
       .def_ro("stagger", &Model::stagger)
       .def_ro("components", &Model::components)
       .def("shape",

@@ -196,10 +196,23 @@ def test_every_form_gives_the_librarys_calls_one_answer(tmp_path, name):
             np.testing.assert_allclose(ours, first, atol=1e-7 if "Zarr" in form else 0, rtol=0, err_msg=form)
 
 
-def test_the_library_warns_of_land_that_xarray_has_not_masked(tmp_path):
+def test_the_library_refuses_land_that_xarray_has_not_masked(tmp_path):
     """Its calls give the answer for xarray's values, and xarray masks this land only once it has written it again."""
-    with pytest.warns(UserWarning, match="has not masked the land"):
+    with pytest.raises(bw.BadInput, match="has not masked the land"):
         bw.quantile(packed(tmp_path).open().u.load(), 0.5, processes=1)
+    masked = packed(tmp_path, name="masked.nc").open().u.where(~LAND)
+    assert bw.quantile(masked, 1, processes=1) == masked.max()
+
+
+def test_dates_are_checked_in_every_form(tmp_path):
+    data = MODELS["missing-value"](tmp_path).open().isel(time=[1, 0])
+    data.to_netcdf(tmp_path / "backward.nc")
+    expected = census(tmp_path / "backward.nc", ignore_dates=True)
+    for form in data, xr.open_dataset(tmp_path / "backward.nc"):
+        with pytest.raises(bw.BadInput, match="ignore.dates"):
+            census(form)
+        assert_same(census(form, ignore_dates=True), expected, "backward")
+    assert bw.ModelGrid(tmp_path / "backward.nc", ignore_dates=True).shape[0] == 2
 
 
 def test_files_that_are_packed_differently_keep_their_land_or_are_refused(tmp_path):
