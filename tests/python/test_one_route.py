@@ -204,6 +204,14 @@ def test_the_library_refuses_land_that_xarray_has_not_masked(tmp_path):
     assert bw.quantile(masked, 1, processes=1) == masked.max()
 
 
+def test_land_that_xarray_loses_by_rounding_an_int32_is_found(tmp_path):
+    model = packed(tmp_path, on_land=-999999999, kind="i", _FillValue=np.int32(-999999999))
+    assert_same(census(model.open().load()), census(model.paths), "loaded")
+    if not model.open().u.isnull().any():  # which depends on the versions of xarray and NumPy
+        with pytest.raises(bw.BadInput, match="has not masked the land"):
+            bw.quantile(model.open().u, 0, processes=1)
+
+
 def test_dates_are_checked_in_every_form(tmp_path):
     data = MODELS["missing-value"](tmp_path).open().isel(time=[1, 0])
     data.to_netcdf(tmp_path / "backward.nc")
