@@ -155,7 +155,7 @@ class Digest:
             return self._joined("tuple", value)
         if id(value) in self._assumed:
             self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
-                            for leaf in _identity.leaves_under(self._assumed.pop(id(value)))]
+                            for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))

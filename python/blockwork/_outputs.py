@@ -159,6 +159,7 @@ def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
         values = np.asarray(stored.values)
         if values.dtype.kind not in "biufc":
             values = np.char.encode(values.astype(str), "utf-8")
+            stored.attrs.pop("_FillValue", None)  # a number, which bins inherit in older versions of xarray
         file.coordinate(str(name), list(map(str, stored.dims)), _type_of(values.dtype),
                         _plain(values).tobytes(), _attributes(stored.attrs))
 
