@@ -54,7 +54,7 @@ Two of these were narrowed after the review. A replaced NetCDF file is now refus
 `Variable::read` refuses to unpack a variable that is marked `_Unsigned`, and the census of such a file warns, since its definition fixes the catalog.
 
 - **A replaced file (13).** xarray keeps the old file open, while our reader opens the path. xarray makes the same mistake with Zarr. We found no
-  sure way to tell which file a variable came from. Open a file again after it has been replaced.
+  sure way to tell which file a variable came from. Open a file again after it has been replaced. *It is [now refused](../one-route.md#replaced-files).*
 
   ```python
   sst = xr.open_dataset("sst.nc").sst      # packed with scale_factor=0.01; its maximum is 1

@@ -1,0 +1,68 @@
+# One route for a Dataset
+
+2027-01-05
+
+## The problem
+`bw.census(dataset)` had two routes. A Dataset that was only opened was swapped for its files, and any other was copied as xarray had decoded it.
+A reviewer sliced real output, and 56 eddies became 82 in ROMS's, and 1,674 became 2,117 in NEMO's. Both runs ended well. The routes differed twice:
+
+- **Who decodes.** Packed ROMS output has a fill value of 1e37 on shorts, and zeros on land. The census casts that fill to 0. xarray never matches it,
+  so land became water that flows at `add_offset`. NetCDF's default fill, and unpacking in float32, differ as well.
+- **What a merge keeps.** NEMO's `U` and `V` files each have a `nav_lon`, and their difference is what tells the stagger. `xr.merge` keeps one.
+
+## The options
+These were weighed and not timed, since the question was one of answers.
+
+| option | for | against |
+| --- | --- | --- |
+| Always copy what xarray decoded | one short route | It has the wrong answers every time, and 3 TB cannot be copied. |
+| Always go back to the files, and translate slices | no copy | A loaded Dataset has no files left to find. |
+| **Describe the Dataset as files again, and recognise the grid from that alone** | It uses only xarray's public `encoding`, which slicing and loading keep. | The coordinates are written once more before every census of a Dataset. |
+
+The description (`_census_copy.py`) packs the values again, and checks that xarray would unpack them to what the Dataset holds, so only the census
+decodes. Fields from different files go into different files, each with its own coordinates, cut to the Dataset's box. The census's own rules, now in
+`libs/grids`, run on that description before any velocity is copied. Reading in place remains only as a saving: the same rules run on the files, and
+if they choose otherwise, the census refuses. What arithmetic has made xarray forget is [asked for](../docs/model-grids.md#from-python).
+
+`tests/python/test_one_route.py` compares catalogs to the bit, for 13 generated and 6 real inputs, in up to ten forms each and for a box of each.
+
+## Wrong guesses, and what a further search found
+- We first gave a field that names no coordinates all those of the Dataset. u and v then shared the mesh's `nav_lon`, and lost their stagger again.
+  The property test caught it. That is now only a second attempt, for a Dataset that is otherwise refused.
+- We took ROMS for the only land that xarray misses. Of 17 further kinds of file, an `int32` with a float32 scale gave 0 eddies for 26 once loaded,
+  since xarray rounds before it compares with the fill value. So we now ask xarray to decode the fill value, and see whether it is masked.
+- The library's calls give the answer for xarray's values. With such land they first warned, and now refuse.
+
+## What still differs
+- Files that are packed differently, each with a float32 scale, lose their later packings when xarray joins them. A slice then has xarray's rounding,
+  which may differ from the census's in the last bit.
+- `to_netcdf` can change what a file means. It marks only NaN as missing in a variable that relied on NetCDF's default fill, and it loses the
+  land of that `int32`. The census of the new file then found no eddies, by its path and as a Dataset alike.
+- Merged files that are written as one have lost v's coordinates. That Dataset is refused if NEMO's two axes of depth betray it. The command, given
+  the new file, takes the stagger for `none`, as the definition says, and prints that.
+
+## Versions of xarray, Dask and Zarr
+`_versions.py` is the one gate. We ran about 200 tests of input with each set:
+
+| xarray | Dask | Zarr | outcome |
+| --- | --- | --- | --- |
+| 2026.9.0 | 2027.1.0 | 3.1.6 | all pass; these are the newest |
+| 2026.2.0 | 2026.1.2 | 3.1.6 | all pass |
+| 2025.7.1 | 2025.7.0 | 3.1.1 | all but one: two machines differ in the fingerprint of a lazy `interp`, and so refuse each other. The gate has no bearing on that |
+| 2025.1.1 | 2025.1.0 | 3.0.1 | the oldest xarray that we allow. Joined files are not recognised, and xarray fails by itself on some transposes. It takes the public route |
+
+Versions between the first three rows are trusted without a run of their own. The checks that can only refuse a job are not gated, since the public route needs them too.
+
+## Replaced files
+xarray does not record which file it opened, or when. A sample of cells alone would miss a small change, and says nothing once xarray has closed the file,
+since both readers then see the new one. So `_replaced.py` uses what evidence there is:
+
+| evidence | catches |
+| --- | --- |
+| the scale, offset and fill values inside xarray's decoders, and the shape | another packing or region, even if xarray has closed the file or opened it again |
+| the metadata that Zarr read | the same, and other chunks or codecs |
+| xarray holds the file open, but no descriptor of the process has the path's inode | any replacement, even of one cell |
+| the process holds both a deleted file of that name and the new one: all cells are compared | the same, in a notebook that has opened the path twice |
+| the file changed after the process began: three rows are compared | most files that were overwritten in place, or moved aside and opened again |
+
+A closed file or a store whose successor has the same header leaves no evidence. The answer is then that for the new cells, as xarray's own is.
