@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
-#include <blockwork/output.hpp>
+#include <blockwork/io/whole_file.hpp>
 #include <charconv>
 #include <filesystem>
 
@@ -129,29 +129,24 @@ struct Request {
             "give either input files or --synthetic T,Z,Y,X");
     require(!synthetic || !input.describes_grid(),
             "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
-    if (map) {
-      require(map->ends_with(".png"), "the name of the --map must end in .png");
-      bw::check_writable(*map);
-    }
+    require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     const auto normal = [](const std::string& path) {
       return std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "";
     };
     require(!labels || normal(*labels) != normal(catalog),
             "--labels and the catalog need different paths");
-    check_is_no_input("catalog", catalog);
-    if (labels) check_is_no_input("labels", *labels);
-    if (map) check_is_no_input("map", *map);
   }
 
-  // Refuses an output that is also an input. Every machine checks this, so an output that does not
-  // exist yet must not cost a request for each of thousands of files.
-  void check_is_no_input(const char* what, const std::string& output) const {
-    std::error_code absent;
-    if (!std::filesystem::exists(output, absent)) return;
-    for (const std::string& file : files) {
-      require(!std::filesystem::equivalent(file, output, absent),
-              fmt::format("the {} would replace the input {}; choose another path", what, file));
-    }
+  // With the defaults filled in, since those may change from one version to the next.
+  bw::Provenance provenance(const Input& opened) const {
+    bw::Provenance all{.settings = {{"smooth", std::to_string(criteria.smooth)},
+                                    {"min-cells", std::to_string(criteria.min_cells)}},
+                       .inputs = files};
+    all.settings[criteria.threshold ? "threshold" : "sigma"] =
+        fmt::format("{}", criteria.threshold.value_or(criteria.sigma));
+    if (synthetic) all.settings["seed"] = std::to_string(seed);
+    if (!opened.summary.empty()) all.settings["grid"] = opened.summary;
+    return all;
   }
 
   Input open() const {
@@ -181,16 +176,19 @@ int main(bw::RunOptions options) {
   const CensusConfig config{
       *source, request.criteria,
       choose_layout(*source, request.criteria, request.layout, options.resources()),
-      request.labels};
+      request.labels, request.provenance(input)};
   const Layout& layout = config.layout;
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
+  std::optional<bw::WholeFile> map;
+  if (request.map) map.emplace(*request.map, config.provenance);
   run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
-    if (request.map && python) {
-      bw::write_by_rename(*request.map, [&](const std::string& path) {
-        write_map(*python, request.catalog, *source, request.criteria.zero_is_land, path);
+    if (map && python) {
+      map->write([&](const std::string& path) {
+        write_map(*python, request.catalog, *source, request.criteria.zero_is_land,
+                  map->attributes().at("blockwork").text, path);
       });
     }
     result.notes["eddies"] = catalog.row_count();

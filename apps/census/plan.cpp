@@ -50,6 +50,8 @@ class Plan {
         job_(std::move(options), config.layout.grid) {}
 
   void run(const bw::TableOutput<Row>& catalog, const std::function<void(bw::Result&)>& finish) {
+    for (const auto& [name, value] : config_.provenance.settings) job_.record_setting(name, value);
+    for (const std::string& file : config_.provenance.inputs) job_.record_input(file);
     load();
     job_.each_window([&] {
       job_.repeat(layout_.batches, [&] {

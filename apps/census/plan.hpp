@@ -16,6 +16,7 @@ struct CensusConfig {
   Criteria criteria;
   Layout layout;
   std::optional<std::string> labels{};  // the path of --labels
+  bw::Provenance provenance{};  // the settings and the inputs
 };
 
 // Runs the census, and calls `finish` once the catalog has been written.

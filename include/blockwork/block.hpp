@@ -17,6 +17,7 @@ extern std::uint32_t running_job;
 class PieceSink {
  public:
   virtual void emit(BlockId block, Round round, std::uint32_t output, Bytes piece) = 0;
+  virtual Epoch epoch() const { return {}; }
 
  protected:
   ~PieceSink() = default;
@@ -134,6 +135,7 @@ class Block : public PlanContext {
     if (sink_ == nullptr) throw std::logic_error("this callback cannot write output");
     sink_->emit(id_, round_, output, std::move(piece));
   }
+  Epoch epoch() const { return sink_ == nullptr ? Epoch() : sink_->epoch(); }
   void set_sink(detail::PieceSink* sink) { sink_ = sink; }
 
  private:

@@ -26,6 +26,9 @@ using BlockId = Id<struct BlockTag, std::uint32_t>;
 // Rounds are numbered from 1. Round 0 is the freshly loaded input.
 using Round = Id<struct RoundTag, std::uint64_t>;
 
+// Rises whenever members, placement or coordinator change.
+using Epoch = Id<struct EpochTag, std::uint32_t>;
+
 }  // namespace bw
 
 template <class Tag, class Number>

@@ -56,6 +56,15 @@ class Job {
   // Machines and resumes that differ in it are refused.
   void add_to_fingerprint(std::string_view text) { plan_.identity += text; }
 
+  // Every NetCDF and Zarr output records the command, the version, the job's settings and its
+  // inputs. These add a setting, and a file that load() does not declare. No output may replace an
+  // input.
+  void record_setting(const std::string& name, std::string value) {
+    plan_.provenance.settings[name] = std::move(value);
+  }
+  void record_input(std::string path) { plan_.provenance.inputs.push_back(std::move(path)); }
+  Provenance provenance() const { return detail::provenance_of(plan_, options_); }
+
   // Gives a name to the steps that are declared from here on, until the next call. `blockwork
   // report` adds up their time under it. An empty name leaves them unnamed again.
   void name_steps(std::string name) { plan_.step_name = std::move(name); }
@@ -221,11 +230,12 @@ class Job {
   // windows, unless the field was declared with along_loop. It takes a round only if the blocks
   // differ in size. The file appears as that of write_table() does.
   void write_field(const auto& field, auto cells_of) {
-    const std::uint32_t output = plan_.add_output(field.output());
+    const std::shared_ptr<Output> output = field.output();
+    const std::uint32_t index = plan_.add_output(output);
     const auto send = [=](void* held, Outbox<Bytes>* outbox, const Block& block) {
       if (block.bounds().cells() == 0) return;
       const auto& arrays = detail::call(cells_of, block, state(held));
-      field.send(field.cells_of(arrays), block, outbox, detail::emitter(output, block));
+      field.send(field.cells_of(arrays), block, outbox, detail::emitter(*output, index, block));
     };
     if (const std::optional<Links> links = field.links()) {
       const auto share = [=](void* held, detail::OutboxBuffers& buffers, const Block& block) {
@@ -235,7 +245,7 @@ class Job {
       const auto join = [=](void*, std::span<const detail::Envelope> envelopes,
                             const Block& block) {
         Inbox<Bytes> inbox(envelopes);
-        field.receive(inbox, detail::emitter(output, block));
+        field.receive(inbox, detail::emitter(*output, index, block));
       };
       plan_.add(detail::Exchange{*links, share, join});
     } else {

@@ -2,11 +2,13 @@
 
 // Output files that appear whole or not at all, whenever the program or its machine dies.
 
-#include <blockwork/bytes.hpp>
+#include <blockwork/hash.hpp>
 #include <blockwork/messages.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 namespace bw {
 
@@ -16,9 +18,16 @@ void check_writable(const std::string& path);
 
 // Calls `write` with the name of an empty temporary file beside `path`, which it fills and closes.
 // That file then replaces `path`, and is on disk under that name when this returns. Throws
-// JobFailed, or whatever `write` throws, and then removes the temporary file. A symbolic link is
-// followed, and stays.
+// JobFailed, or whatever `write` throws, and then removes the temporary file. It replaces any plain
+// file, whereas a WholeFile (io/whole_file.hpp) replaces only what a job wrote.
 void write_by_rename(const std::string& path, const std::function<void(const std::string&)>& write);
+
+// How an output was made. It is the same on every machine of a job.
+struct Provenance {
+  std::vector<std::string> command{};  // without the run options, which change no answer
+  std::map<std::string, std::string> settings{};
+  std::vector<std::string> inputs{};  // no output may replace one of these
+};
 
 // ---- For those who add a file format. Analysts use io/table.hpp and io/field.hpp.
 
@@ -65,6 +74,13 @@ struct OutputContext {
   int launchers = 1;    // how many the job has: one for each machine, or one for a local cluster
 };
 
+// A piece whose bytes a worker has stored beside the output, in place of sending them.
+struct StagedPiece {
+  Epoch epoch;  // the worker's, at that time
+  BlockId block;
+  Hash hash;  // of what Output::stage returned for it
+};
+
 // A file that a job writes while it runs. Blocks emit pieces, which the engine keeps as safe as a
 // checkpoint and brings, in order and once each, to a launcher that gives them to an OutputWriter.
 // A writer may be dropped and another opened, here or on another machine, at any time.
@@ -75,46 +91,43 @@ class Output {
   virtual const std::string& path() const = 0;
   virtual const RowChunker* row_chunker() const { return nullptr; }  // it lives as long as this
 
+  // Called before the job has left any trace. Throws BadInput if it may not write this output.
+  virtual void check_for(const Provenance& /*job*/) {}
   // Called in every launcher before it starts its workers. Throws BadInput.
   virtual void prepare(const OutputContext& context) = 0;
-  virtual std::unique_ptr<OutputWriter> open() = 0;  // throws JobFailed
+
+  // Called in a worker with each piece that it emits, and returns what the log is to hold. If every
+  // machine can read what is stored beside the output, that is only a note of where the bytes are.
+  virtual Bytes stage(Bytes piece, Epoch /*epoch*/, BlockId /*block*/) { return piece; }
+  virtual void remove_pieces_if(const std::function<bool(const StagedPiece&)>& /*is_garbage*/) {}
+
+  // A writer works in an attempt: a place of its own beside the output, with a name that begins
+  // with "attempt-" and cannot be guessed. These throw JobFailed.
+  virtual void begin_attempt(const std::string& /*name*/) {}
+  virtual std::unique_ptr<OutputWriter> open(const std::string& attempt) = 0;
+  virtual std::vector<std::string> attempts() const { return {}; }  // the fenced ones too
+  // Makes sure that nothing more is published from an attempt, even if its writer is alive, and
+  // returns its new name. Only then may it be erased.
+  virtual std::string fence(const std::string& attempt) { return attempt; }
+  virtual void erase(const std::string& /*fenced*/) noexcept {}
+
   // A count that rises while a writer is getting somewhere, so that one which is only slow is not
   // taken for stuck. Any thread may call it.
   virtual std::uint64_t progress() const { return 0; }
-  // Called as that launcher ends, to remove what it has left beside the file. If `is_over`, nobody
-  // will need what the job's other processes have left there either.
+  // Called as that launcher ends, to remove what prepare() made. If `is_over`, it does so for the
+  // job's other launchers too. It removes no piece and no attempt.
   virtual void clean_up(bool is_over) noexcept = 0;
 
   // What the program can learn about the finished file, such as its number of rows. The machine
   // that wrote it passes that on to the others, if they are to run a later job of the same program.
   virtual Bytes summary() const { return {}; }
   virtual void set_summary(const Bytes& /*summary*/) {}
+  // Whether the file that now has the output's name is the one that this summary describes.
+  virtual bool is_published(const Bytes& /*summary*/) const { return false; }
 };
 
-// A new, empty file beside `path`, which is removed unless it is published. Its name begins with
-// temporary_prefix(path, tag), and nobody else writes to it. Its calls throw JobFailed.
-class TemporaryFile {
- public:
-  explicit TemporaryFile(std::string path, const std::string& tag = "");
-  TemporaryFile(const TemporaryFile&) = delete;
-  TemporaryFile& operator=(const TemporaryFile&) = delete;
-  ~TemporaryFile();
-
-  const std::string& name() const { return name_; }
-  void publish() const;  // as write_by_rename does
-
- private:
-  std::string path_;
-  std::string name_;
-};
-
-// A rename would replace a symbolic link, and leave the old output in the file that it names.
+// The file that `path` names. A rename would replace a symbolic link, and leave the old output in
+// the file behind it, so the user's own links are followed. Throws BadInput for another account's.
 std::string behind_links(const std::string& path);
-
-// The start of a hidden name in the directory that `path` is in, behind any links.
-std::string temporary_prefix(const std::string& path, const std::string& tag);
-
-// Removes every file and directory whose name begins with temporary_prefix(path, tag), if it can.
-void remove_temporaries(const std::string& path, const std::string& tag) noexcept;
 
 }  // namespace bw

@@ -27,9 +27,9 @@ FileIndex inspect_netcdf4(const InputFile& file) {
          "convert it with nccopy -k cdf5, or build with -DBLOCKWORK_WITH_NETCDF=ON");
 }
 
-void check_netcdf_writable(const std::string& path) { refuse_to_write(path); }
+void require_netcdf(const std::string& path) { refuse_to_write(path); }
 
-std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination, const std::string&,
                                                 DatasetDescription) {
   refuse_to_write(destination.path());
 }

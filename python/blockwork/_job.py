@@ -45,6 +45,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._variables = Variables(self.grid)
         self._generators = Generators()
         self._identity: list[str] = []
+        self._settings: dict[str, str] = {}
+        self._other_inputs: list[Any] = []  # arrays that are read, besides those below
         self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
@@ -151,6 +153,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         else:
             make = with_block(lambda block: block.read(source), self.grid, 0)
             rereadable = source if rereadable is None else rereadable
+            self._other_inputs.append(source)
         if rereadable is None or isinstance(rereadable, bool):
             self._inputs, is_rereadable = [], bool(rereadable)
         else:
@@ -392,6 +395,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._generators.find(named)
         rereadable = self.grid._input.prepare(inputs, named)
         checksums = list(map(self.grid._input.fingerprint, inputs))
+        self._declare_provenance()
         identity = repr((_identity.hash_of_code(), checksums, self._identity,
                          _identity.seed_of_hash(named)))
         results = []

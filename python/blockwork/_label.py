@@ -62,6 +62,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
     if track is not None and track in names_in(periodic):
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
     call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
+    call.job.record_settings(above=above, below=below, connectivity=connectivity, min_cells=min_cells, track=track)
     labels = None if output is None else call.output(output, "label", without_epoch(fields.attrs))
     with call.job.each_window():
         step = LabelStep(call.job, fields["field"], call.sources["field"],

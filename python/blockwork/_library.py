@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _identity, _input, _options, _outputs, _sources
+from . import _engine, _input, _options, _outputs, _sources
 from ._datasets import Variable
 from ._errors import BadInput
 from ._job import Job
@@ -142,10 +142,6 @@ class Fields(Mapping[str, Any]):
         target = os.path.realpath(_outputs.absolute(path))
         if not os.path.isdir(os.path.dirname(target)):
             raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")
-        for name, field in self.items():
-            for read in map(os.path.realpath, _identity.paths_of(field)):
-                if target == read or read.startswith(target + os.sep):
-                    raise BadInput(f"the output {os.fspath(path)} would replace the file that {name} is read from")
 
 
 class LibraryCall:
@@ -179,6 +175,7 @@ class LibraryCall:
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
         self.job._plan.load_nothing()
         self.job.name_steps(name)
+        self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
         self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 

@@ -1,10 +1,10 @@
 """The steps that write tables and fields while a job runs."""
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from . import _fields, _outputs
+from . import _fields, _outputs, _provenance
 from ._block import finder_of
 from ._errors import BadInput
 from ._grid import Grid
@@ -21,6 +21,10 @@ class OutputSteps:
     _variables: Variables
     _open_scopes: list
     _field_paths: set[str]
+    _settings: dict[str, str]
+    _inputs: Sequence[Any]
+    _sources: list[Any]
+    _other_inputs: list[Any]
     _callback: Callable[[Callable, int], Callable]
 
     def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
@@ -62,6 +66,19 @@ class OutputSteps:
         self._field_paths.add(_outputs.absolute(path))
 
     write_zarr = write_field  # its earlier name
+
+    def record_settings(self, **settings: Any) -> None:
+        """Adds to what every NetCDF and Zarr output of this job says about how it was made.
+
+        Outputs record the command, the version, the input files and the grid anyway.
+        """
+        self._settings |= {name: _provenance.as_text(value) for name, value in settings.items()}
+
+    def _declare_provenance(self) -> None:
+        """The arrays that callbacks name count as input too, so that no output replaces their files."""
+        inputs = _provenance.input_paths([*self._inputs, *self._sources],
+                                         [*self._other_inputs, *self._variables.values()])
+        self._plan.set_provenance(_provenance.command(), self._settings, inputs)
 
     def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
         scopes = [kind for kind, _ in self._open_scopes]

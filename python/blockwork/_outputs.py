@@ -2,7 +2,6 @@
 what callbacks return, and xarray's coordinates, into plain arrays for it."""
 
 import os
-import tempfile
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -21,17 +20,20 @@ def _type_of(dtype: np.dtype) -> tuple[str, int]:
     return dtype.kind, dtype.itemsize
 
 
+def _attribute(value: Any) -> tuple:
+    """Numbers keep their type, and a list of texts stays one. Anything else becomes a text."""
+    items = np.ravel(value) if not isinstance(value, (str, Mapping)) else np.array([])
+    if items.size > 0 and items.dtype.kind in "iu":
+        return _type_of(items.dtype), "", items.astype(float).tolist(), items.astype("i8").tolist(), []
+    if items.size > 0 and items.dtype.kind == "f":
+        return _type_of(np.promote_types(items.dtype, "f4")), "", items.astype(float).tolist(), [], []
+    if np.ndim(value) > 0 and items.size > 0 and all(isinstance(item, str) for item in items):
+        return ("S", 1), "", [], [], list(map(str, items))
+    return ("S", 1), value.decode(errors="replace") if isinstance(value, bytes) else str(value), [], [], []
+
+
 def _attributes(attrs: Attributes | None) -> dict[str, tuple]:
-    """Numbers keep their type. Anything else becomes text."""
-    converted: dict[str, tuple] = {}
-    for name, value in (attrs or {}).items():
-        numbers = np.ravel(value) if not isinstance(value, (str, Mapping)) else np.array([""])
-        if numbers.dtype.kind in "iuf" and numbers.size > 0:
-            dtype = np.promote_types(numbers.dtype, "f4") if numbers.dtype.kind == "f" else numbers.dtype
-            converted[str(name)] = ("", _type_of(dtype), numbers.astype(float).tolist())
-        else:
-            converted[str(name)] = (str(value), ("S", 1), [])
-    return converted
+    return {str(name): _attribute(value) for name, value in (attrs or {}).items()}
 
 
 def _plain(array: np.ndarray, dtype: np.dtype | None = None) -> np.ndarray:
@@ -135,6 +137,12 @@ def _storable(coordinate: Any) -> Any:
     import xarray
 
     values, attrs = np.asarray(coordinate.values), dict(coordinate.attrs)
+    if isinstance(coordinate.dtype, pandas.DatetimeTZDtype):  # the times of CF are in UTC
+        instants = pandas.to_datetime(values.ravel(), utc=True).tz_localize(None).to_numpy()
+        return xarray.Variable(coordinate.dims, instants.reshape(values.shape),
+                               attrs | {"time_zone": str(coordinate.dtype.tz)})
+    if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) == "bytes":
+        values = values.astype(bytes)
     if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) in ("integer", "floating"):
         values = np.array(values.tolist())
     if not isinstance(coordinate.dtype, np.dtype) and values.dtype.kind not in "biuf":
@@ -157,9 +165,10 @@ def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
             continue
         stored = xarray.conventions.encode_cf_variable(_storable(coordinate), name=name)
         values = np.asarray(stored.values)
-        if values.dtype.kind not in "biufc":
+        kind = "V" if values.dtype.kind == "S" else None  # the engine's "S" is text
+        if values.dtype.kind not in "biufcS":
             values = np.char.encode(values.astype(str), "utf-8")
-        file.coordinate(str(name), list(map(str, stored.dims)), _type_of(values.dtype),
+        file.coordinate(str(name), list(map(str, stored.dims)), (kind or values.dtype.kind, values.dtype.itemsize),
                         _plain(values).tobytes(), _attributes(stored.attrs))
 
 
@@ -185,31 +194,13 @@ def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
     return _plain(array), _type_of(array.dtype), has_ghosts
 
 
-def write_from_memory(array: Any, path: str | os.PathLike) -> None:
-    """Has xarray write a small DataArray, which appears under its name only once it is complete."""
-    target = Path(os.path.realpath(absolute(path)))
-    if target.is_dir() and any(target.iterdir()) and not (target / "zarr.json").exists():
-        raise BadInput(f"{target} is a folder, but no Zarr store that may be replaced")
+def write_from_memory(array: Any, file: Any, path: str | os.PathLike) -> None:
+    """Has xarray write a small DataArray to the engine's WholeFile for `path`."""
     array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
     array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
-    with tempfile.TemporaryDirectory(prefix=".blockwork-", dir=target.parent) as folder:
-        new = Path(folder, target.name)
-        with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
-            array.to_netcdf(new) if os.fspath(path).endswith(".nc") else array.to_zarr(new)
-        for written in [new, *new.rglob("*")]:
-            _sync(written)
-        if target.is_dir():
-            target.rename(Path(folder, "earlier"))
-        new.replace(target)
-    _sync(target.parent)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    dataset = array.to_dataset().assign_attrs(file.attributes())
+    with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
+        file.write(dataset.to_netcdf if os.fspath(path).endswith(".nc") else dataset.to_zarr)
 
 
 def declare_loop(file: Any, dimension: str, iterations: int, period: int) -> None:

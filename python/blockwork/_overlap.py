@@ -88,6 +88,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     run_options = _options.run_options(options)
     grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
+    call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
     readers = [_reader(call.inputs[name], _sources.type_of(field), depths, fill) for name, field in inputs.items()]
     apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
     call.job._variables.check(func)

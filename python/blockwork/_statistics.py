@@ -52,6 +52,8 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
     call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
     call.job._meanwhile = load_xarray
+    call.job.record_settings(how=how, dim=dim, by=by)
+    call.job._other_inputs.append(by)
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
     dtype = _sources.type_of(field)
     attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
@@ -60,11 +62,15 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
     if output is None or reduction.names_in_file is None or lacks_integers:
         answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
+        if output is None:
+            return call.run(reduction.identity).get(answer)
+        call.job._declare_provenance()
+        whole = _engine.WholeFile(_outputs.absolute(output), call.job._plan)
 
         def write(result: Any) -> None:  # on only one of the machines that run the script
-            _outputs.write_from_memory(result.get(answer).rename(name), output)
+            _outputs.write_from_memory(result.get(answer).rename(name), whole, output)
 
-        return call.run(reduction.identity, finish=None if output is None else write).get(answer)
+        return call.run(reduction.identity, finish=write).get(answer)
     file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
                                  reduction.names_in_file)
     _outputs.declare_variable(file.file(), name, attrs, reduction.coords)

@@ -104,7 +104,12 @@ void bind_dataset(nb::module_& module) {
              bw::Rereadable all{files};
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
-           });
+           })
+      .def("paths", [](const bw::Rereadable& input) {
+        Names paths = input.files;
+        for (const auto& [path, stamp] : input.inspected) paths.push_back(path);
+        return paths;
+      });
 }
 
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,

@@ -10,6 +10,7 @@
 
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
+#include <blockwork/io/whole_file.hpp>
 
 #include "loan.hpp"
 
@@ -18,8 +19,9 @@ namespace {
 
 using Names = std::vector<std::string>;
 using Dtype = std::pair<std::string, std::uint32_t>;  // NumPy's kind and itemsize
-// Text; or numbers, with their type.
-using Attributes = std::map<std::string, std::tuple<std::string, Dtype, std::vector<double>>>;
+// A type, and as in bw::Attribute: a text, numbers, the same as integers, and a list of texts.
+using Attributes = std::map<std::string, std::tuple<Dtype, std::string, std::vector<double>,
+                                                    std::vector<std::int64_t>, Names>>;
 
 bw::ElementType element_type(const Dtype& dtype) {
   return {static_cast<bw::ElementType::Kind>(dtype.first.at(0)), dtype.second};
@@ -35,8 +37,8 @@ bw::DataType data_type(const Dtype& dtype) {
 bw::Attributes converted(const Attributes& given) {
   bw::Attributes attributes;
   for (const auto& [name, value] : given) {
-    const auto& [text, dtype, numbers] = value;
-    attributes[name] = {data_type(dtype), text, numbers};
+    const auto& [dtype, text, numbers, integers, words] = value;
+    attributes[name] = {data_type(dtype), text, numbers, integers, words};
   }
   return attributes;
 }
@@ -123,11 +125,34 @@ void bind_field(nb::module_& module) {
            });
 }
 
+void bind_whole_file(nb::module_& module) {
+  nb::class_<bw::WholeFile>(module, "WholeFile")
+      .def("__init__",
+           [](bw::WholeFile* self, const std::string& path, Job& job) {
+             new (self) bw::WholeFile(path, job.provenance());
+           })
+      .def("attributes",
+           [](const bw::WholeFile& file) {
+             std::map<std::string, std::string> texts;
+             for (const auto& [name, value] : file.attributes()) texts[name] = value.text;
+             return texts;
+           })
+      .def("write", [](const bw::WholeFile& file, const nb::callable& fill) {
+        file.write([&](const std::string& temporary) { fill(temporary); });
+      });
+}
+
 }  // namespace
 
 void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_table(module);
   bind_field(module);
+  bind_whole_file(module);
+  job_class.def("set_provenance",
+                [](Job& job, const Names& command,
+                   const std::map<std::string, std::string>& settings, const Names& inputs) {
+                  job.plan().provenance = {command, settings, inputs};
+                });
   job_class.def("write_field", write_field)
       .def("write_table", [](Job& job, const Table& table, Callback rows_of) {
         job.write_table(table, [rows_of](State& state, const bw::Block& block) {

@@ -1,5 +1,7 @@
 // What Job::run calls: it starts either the job itself or the trials of `--check`.
 
+#include <fmt/format.h>
+
 #include "check/check.hpp"
 #include "launcher/failed_start.hpp"
 #include "launcher/job_sequence.hpp"
@@ -17,10 +19,16 @@ struct SharedResult {
   std::vector<Bytes> output_summaries;
 };
 
+void check_outputs(const detail::Plan& plan, const RunOptions& options) {
+  const Provenance provenance = detail::provenance_of(plan, options);
+  for (const std::shared_ptr<Output>& output : plan.outputs) output->check_for(provenance);
+}
+
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
   // It is shared before the ledger records the delivery, so that no death can come between the two.
   const auto run = [&](const detail::ShareResult& share) {
+    check_outputs(plan, options);
     result = run_job(plan, options, [&](Result& ours) {
       if (finish) finish(ours);
       SharedResult shared{ours, {}};
@@ -41,6 +49,23 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
 }
 
 }  // namespace
+
+Provenance detail::provenance_of(const Plan& plan, const RunOptions& options) {
+  Provenance all = plan.provenance;
+  if (all.command.empty() && !options.command.empty()) {
+    std::vector<const char*> words;
+    for (const std::string& word : options.command) words.push_back(word.c_str());
+    all.command = RunOptions::parse(static_cast<int>(words.size()), words.data()).arguments;
+    all.command.insert(all.command.begin(), fs::path(words.front()).filename());
+  }
+  const Grid& grid = plan.decomposition.grid();
+  all.settings.try_emplace("cells", fmt::format("{}", fmt::join(grid.cells, ",")));
+  all.settings.try_emplace("blocks", fmt::format("{}", fmt::join(grid.blocks, ",")));
+  const Rereadable input = plan.rereadable.value_or(Rereadable());
+  all.inputs.insert(all.inputs.end(), input.files.begin(), input.files.end());
+  for (const auto& [path, stamp] : input.inspected) all.inputs.push_back(path);
+  return all;
+}
 
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
@@ -63,6 +88,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     } else if (takes_turns()) {
       result = run_in_turn(plan, options, finish);
     } else {
+      check_outputs(plan, options);
       result = run_job(plan, options, finish);
     }
   } catch (const std::exception& error) {

@@ -32,7 +32,7 @@ class OutputDigest final : public Output {
   const std::string& path() const override { return path_; }
   void prepare(const OutputContext& /*context*/) override {}
   void clean_up(bool /*is_over*/) noexcept override {}
-  std::unique_ptr<OutputWriter> open() override { return std::make_unique<Digester>(digest_); }
+  std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return std::make_unique<Digester>(digest_); }
   Hash digest() const { return digest_; }
 
  private:

@@ -1,20 +1,8 @@
 #pragma once
 
-#include <blockwork/bytes.hpp>
-#include <compare>
-#include <cstdint>
+#include <blockwork/hash.hpp>
 
 namespace bw {
-
-// Names a blob by its content. It guards against accidents, not against an adversary.
-struct Hash {
-  std::uint64_t high = 0;
-  std::uint64_t low = 0;
-
-  friend auto operator<=>(const Hash&, const Hash&) = default;
-};
-
-Hash hash_of(const Bytes& bytes);
 
 // A shorter and quicker hash, for comparing two versions of the same thing.
 std::uint64_t digest_of(const Bytes& bytes);

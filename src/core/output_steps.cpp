@@ -36,12 +36,12 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
   const RowChunker* chunker = output->row_chunker();
   if (chunker == nullptr) {
     return plan.add(Work{
-        [=](void* state, const Block& block) { encode(state, block, emitter(index, block)); }});
+        [=](void* state, const Block& block) { encode(state, block, emitter(*output, index, block)); }});
   }
 
   const Merged<std::int64_t> total = add_numbering(plan, *chunker, encode, numbers_of);
   // Each of these keeps the output, and so the chunker, alive.
-  const auto send = [=, owner = output](void* state, const Block& block) {
+  const auto send = [=](void* state, const Block& block) {
     RowNumbers& numbers = numbers_of(state);
     if (numbers.written.size() <= index) numbers.written.resize(index + 1);
     const std::int64_t begin = numbers.written[index];
@@ -50,13 +50,13 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
     RoutedOutbox<Bytes> outbox(routed);
     chunker->send(std::exchange(numbers.pieces, {}),
                   {begin, end, begin + std::exchange(numbers.first, 0)},
-                  block.decomposition().block_count(), outbox, emitter(index, block));
+                  block.decomposition().block_count(), outbox, emitter(*output, index, block));
     return routed.take(block.id());
   };
-  const auto receive = [=, owner = output](void* /*state*/, std::span<const Envelope> envelopes,
+  const auto receive = [=](void* /*state*/, std::span<const Envelope> envelopes,
                                            const Block& block) {
     Inbox<Bytes> inbox(envelopes);
-    chunker->receive(inbox, emitter(index, block));
+    chunker->receive(inbox, emitter(*output, index, block));
   };
   plan.add(Route{routing_ways, send, receive});
 }

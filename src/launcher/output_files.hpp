@@ -28,6 +28,9 @@ class OutputFiles {
   // the nodes have been forked. If writing fails, it is left for publish() to try again.
   void follow(Hash head);
 
+  // Tells which of the pieces beside the outputs are still needed. The others are removed.
+  void on_record(const Record& record);
+
   // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.
   bool publish(Hash head);
 
@@ -43,6 +46,7 @@ class OutputFiles {
   bool seek(Hash head);
   bool write_next_piece();
   void open_writers();
+  void remove_garbage(const Record& record);
 
   Outputs outputs_;
   StoreReader stores_;
@@ -51,9 +55,13 @@ class OutputFiles {
   std::vector<OutputPiece> written_;                    // to those
   std::atomic<std::uint64_t> steps_ = 0;
   bool is_over_ = false;
+  std::string attempt_;  // empty until it has begun
+  // The epoch for which garbage has been removed, unless the log has lost pieces since.
+  std::optional<Epoch> collected_;
 
   std::mutex mutex_;
   std::condition_variable_any head_changed_;
+  std::optional<Record> record_;  // guarded by `mutex_`
   Hash head_;              // guarded by `mutex_`
   std::jthread follower_;  // while it runs, it alone uses the members above the mutex
 };

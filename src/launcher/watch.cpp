@@ -70,6 +70,7 @@ class Watch {
           "sizes and times of input files count); use another ledger or --job");
     }
     if (record && std::exchange(seen_version_, record->version) != record->version) {
+      outputs_.on_record(*record);
       try {
         replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
                      Readers::as_directory);

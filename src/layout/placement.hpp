@@ -8,9 +8,6 @@
 
 namespace bw {
 
-// Rises whenever members, placement or coordinator change.
-using Epoch = Id<struct EpochTag, std::uint32_t>;
-
 // A machine's place in the job's list of members, which only grows.
 using MachineId = Id<struct MachineTag, std::uint16_t>;
 

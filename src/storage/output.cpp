@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -15,69 +16,61 @@ namespace {
 using storage::File;
 using storage::Path;
 
-// Why no file may take the place of `path`; empty if one may.
-std::string obstacle_at(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::file_status status = std::filesystem::status(path, error);
-  if (path.empty()) return "the name is empty";
-  if (!status_known(status)) return error.message();
-  return exists(status) && !is_regular_file(status) ? "it is not a plain file" : "";
-}
-
 [[noreturn]] void fail(const std::string& path, const std::string& reason) {
   throw JobFailed(fmt::format("cannot write {}: {}", path, reason));
 }
+
+// A new, empty file beside `path`, which is removed unless it is published.
+class TemporaryFile {
+ public:
+  explicit TemporaryFile(const std::string& path) : path_(path), target_(behind_links(path)) {
+    std::error_code error;
+    const std::filesystem::file_status status = symlink_status(target_, error);
+    if (path.empty()) fail(path, "the name is empty");
+    if (!status_known(status)) fail(path, error.message());
+    if (exists(status) && !is_regular_file(status)) fail(path, "it is not a plain file");
+    if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
+      fail(path, std::strerror(errno));
+    }
+  }
+  TemporaryFile(const TemporaryFile&) = delete;
+  ~TemporaryFile() { ::unlink(name_.c_str()); }
+
+  const Path& name() const { return name_; }
+
+  void publish() const {
+    const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
+    // A folder that may be written but not read cannot be synced.
+    if (!file || !file.sync() || ::rename(name_.c_str(), target_.c_str()) != 0 ||
+        (!storage::sync_directory(absolute(target_).parent_path()) && errno != EACCES)) {
+      fail(path_, std::strerror(errno));
+    }
+  }
+
+ private:
+  std::string path_;
+  Path target_;
+  // It does not contain the name of `path`, which may already be as long as a name can be.
+  Path name_ =
+      target_.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()());
+};
 
 }  // namespace
 
 std::string behind_links(const std::string& path) {
   constexpr int max_links = 40;  // as in Linux
   Path file = path;
-  std::error_code no_link;
-  for (int i = 0; i < max_links; ++i) {
-    const Path target = read_symlink(file, no_link);
-    if (no_link) break;
-    file = file.parent_path() / target;
+  struct stat link {};
+  std::error_code gone;
+  for (int i = 0; i < max_links && ::lstat(file.c_str(), &link) == 0 && S_ISLNK(link.st_mode); ++i) {
+    if (link.st_uid != ::geteuid() && link.st_uid != 0) {
+      throw BadInput(fmt::format("cannot write {}: another account (uid {}) made the link {}; choose another path", path,
+                                 link.st_uid, file.native()));
+    }
+    file = file.parent_path() / read_symlink(file, gone);
+    if (!file.has_filename()) file = file.parent_path();
   }
   return file;
-}
-
-// The prefix of a temporary file's name. It does not contain the name of `path`, which may already
-// be as long as a name can be.
-std::string temporary_prefix(const std::string& path, const std::string& tag) {
-  return Path(behind_links(path)).parent_path() / (".blockwork-" + tag);
-}
-
-void remove_temporaries(const std::string& path, const std::string& tag) noexcept try {
-  const Path prefix = absolute(Path(temporary_prefix(path, tag)));
-  for (const auto& entry : std::filesystem::directory_iterator(prefix.parent_path())) {
-    std::error_code ignored;
-    if (entry.path().native().starts_with(prefix.native())) remove_all(entry.path(), ignored);
-  }
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they only take up space
-}
-
-TemporaryFile::TemporaryFile(std::string path, const std::string& tag)
-    : path_(std::move(path)),
-      name_(fmt::format("{}{:08x}.part", temporary_prefix(path_, tag), std::random_device()())) {
-  if (const std::string obstacle = obstacle_at(path_); !obstacle.empty()) fail(path_, obstacle);
-  if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
-    fail(path_, std::strerror(errno));
-  }
-}
-
-TemporaryFile::~TemporaryFile() { ::unlink(name_.c_str()); }
-
-void TemporaryFile::publish() const {
-  const Path target = behind_links(path_);
-  const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
-  if (!file || !file.sync() || ::rename(name_.c_str(), target.c_str()) != 0) {
-    fail(path_, std::strerror(errno));
-  }
-  // A folder that may be written but not read cannot be synced.
-  if (!storage::sync_directory(absolute(target).parent_path()) && errno != EACCES) {
-    fail(path_, std::strerror(errno));
-  }
 }
 
 void check_writable(const std::string& path) {

@@ -16,7 +16,8 @@ namespace {
 // As a job would, but with no engine between the two halves.
 std::ifstream written(const std::string& path, const Axes& axes, std::span<const Row> rows) {
   const bw::TableOutput<Row> catalog = declare_catalog(path, axes);
-  const std::unique_ptr<bw::OutputWriter> writer = catalog.output()->open();
+  catalog.output()->begin_attempt("attempt-1");
+  const std::unique_ptr<bw::OutputWriter> writer = catalog.output()->open("attempt-1");
   catalog.encode(rows, [&](const bw::Bytes& piece) { writer->write(piece); });
   writer->publish();
   EXPECT_EQ(catalog.row_count(), std::ssize(rows));

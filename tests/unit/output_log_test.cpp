@@ -63,7 +63,7 @@ struct Recorder final : Output {
 
   const std::string& path() const override { return published; }
   void prepare(const OutputContext& /*context*/) override {}
-  std::unique_ptr<OutputWriter> open() override { return std::make_unique<Writer>(*this); }
+  std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return std::make_unique<Writer>(*this); }
   void clean_up(bool /*is_over*/) noexcept override {}
 
   void wait_for_writes(int count) {

@@ -64,13 +64,14 @@ Background sample_background(Source& source, bool zero_is_land) {
 }  // namespace
 
 void write_map(const Python& python, const std::string& catalog, Source& source, bool zero_is_land,
-               const std::string& path) {
+               const std::string& comment, const std::string& path) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
   const std::vector<MappedEddy> eddies = read_catalog_tail(catalog, max_eddies);
   const nlohmann::json about{{"rows", background.rows},
                              {"columns", std::ssize(background.cells) / background.rows},
-                             {"spherical", axes.spherical},
+                             {"comment", comment},
+{"spherical", axes.spherical},
                              {"curvilinear", axes.curvilinear.has_value()},
                              {"units", nlohmann::json::array({axes.x.units, axes.y.units})},
                              {"metres", {axes.x.metres, axes.y.metres}},

@@ -21,8 +21,11 @@ using EncodeRows = std::function<void(void* state, const Block&, const EmitPiece
 void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const EncodeRows& encode,
                      RowNumbers& (*numbers_of)(void* state));
 
-inline EmitPiece emitter(std::uint32_t output, const Block& block) {
-  return [output, &block](Bytes piece) { block.emit(output, std::move(piece)); };
+// `index` is that of the output in the plan.
+inline EmitPiece emitter(Output& output, std::uint32_t index, const Block& block) {
+  return [&output, index, &block](Bytes piece) {
+    block.emit(index, output.stage(std::move(piece), block.epoch(), block.id()));
+  };
 }
 
 }  // namespace bw::detail

@@ -154,6 +154,7 @@ struct Plan {
   PlacementHints hints;
   std::uint64_t block_memory_bytes = 0;  // 0 if the job has not said
   std::string identity;                  // whatever else decides the answer
+  Provenance provenance;  // what the job has added to that of provenance_of()
 
   std::function<State(const Block&)> load;
   std::optional<Rereadable> rereadable;
@@ -179,6 +180,8 @@ struct Plan {
   std::function<void(float fraction, const std::string& text)> on_progress;
   std::optional<int> threads;  // for OpenMP and BLAS in each worker; by default, its share of cores
 };
+
+Provenance provenance_of(const Plan& plan, const RunOptions& options);
 
 // Runs the plan, calls `finish`, and prints the outcome. Throws BadInput or JobFailed.
 Result launch(const Plan& plan, const RunOptions& options,

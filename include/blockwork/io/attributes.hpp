@@ -29,9 +29,12 @@ struct ElementType {
     real = 'f',
     complex = 'c',  // only in Zarr
     text = 'S',     // UTF-8, padded with zeros; only for coordinates
+    bytes = 'V',    // the same, but readers do not decode them
   };
   Kind kind = Kind::real;
   std::uint32_t bytes = 8;
+
+  bool is_string() const { return kind == Kind::text || kind == Kind::bytes; }
 
   friend bool operator==(const ElementType&, const ElementType&) = default;
   void serialize(auto& archive) { archive(kind, bytes); }
@@ -41,10 +44,12 @@ ElementType element_type(DataType type);  // of a type of number
 
 inline Attribute text_attribute(std::string text) { return {DataType::text, std::move(text), {}}; }
 
-// Stored as T. Like every Attribute, it holds only integers that a double can.
+// Stored as T.
 template <class T>
 Attribute number_attribute(std::initializer_list<T> numbers) {
-  return {data_type_of<T>(), "", std::vector<double>(numbers.begin(), numbers.end())};
+  Attribute attribute{data_type_of<T>(), "", std::vector<double>(numbers.begin(), numbers.end())};
+  if constexpr (std::is_integral_v<T>) attribute.integers.assign(numbers.begin(), numbers.end());
+  return attribute;
 }
 
 }  // namespace bw

@@ -21,6 +21,7 @@ struct Attribute {
   std::string text;
   std::vector<double> numbers;
   std::vector<std::int64_t> integers;  // the same if they are whole, as a double may be inexact
+  std::vector<std::string> words{};  // in place of `text`, for an output's list of texts
   friend bool operator==(const Attribute&, const Attribute&) = default;
 };
 using Attributes = std::map<std::string, Attribute>;

@@ -15,13 +15,17 @@ namespace {
 
 constexpr std::size_t max_piece_rows = 1 << 14;
 
+Bytes piece_of(const LooseRows& rows) {
+  return make_piece(to_bytes(FinishedChunk()), {to_bytes(rows)}, Use::copy);
+}
+
 class ArrayTable final : public TableBase, private RowChunker {
  public:
-  ArrayTable(Destination destination, std::string dimension, Attributes attributes)
-      : TableBase(std::move(destination)),
+  ArrayTable(const std::string& path, std::string dimension, Attributes attributes)
+      : TableBase(path),
         dimension_(std::move(dimension)),
         description_{std::move(attributes), {}, true} {
-    check_name(this->destination(), dimension_);
+    check_name(destination(), dimension_);
   }
 
   void add_column(Column column) override {
@@ -44,7 +48,7 @@ class ArrayTable final : public TableBase, private RowChunker {
         packed.columns.push_back(
             blosc_encode({static_cast<const std::byte*>(column), rows * value_bytes}, value_bytes));
       }
-      emit(to_bytes(TablePiece(std::move(packed))));
+      emit(piece_of(std::move(packed)));
     }
   }
 
@@ -52,23 +56,13 @@ class ArrayTable final : public TableBase, private RowChunker {
     return destination().format() == Format::zarr ? this : nullptr;
   }
 
-  void prepare(const OutputContext& context) override {
-    TableBase::prepare(context);
-    if (row_chunker() != nullptr) staging_.leave_marker();
-  }
-
-  std::unique_ptr<OutputWriter> open() override {
-    return open_array_table_writer(*this, staging_, description_);
-  }
-
-  void clean_up(bool is_over) noexcept override {
-    staging_.remove_marker();
-    TableBase::clean_up(is_over);
+  std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
+    return open_array_table_writer(*this, attempt, description_);
   }
 
  private:
   static PackedRows rows_in(const Bytes& piece) {
-    return std::get<PackedRows>(from_bytes<TablePiece>(piece));
+    return std::get<PackedRows>(from_bytes<LooseRows>(open_piece(piece).parts.at(0).bytes));
   }
 
   std::int64_t count_rows(const Bytes& piece) const override { return rows_in(piece).count; }
@@ -95,7 +89,7 @@ class ArrayTable final : public TableBase, private RowChunker {
         const BlockId owner(static_cast<std::uint32_t>(share * block_count));
         for (const RowSlice& slice : slices) outbox.send(owner, to_bytes(slice));
       } else {
-        for (const RowSlice& slice : slices) emit(to_bytes(TablePiece(slice)));
+        for (const RowSlice& slice : slices) emit(piece_of(slice));
       }
     }
   }
@@ -110,25 +104,24 @@ class ArrayTable final : public TableBase, private RowChunker {
   }
 
   void finish(std::span<const RowSlice> slices, const EmitPiece& emit) const {
-    FinishedChunk chunk{slices.front().chunk, {}, {}};
+    std::vector<Bytes> chunks;
     for (const ArrayDescription& column : description_.arrays) {
-      chunk.encoded.push_back(
-          make_chunk(Format::zarr, slices, chunk.encoded.size(), column.type, max_chunk_rows));
+      chunks.push_back(
+          make_chunk(Format::zarr, slices, chunks.size(), column.type, max_chunk_rows));
     }
-    if (auto names = staging_.stage(chunk.encoded)) chunk = {chunk.chunk, {}, std::move(*names)};
-    emit(to_bytes(TablePiece(std::move(chunk))));
+    emit(make_piece(to_bytes(FinishedChunk(slices.front().chunk)), std::move(chunks), Use::adopt));
   }
 
   std::string dimension_;
   DatasetDescription description_;
-  mutable Staging staging_{destination()};  // it remembers only where this worker writes
+};  // it remembers only where this worker writes
 };
 
 }  // namespace
 
-std::shared_ptr<TableFile> make_array_table(Destination destination, std::string dimension,
+std::shared_ptr<TableFile> make_array_table(const std::string& path, std::string dimension,
                                             Attributes attributes) {
-  return std::make_shared<ArrayTable>(std::move(destination), std::move(dimension),
+  return std::make_shared<ArrayTable>(path, std::move(dimension),
                                       std::move(attributes));
 }
 

@@ -8,11 +8,14 @@ namespace {
 
 class ArrayTableWriter final : public OutputWriter {
  public:
-  ArrayTableWriter(TableBase& table, const Staging& staging, DatasetDescription description)
-      : table_(table), staging_(staging), description_(std::move(description)) {}
+  ArrayTableWriter(TableBase& table, std::string attempt, DatasetDescription description)
+      : table_(table), attempt_(std::move(attempt)), description_(std::move(description)) {}
 
-  void write(const Bytes& piece) override {
-    std::visit([&](auto&& kind) { take(kind); }, from_bytes<TablePiece>(piece));
+  void write(const Bytes& bytes) override {
+    const Piece piece = open_piece(bytes);
+    if (const auto chunk = from_bytes<FinishedChunk>(piece.header)) return take(*chunk, piece.parts);
+    std::visit([&](const auto& rows) { take(rows); },
+               from_bytes<LooseRows>(read_part(table_.destination(), piece.parts.at(0))));
   }
 
   // Only the last chunk may be left unfinished, and it must reach to the last row.
@@ -45,14 +48,10 @@ class ArrayTableWriter final : public OutputWriter {
     if (chunk.rows == max_chunk_rows) finish(slice.chunk);
   }
 
-  void take(const FinishedChunk& chunk) {
-    count(chunk.chunk * max_chunk_rows, (chunk.chunk + 1) * max_chunk_rows);
-    for_each_column([this, chunk](std::size_t column) {
-      if (chunk.staged.empty()) {
-        arrays_->write_chunk(column, {chunk.chunk}, chunk.encoded.at(column));
-      } else {
-        arrays_->adopt_chunk(column, {chunk.chunk}, staging_.path_of(chunk.staged.at(column)));
-      }
+  void take(std::int64_t chunk, const std::vector<Part>& columns) {
+    count(chunk * max_chunk_rows, (chunk + 1) * max_chunk_rows);
+    for_each_column([this, chunk, columns](std::size_t column) {
+      arrays_->write_chunk(column, {chunk}, columns.at(column));
     });
   }
 
@@ -63,7 +62,7 @@ class ArrayTableWriter final : public OutputWriter {
       const ArrayDescription& array = description_.arrays[column];
       arrays_->write_chunk(
           column, {chunk},
-          make_chunk(table_.destination().format(), *slices, column, array.type, array.chunk[0]));
+          {make_chunk(table_.destination().format(), *slices, column, array.type, array.chunk[0])});
     });
   }
 
@@ -85,11 +84,11 @@ class ArrayTableWriter final : public OutputWriter {
   // gets a short chunk.
   void begin(std::int64_t chunk_rows) {
     for (ArrayDescription& column : description_.arrays) column.chunk = {chunk_rows};
-    arrays_ = open_array_writer(table_.destination(), description_);
+    arrays_ = open_array_writer(table_.destination(), attempt_, description_);
   }
 
   TableBase& table_;
-  const Staging& staging_;
+  const std::string attempt_;
   DatasetDescription description_;
   std::unique_ptr<ArrayWriter> arrays_;
   std::map<std::int64_t, Unfinished> unfinished_;
@@ -101,9 +100,9 @@ class ArrayTableWriter final : public OutputWriter {
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_array_table_writer(TableBase& table, const Staging& staging,
+std::unique_ptr<OutputWriter> open_array_table_writer(TableBase& table, const std::string& attempt,
                                                       DatasetDescription description) {
-  return std::make_unique<ArrayTableWriter>(table, staging, std::move(description));
+  return std::make_unique<ArrayTableWriter>(table, attempt, std::move(description));
 }
 
 }  // namespace bw::io

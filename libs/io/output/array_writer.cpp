@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
+#include <cmath>
 
 #include "io/output/compression.hpp"
 #include "io/output/netcdf_writer.hpp"
@@ -19,11 +20,36 @@ ElementType element_type(DataType type) {
 }
 
 namespace io {
+namespace {
 
-std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+// The nearest number that a real type of this size holds.
+double rounded(double number, std::uint32_t bytes) {
+  if (bytes == 8 || !std::isnormal(number)) return number;
+  if (bytes == 4) return static_cast<float>(number);
+  const int last_bit = std::max(std::ilogb(number) - 10, -24);  // of a float16
+  return std::ldexp(std::nearbyint(std::ldexp(number, -last_bit)), last_bit);
+}
+
+// Readers compare these attributes with the cells, so 1e20 must become the float32 next to it.
+void round_fill_values(ArrayDescription& array) {
+  const bool is_complex = array.type.kind == ElementType::Kind::complex;
+  if (!is_complex && array.type.kind != ElementType::Kind::real) return;
+  for (auto& [name, attribute] : array.attributes) {
+    if (name != "_FillValue" && name != "missing_value") continue;
+    for (double& number : attribute.numbers) {
+      number = rounded(number, array.type.bytes / (is_complex ? 2 : 1));
+    }
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination, const std::string& attempt,
                                                DatasetDescription description) {
+  description.attributes = destination.with_provenance(std::move(description.attributes));
+  std::ranges::for_each(description.arrays, round_fill_values);
   const auto open = destination.format() == Format::zarr ? open_zarr_writer : open_netcdf_writer;
-  return open(destination, std::move(description));
+  return open(destination, attempt, std::move(description));
 }
 
 // A table's chunks are encoded by its one writer, which deflate would slow down tenfold.
@@ -54,7 +80,7 @@ void check_type(const Destination& destination, const std::string& name, Element
   const bool is_netcdf = destination.format() == Format::netcdf;
   const bool is_exotic = type.kind == Kind::complex || (type.kind == Kind::real && type.bytes == 2);
   const std::uint32_t max_bytes = type.kind == Kind::complex ? 16 : 8;
-  if (type.kind == Kind::text || (type.bytes <= max_bytes && !(is_netcdf && is_exotic))) return;
+  if (type.is_string() || (type.bytes <= max_bytes && !(is_netcdf && is_exotic))) return;
   throw BadInput(fmt::format("{} cannot hold the type of {}; convert it{}", destination.path(),
                              name, is_exotic ? ", or write Zarr" : ""));
 }

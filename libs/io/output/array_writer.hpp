@@ -4,7 +4,7 @@
 
 #include <blockwork/io/attributes.hpp>
 
-#include "io/output/files.hpp"
+#include "io/output/piece.hpp"
 
 namespace bw::io {
 
@@ -34,16 +34,14 @@ class ArrayWriter {
   virtual ~ArrayWriter() = default;
 
   // `position` counts chunks along each axis. Threads may call it at once.
-  virtual void write_chunk(std::size_t array, const Shape& position, const Bytes& encoded) = 0;
-  // The same for a chunk that a worker has left in the staging directory (staging.hpp).
-  virtual void adopt_chunk(std::size_t array, const Shape& position, const fs::path& staged) = 0;
+  virtual void write_chunk(std::size_t array, const Shape& position, const Part& encoded) = 0;
 
   // `rows` is the length of a table, and means nothing otherwise.
   virtual void publish(std::int64_t rows) = 0;
 };
 
 // The destination must outlive the writer.
-std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination, const std::string& attempt,
                                                DatasetDescription description);
 
 // A whole chunk as write_chunk takes it.

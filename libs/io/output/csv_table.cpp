@@ -17,10 +17,10 @@ constexpr std::size_t max_text_bytes = 8 << 20;  // that a piece could come to
 // A block's rows are often only a few pages, and the kernel handles large writes far more cheaply.
 constexpr std::size_t min_write_bytes = 2 << 20;
 
-struct TextPiece {
-  std::int64_t rows = 0;
-  std::uint64_t text_bytes = 0;
-  Bytes compressed;
+// The header of a piece, whose one part is the compressed text.
+struct Lines {
+  std::int64_t count = 0;
+  std::uint64_t bytes = 0;
 };
 
 std::span<char> text_buffer(std::size_t bytes) {
@@ -31,21 +31,23 @@ std::span<char> text_buffer(std::size_t bytes) {
 
 class CsvWriter final : public OutputWriter {
  public:
-  CsvWriter(TableBase& table, const std::string& header)
+  CsvWriter(TableBase& table, const std::string& attempt, const std::string& header)
       : table_(table),
-        temporary_(table.path(), table.destination().writer_tag()),
-        file_(table.destination(), temporary_.name(), O_WRONLY),
+        draft_(table.destination().area().open(attempt)),
+        file_(table.destination(), draft_->path(), O_WRONLY | O_CREAT | O_EXCL),
         size_(header.size()) {
     file_.write(0, header);
     // The page cache would take a third of a single core. With more cores, it lets the threads
     // write side by side.
-    if (usable_cores() == 1) direct_.emplace(file_, temporary_.name());
+    if (usable_cores() == 1) direct_.emplace(file_, draft_->path());
   }
 
   void write(const Bytes& bytes) override {
-    const TextPiece& piece = batch_.emplace_back(from_bytes<TextPiece>(bytes));
-    batch_bytes_ += piece.text_bytes;
-    rows_ += piece.rows;
+    Piece piece = open_piece(bytes);
+    const auto lines = from_bytes<Lines>(piece.header);
+    batch_.emplace_back(lines.bytes, std::move(piece.parts.at(0)));
+    batch_bytes_ += lines.bytes;
+    rows_ += lines.count;
     if (batch_bytes_ >= min_write_bytes) write_batch();
   }
 
@@ -53,7 +55,7 @@ class CsvWriter final : public OutputWriter {
     write_batch();
     pool_.wait_for_all();
     file_.sync();
-    temporary_.publish();
+    draft_->publish();
     table_.on_published(rows_);
   }
 
@@ -61,9 +63,9 @@ class CsvWriter final : public OutputWriter {
   void write_batch() {
     pool_.add([this, pieces = std::exchange(batch_, {}), offset = size_, bytes = batch_bytes_] {
       const std::span<char> text = align_for_direct(text_buffer(bytes + page_bytes), offset, bytes);
-      for (std::size_t at = 0; const TextPiece& piece : pieces) {
-        decompress_text(piece.compressed, text.subspan(at, piece.text_bytes));
-        at += piece.text_bytes;
+      for (std::size_t at = 0; const auto& [size, part] : pieces) {
+        decompress_text(read_part(table_.destination(), part), text.subspan(at, size));
+        at += size;
       }
       write_text(offset, {text.data(), text.size()});
     });
@@ -77,11 +79,11 @@ class CsvWriter final : public OutputWriter {
   }
 
   TableBase& table_;
-  const TemporaryFile temporary_;
+  const std::unique_ptr<Draft> draft_;
   const OpenFile file_;
   std::optional<DirectFile> direct_;
   std::uint64_t size_;  // without the batch
-  std::vector<TextPiece> batch_;
+  std::vector<std::pair<std::uint64_t, Part>> batch_;  // each with the size of its text
   std::size_t batch_bytes_ = 0;
   std::int64_t rows_ = 0;
   TaskPool pool_;
@@ -94,6 +96,7 @@ class CsvTable final : public TableBase {
   void add_column(Column column) override {
     TableBase::add_column(std::move(column));
     printer_.add_column(columns().back());
+    destination_.set_mark(printer_.header());
   }
 
   void encode(std::span<const void* const> values, std::size_t count,
@@ -104,12 +107,13 @@ class CsvTable final : public TableBase {
       const std::size_t rows = std::min(max_rows, count - first);
       char* const begin = text_buffer(rows * printer_.max_row_chars()).data();
       const std::string_view text(begin, printer_.print(from_row(values, first), rows, begin));
-      emit(to_bytes(TextPiece{static_cast<std::int64_t>(rows), text.size(), compress_text(text)}));
+      const Lines lines{static_cast<std::int64_t>(rows), text.size()};
+      emit(make_piece(to_bytes(lines), {compress_text(text)}, Use::copy));
     }
   }
 
-  std::unique_ptr<OutputWriter> open() override {
-    return std::make_unique<CsvWriter>(*this, printer_.header());
+  std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
+    return std::make_unique<CsvWriter>(*this, attempt, printer_.header());
   }
 
  private:
@@ -118,8 +122,8 @@ class CsvTable final : public TableBase {
 
 }  // namespace
 
-std::shared_ptr<TableFile> make_csv_table(Destination destination) {
-  return std::make_shared<CsvTable>(std::move(destination));
+std::shared_ptr<TableFile> make_csv_table(const std::string& path) {
+  return std::make_shared<CsvTable>(path);
 }
 
 }  // namespace bw::io

@@ -85,16 +85,9 @@ class ChunkEmitter {
   }
 
   void flush() {
-    if (piece_.empty()) return;
-    std::vector<Bytes> encoded;
-    for (const FieldChunk& chunk : piece_) encoded.push_back(chunk.encoded);
-    if (auto names = file_.staging().stage(encoded)) {
-      for (std::size_t i = 0; i < piece_.size(); ++i) {
-        piece_[i].encoded = {};
-        piece_[i].staged = std::move((*names)[i]);
-      }
-    }
-    emit_(to_bytes(std::exchange(piece_, {})));
+    if (chunks_.empty()) return;
+    const Use use = file_.destination().format() == Format::zarr ? Use::adopt : Use::copy;
+    emit_(make_piece(to_bytes(std::exchange(chunks_, {})), std::exchange(encoded_, {}), use));
     bytes_ = 0;
   }
 
@@ -105,14 +98,16 @@ class ChunkEmitter {
   void add_encoded(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
                    Bytes encoded) {
     bytes_ += encoded.size();
-    piece_.push_back({variable, layout, record_, chunk, std::move(encoded), ""});
-    if (bytes_ >= piece_bytes || piece_.size() == max_piece_chunks) flush();
+    chunks_.push_back({variable, layout, record_, chunk});
+    encoded_.push_back(std::move(encoded));
+    if (bytes_ >= piece_bytes || chunks_.size() == max_piece_chunks) flush();
   }
 
   FieldFile& file_;
   std::int64_t record_;
   const EmitPiece& emit_;
-  FieldPiece piece_;
+  FieldChunks chunks_;
+  std::vector<Bytes> encoded_;
   std::size_t bytes_ = 0;
 };
 

@@ -14,7 +14,7 @@ constexpr std::int64_t largest_chunk_cells = 1 << 26;  // Blosc counts bytes in 
 
 FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition,
                      std::vector<std::string> dimensions, Attributes attributes)
-    : destination_(path),
+    : StagedOutput(path),
       cells_(decomposition.grid().cells),
       chunks_(decomposition.in_window(0), usual_chunk_cells),
       dimensions_(std::move(dimensions)),
@@ -106,18 +106,12 @@ void FieldFile::check_size(const ArrayDescription& coordinate) const {
   }
 }
 
-void FieldFile::prepare(const OutputContext& context) {
+void FieldFile::check_for(const Provenance& provenance) {
   if (variables_.empty()) throw BadInput(fmt::format("the field {} has no variables", path()));
-  destination_.prepare(context);
-  if (destination_.format() == Format::zarr) staging_.leave_marker();
+  StagedOutput::check_for(provenance);
 }
 
-std::unique_ptr<OutputWriter> FieldFile::open() { return open_field_writer(*this); }
-
-void FieldFile::clean_up(bool is_over) noexcept {
-  staging_.remove_marker();
-  if (is_over) destination_.remove_all_temporaries();
-}
+std::unique_ptr<OutputWriter> FieldFile::open(const std::string& attempt) { return open_field_writer(*this, attempt); }
 
 Shape FieldFile::in_file(std::int64_t along_records, const Coords& coords) const {
   Shape named;

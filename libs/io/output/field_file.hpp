@@ -7,7 +7,7 @@
 
 #include "io/output/array_writer.hpp"
 #include "io/output/chunk_grid.hpp"
-#include "io/output/staging.hpp"
+#include "io/output/staged_output.hpp"
 
 namespace bw::io {
 
@@ -25,12 +25,10 @@ struct FieldChunk {
   CellLayout layout;
   std::int64_t record = 0;  // its position along the dimension of a loop
   std::int64_t number = 0;
-  Bytes encoded;
-  std::string staged;  // in place of `encoded`: its name in the staging directory
 };
-using FieldPiece = std::vector<FieldChunk>;
+using FieldChunks = std::vector<FieldChunk>;  // the header of a piece, which has a part for each
 
-class FieldFile final : public Output {
+class FieldFile final : public StagedOutput<Output> {
  public:
   struct Variable {
     std::string name;
@@ -54,15 +52,10 @@ class FieldFile final : public Output {
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
   void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
 
-  const std::string& path() const override { return destination_.path(); }
-  void prepare(const OutputContext& context) override;
-  std::unique_ptr<OutputWriter> open() override;
-  std::uint64_t progress() const override { return destination_.progress(); }
-  void clean_up(bool is_over) noexcept override;
+  void check_for(const Provenance& provenance) override;
+  std::unique_ptr<OutputWriter> open(const std::string& attempt) override;
 
-  const Destination& destination() const { return destination_; }
   const ChunkGrid& chunks() const { return chunks_; }
-  Staging& staging() { return staging_; }
   const std::vector<Variable>& variables() const { return variables_; }
 
   // The variables come first, with these layouts, and then the coordinates.
@@ -76,8 +69,6 @@ class FieldFile final : public Output {
   void check_new_name(const std::string& name) const;
   void check_size(const ArrayDescription& coordinate) const;
 
-  Destination destination_;
-  Staging staging_{destination_};
   Coords cells_;
   ChunkGrid chunks_;
   std::vector<std::string> dimensions_;  // for each axis; empty for one that is left out
@@ -88,6 +79,6 @@ class FieldFile final : public Output {
   std::vector<std::function<Bytes()>> deferred_values_;  // for each coordinate; most are empty
 };
 
-std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file);
+std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file, const std::string& attempt);
 
 }  // namespace bw::io

@@ -11,20 +11,21 @@ namespace {
 
 class FieldWriter final : public OutputWriter {
  public:
-  explicit FieldWriter(FieldFile& file)
-      : file_(file),
+  FieldWriter(FieldFile& file, std::string attempt)
+      : file_(file), attempt_(std::move(attempt)),
         layouts_(file.variables().size()),
         is_written_(file.variables().size(),
                     std::vector<bool>(file.records().count * file.chunks().chunk_count())) {}
 
-  void write(const Bytes& piece) override {
-    for (FieldChunk& chunk : from_bytes<FieldPiece>(piece)) {
+  void write(const Bytes& bytes) override {
+    Piece piece = open_piece(bytes);
+    for (std::size_t part = 0; FieldChunk& chunk : from_bytes<FieldChunks>(piece.header)) {
       note(chunk);
-      waiting_.push_back(std::move(chunk));
+      waiting_.emplace_back(std::move(chunk), std::move(piece.parts.at(part++)));
     }
     if (!arrays_ && !begin()) return;
-    for (FieldChunk& chunk : std::exchange(waiting_, {})) {
-      pool_.add([this, chunk = std::move(chunk)] { place(chunk); });
+    for (auto& entry : std::exchange(waiting_, {})) {
+      pool_.add([this, entry = std::move(entry)] { place(entry.first, entry.second); });
     }
   }
 
@@ -61,14 +62,13 @@ class FieldWriter final : public OutputWriter {
       if (!layout) return false;
       layouts.push_back(*layout);
     }
-    arrays_ = open_array_writer(file_.destination(), file_.describe(layouts));
+    arrays_ = open_array_writer(file_.destination(), attempt_, file_.describe(layouts));
     return true;
   }
 
-  void place(const FieldChunk& chunk) const {
+  void place(const FieldChunk& chunk, const Part& encoded) const {
     const Shape position = file_.in_file(chunk.record, file_.chunks().position(chunk.number));
-    if (chunk.staged.empty()) return arrays_->write_chunk(chunk.variable, position, chunk.encoded);
-    arrays_->adopt_chunk(chunk.variable, position, file_.staging().path_of(chunk.staged));
+    arrays_->write_chunk(chunk.variable, position, encoded);
   }
 
   [[noreturn]] void fail(std::size_t variable, std::int64_t chunk, std::string_view what) const {
@@ -78,17 +78,18 @@ class FieldWriter final : public OutputWriter {
   }
 
   FieldFile& file_;
+  const std::string attempt_;
   std::vector<std::optional<CellLayout>> layouts_;  // by variable
   std::vector<std::vector<bool>> is_written_;       // by variable, then by record and chunk
-  std::vector<FieldChunk> waiting_;                 // for `arrays_` to be opened
+  std::vector<std::pair<FieldChunk, Part>> waiting_;                 // for `arrays_` to be opened
   std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_;
 };
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file) {
-  return std::make_unique<FieldWriter>(file);
+std::unique_ptr<OutputWriter> open_field_writer(FieldFile& file, const std::string& attempt) {
+  return std::make_unique<FieldWriter>(file, attempt);
 }
 
 }  // namespace bw::io

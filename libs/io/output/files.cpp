@@ -5,59 +5,9 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <blockwork/errors.hpp>
 #include <random>
 
-#include "io/output/netcdf_writer.hpp"
-#include "io/output/zarr_writer.hpp"
-
 namespace bw::io {
-namespace {
-
-Format format_of(const std::string& path) {
-  if (path.ends_with(".csv")) return Format::csv;
-  if (path.ends_with(".nc")) return Format::netcdf;
-  if (path.ends_with(".zarr")) return Format::zarr;
-  throw BadInput(
-      fmt::format("the name of an output must end in .csv, .nc or .zarr, and '{}' does not", path));
-}
-
-std::string without_last_slashes(std::string path) {
-  if (path.ends_with(".zarr/")) path.pop_back();
-  return path;
-}
-
-std::uint32_t short_hash(std::string_view text) { return XXH32(text.data(), text.size(), 0); }
-
-}  // namespace
-
-Destination::Destination(std::string path)
-    : path_(without_last_slashes(std::move(path))), format_(format_of(path_)) {
-  if (format_ == Format::csv) check_writable(path_);
-  if (format_ == Format::netcdf) check_netcdf_writable(path_);
-  if (format_ == Format::zarr) check_zarr_writable(path_);
-}
-
-void Destination::prepare(const OutputContext& context) {
-  context_ = context;
-  remove_temporaries(path_, writer_tag());
-}
-
-std::string Destination::job_tag() const {
-  return fmt::format("{}-{:08x}-", context_.job, short_hash(fs::path(path_).filename().native()));
-}
-
-std::string Destination::writer_tag() const {
-  return fmt::format("{}{:08x}-", job_tag(), short_hash(context_.machine));
-}
-
-void Destination::fail(std::string_view reason) const {
-  throw JobFailed(fmt::format("cannot write {}: {}", path_, reason));
-}
-
-void Destination::check(bool succeeded) const {
-  if (!succeeded) fail(std::generic_category().message(errno));
-}
 
 OpenFile::OpenFile(const Destination& destination, const fs::path& path, int flags)
     : destination_(destination), fd_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
@@ -97,6 +47,59 @@ void sync_directory(const Destination& destination, const fs::path& dir) {
   // A directory that may be written but not read cannot be synced.
   if (::access(dir.c_str(), R_OK) != 0 && errno == EACCES) return;
   OpenFile(destination, dir, O_RDONLY | O_DIRECTORY).sync();
+}
+
+Bytes read_range(const Destination& destination, const fs::path& file, std::uint64_t offset,
+                 std::uint64_t size) {
+  const Fd fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!fd && errno == ENOENT) return {};
+  std::optional<Bytes> bytes = read_from(fd, offset, size);
+  destination.check(bytes.has_value());
+  return std::move(bytes).value_or(Bytes());
+}
+
+std::optional<Bytes> read_from(const Fd& file, std::uint64_t offset, std::uint64_t size) {
+  if (!file) return std::nullopt;
+  const Bytes bytes(size);
+  std::size_t done = 0;
+  while (done < size) {
+    const ssize_t count =
+        ::pread(file.get(), bytes.data() + done, size - done, static_cast<off_t>(offset + done));
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) return std::nullopt;
+    done += std::max<ssize_t>(count, 0);
+  }
+  return bytes.slice(0, done);
+}
+
+std::vector<std::string> names_in(const fs::path& dir) {
+  std::error_code ignored;
+  return names_in(dir, ignored);
+}
+
+std::vector<std::string> names_in(const fs::path& dir, std::error_code& error) {
+  std::vector<std::string> names;
+  for (fs::directory_iterator entry(dir, error), end; entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  return names;
+}
+
+// It stops at the first surprise, such as a file that another launcher has just removed, so it is
+// repeated.
+void remove_tree(const fs::path& path) {
+  constexpr int max_tries = 100;
+  for (int tries = 0; tries < max_tries; ++tries) {
+    std::error_code error;
+    fs::remove_all(path, error);
+    if (error != std::errc::no_such_file_or_directory && error != std::errc::directory_not_empty) {
+      return;
+    }
+  }
+}
+
+std::string short_hash(std::string_view text) {
+  return fmt::format("{:08x}", XXH32(text.data(), text.size(), 0));
 }
 
 std::string random_word() {

@@ -2,49 +2,10 @@
 
 // The file calls that writers need. Each throws JobFailed with the name of the output.
 
-#include <atomic>
-#include <blockwork/output.hpp>
-#include <filesystem>
-
 #include "base/fd.hpp"
+#include "io/output/destination.hpp"
 
 namespace bw::io {
-
-namespace fs = std::filesystem;
-
-enum class Format : std::uint8_t { csv, netcdf, zarr };
-
-// Where an output goes, and whose temporary files lie beside it.
-class Destination {
- public:
-  // Throws BadInput unless `path` has the ending of a format and can be written.
-  explicit Destination(std::string path);
-
-  const std::string& path() const { return path_; }
-  Format format() const { return format_; }
-  const OutputContext& context() const { return context_; }
-
-  // Removes the temporary files that an earlier launcher of this name left when it was killed.
-  void prepare(const OutputContext& context);
-  void remove_all_temporaries() const noexcept { remove_temporaries(path_, job_tag()); }
-
-  std::string job_tag() const;  // begins the name of all that this job keeps beside this output
-  std::string writer_tag() const;
-
-  // For Output::progress. Any thread may call these.
-  void count_progress() const { ++*progress_; }
-  std::uint64_t progress() const { return *progress_; }
-
-  [[noreturn]] void fail(std::string_view reason) const;
-  void check(bool succeeded) const;  // with errno for a reason
-
- private:
-  std::string path_;
-  Format format_;
-  OutputContext context_;
-  std::unique_ptr<std::atomic<std::uint64_t>> progress_ =
-      std::make_unique<std::atomic<std::uint64_t>>();
-};
 
 class OpenFile {
  public:
@@ -69,6 +30,14 @@ class OpenFile {
 
 void sync_directory(const Destination& destination, const fs::path& dir);
 
-std::string random_word();
+// Up to `size` bytes; fewer if the file ends, and none if it is missing.
+Bytes read_range(const Destination& destination, const fs::path& file, std::uint64_t offset,
+                 std::uint64_t size);
+
+// These never throw. The first gives nothing on failure, and then errno says why.
+std::optional<Bytes> read_from(const Fd& file, std::uint64_t offset, std::uint64_t size);
+std::vector<std::string> names_in(const fs::path& dir, std::error_code& error);
+std::vector<std::string> names_in(const fs::path& dir);
+void remove_tree(const fs::path& path);  // follows no link
 
 }  // namespace bw::io

@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "io/output/compression.hpp"
+#include "io/output/files.hpp"
 
 namespace bw::io {
 namespace {
@@ -24,7 +25,7 @@ std::mutex libraries_mutex;
 nc_type netcdf_type(ElementType type) {
   constexpr std::array integers{NC_BYTE, NC_SHORT, NC_INT, NC_INT64};
   constexpr std::array naturals{NC_UBYTE, NC_USHORT, NC_UINT, NC_UINT64};
-  if (type.kind == Kind::text) return NC_STRING;
+  if (type.is_string()) return type.kind == Kind::text ? NC_STRING : NC_CHAR;
   if (type.kind == Kind::real) return type.bytes == 4 ? NC_FLOAT : NC_DOUBLE;
   return (type.kind == Kind::unsigned_integer ? naturals : integers)
       .at(std::countr_zero(type.bytes));
@@ -55,13 +56,19 @@ class Layout {
   }
 
  private:
+  int dimension(const std::string& name, std::size_t length) {
+    const auto [entry, is_new] = dimensions_.try_emplace(name);
+    if (is_new) check(nc_def_dim(file_, name.c_str(), length, &entry->second));
+    return entry->second;
+  }
+
   int define(const ArrayDescription& array, bool is_table) {
     std::vector<int> axes;
     for (std::size_t axis = 0; axis < array.dimensions.size(); ++axis) {
-      const auto [dimension, is_new] = dimensions_.try_emplace(array.dimensions[axis]);
-      const std::size_t length = is_table ? NC_UNLIMITED : array.shape[axis];
-      if (is_new) check(nc_def_dim(file_, dimension->first.c_str(), length, &dimension->second));
-      axes.push_back(dimension->second);
+      axes.push_back(dimension(array.dimensions[axis], is_table ? NC_UNLIMITED : array.shape[axis]));
+    }
+    if (array.type.kind == Kind::bytes) {  // as xarray stores them
+      axes.push_back(dimension("string" + std::to_string(array.type.bytes), array.type.bytes));
     }
     int variable = 0;
     const nc_type type = netcdf_type(array.type);
@@ -81,15 +88,34 @@ class Layout {
 
   void describe(int variable, const Attributes& attributes, nc_type type_of_variable) {
     for (const auto& [name, value] : attributes) {
-      if (!is_number(value.type)) {
-        check(nc_put_att_text(file_, variable, name.c_str(), value.text.size(), value.text.data()));
-        continue;
-      }
       const bool is_fill = name == "_FillValue" && variable != NC_GLOBAL;
-      const nc_type type = is_fill ? type_of_variable : netcdf_type(element_type(value.type));
-      check(nc_put_att_double(file_, variable, name.c_str(), type, value.numbers.size(),
-                              value.numbers.data()));
+      check(is_number(value.type)
+                ? put_numbers(variable, name.c_str(), value,
+                              is_fill ? type_of_variable : netcdf_type(element_type(value.type)))
+                : put_text(variable, name.c_str(), value));
     }
+  }
+
+  int put_numbers(int variable, const char* name, const Attribute& value, nc_type type) const {
+    if (value.integers.empty()) {
+      return nc_put_att_double(file_, variable, name, type, value.numbers.size(),
+                               value.numbers.data());
+    }
+    if (value.type == DataType::uint64) {
+      const std::vector<unsigned long long> exact(value.integers.begin(), value.integers.end());
+      return nc_put_att_ulonglong(file_, variable, name, type, exact.size(), exact.data());
+    }
+    const std::vector<long long> exact(value.integers.begin(), value.integers.end());
+    return nc_put_att_longlong(file_, variable, name, type, exact.size(), exact.data());
+  }
+
+  int put_text(int variable, const char* name, const Attribute& value) const {
+    if (value.words.empty()) {
+      return nc_put_att_text(file_, variable, name, value.text.size(), value.text.data());
+    }
+    std::vector<const char*> words(value.words.size());
+    std::ranges::transform(value.words, words.begin(), &std::string::c_str);
+    return nc_put_att_string(file_, variable, name, words.size(), words.data());
   }
 
   void put_values(int variable, const ArrayDescription& array) {
@@ -115,11 +141,11 @@ class Layout {
 
 class NetcdfWriter final : public ArrayWriter {
  public:
-  NetcdfWriter(const Destination& destination, DatasetDescription description)
+  NetcdfWriter(const Destination& destination, const std::string& attempt, DatasetDescription description)
       : destination_(destination),
         description_(std::move(description)),
-        temporary_(destination.path(), destination.writer_tag()),
-        handle_(destination, temporary_.name(), O_WRONLY) {}
+        draft_(destination.area().open(attempt)),
+        handle_(destination, draft_->path(), O_WRONLY | O_CREAT | O_EXCL) {}
 
   ~NetcdfWriter() override {
     const std::lock_guard lock(libraries_mutex);
@@ -130,17 +156,19 @@ class NetcdfWriter final : public ArrayWriter {
     const std::lock_guard lock(libraries_mutex);
     std::uint64_t bytes = 0;
     for (const ArrayDescription& array : description_.arrays) bytes += array.values.size();
+    for (const auto& [name, value] : description_.attributes) bytes += value.text.size();
     reserve(bytes);
-    Layout(destination_, temporary_.name()).write(description_);
+    Layout(destination_, draft_->path()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
-    file_ = checked(H5Fopen(temporary_.name().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    file_ = checked(H5Fopen(draft_->path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
     for (const ArrayDescription& array : description_.arrays) {
       arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
     }
     lengths_.resize(arrays_.size());
   }
 
-  void write_chunk(std::size_t array, const Shape& position, const Bytes& encoded) override {
+  void write_chunk(std::size_t array, const Shape& position, const Part& part) override {
+    const Bytes encoded = read_part(destination_, part);
     const Shape& chunk = description_.arrays[array].chunk;
     std::vector<hsize_t> first;
     for (std::size_t axis = 0; axis < chunk.size(); ++axis) {
@@ -161,11 +189,6 @@ class NetcdfWriter final : public ArrayWriter {
     handle_.keep_disk_near(size());
   }
 
-  void adopt_chunk(std::size_t /*array*/, const Shape& /*position*/,
-                   const fs::path& /*staged*/) override {
-    destination_.fail("only Zarr chunks are staged");
-  }
-
   void publish(std::int64_t rows) override {
     const std::lock_guard lock(libraries_mutex);
     const hsize_t length = rows;
@@ -175,7 +198,7 @@ class NetcdfWriter final : public ArrayWriter {
     if (!close()) destination_.fail("HDF5 could not close it");
     destination_.check(::ftruncate(handle_.fd(), size()) == 0);  // frees what was reserved
     handle_.sync();
-    temporary_.publish();
+    draft_->publish();
   }
 
  private:
@@ -216,7 +239,7 @@ class NetcdfWriter final : public ArrayWriter {
 
   const Destination& destination_;
   const DatasetDescription description_;
-  const TemporaryFile temporary_;
+  const std::unique_ptr<Draft> draft_;
   const OpenFile handle_;
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;
@@ -226,11 +249,11 @@ class NetcdfWriter final : public ArrayWriter {
 
 }  // namespace
 
-void check_netcdf_writable(const std::string& path) { check_writable(path); }
+void require_netcdf(const std::string& /*path*/) {}
 
-std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination, const std::string& attempt,
                                                 DatasetDescription description) {
-  auto writer = std::make_unique<NetcdfWriter>(destination, std::move(description));
+  auto writer = std::make_unique<NetcdfWriter>(destination, attempt, std::move(description));
   writer->begin();
   return writer;
 }

@@ -4,10 +4,10 @@
 
 namespace bw::io {
 
-// Throws BadInput unless a NetCDF file can be written at `path`.
-void check_netcdf_writable(const std::string& path);
+// Throws BadInput, naming the output at `path`, if Blockwork was built without NetCDF.
+void require_netcdf(const std::string& path);
 
-std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination, const std::string& attempt,
                                                 DatasetDescription description);
 
 }  // namespace bw::io

@@ -7,13 +7,9 @@
 namespace bw {
 namespace io {
 
-void TableBase::prepare(const OutputContext& context) {
+void TableBase::check_for(const Provenance& provenance) {
   if (columns_.empty()) throw BadInput(fmt::format("the table {} has no columns", path()));
-  destination_.prepare(context);
-}
-
-void TableBase::clean_up(bool is_over) noexcept {
-  if (is_over) destination_.remove_all_temporaries();
+  StagedOutput::check_for(provenance);
 }
 
 void TableBase::add_column(Column column) {
@@ -43,9 +39,8 @@ std::vector<const void*> TableBase::from_row(std::span<const void* const> values
 
 std::shared_ptr<TableFile> TableFile::make(const std::string& path, std::string dimension,
                                            Attributes attributes) {
-  io::Destination destination(path);
-  if (destination.format() == io::Format::csv) return io::make_csv_table(std::move(destination));
-  return io::make_array_table(std::move(destination), std::move(dimension), std::move(attributes));
+  if (io::format_of(path) == io::Format::csv) return io::make_csv_table(path);
+  return io::make_array_table(path, std::move(dimension), std::move(attributes));
 }
 
 }  // namespace bw

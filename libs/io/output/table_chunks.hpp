@@ -26,16 +26,13 @@ struct RowSlice {
   }
 };
 
-// A chunk of every column, which a worker has finished.
-struct FinishedChunk {
-  std::int64_t chunk = 0;
-  std::vector<Bytes> encoded;
-  std::vector<std::string> staged;  // in place of those: their names in the staging directory
-};
+// Rows that the writer must put into chunks itself. PackedRows follow the rows of the piece before,
+// while a slice says where it belongs.
+using LooseRows = std::variant<PackedRows, RowSlice>;
 
-// A piece of the output log. PackedRows follow the rows of the piece before, while the other two
-// kinds say where they belong.
-using TablePiece = std::variant<PackedRows, RowSlice, FinishedChunk>;
+// The header of a table's piece. If it names a chunk, the parts are that chunk of every column.
+// Otherwise the one part is LooseRows.
+using FinishedChunk = std::optional<std::int64_t>;
 
 // A slice for each chunk that the rows reach into.
 std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row);

@@ -12,7 +12,10 @@ namespace {
 using nlohmann::json;
 using Kind = ElementType::Kind;
 
-std::string type_name(ElementType type) {
+json type_name(ElementType type) {
+  if (type.kind == Kind::bytes) {
+    return {{"name", "null_terminated_bytes"}, {"configuration", {{"length_bytes", type.bytes}}}};
+  }
   if (type.kind == Kind::boolean) return "bool";
   if (type.kind == Kind::text) return "string";
   const char* const family = type.kind == Kind::real      ? "float"
@@ -32,9 +35,17 @@ json value_as(ElementType type, double number) {
   if (type.kind == Kind::real) return real_value(number);
   if (type.kind == Kind::complex) return {real_value(number), 0};
   if (type.kind == Kind::boolean) return number != 0;
-  if (type.kind == Kind::text) return "";
+  if (type.is_string()) return "";
   if (number < 0) return static_cast<std::int64_t>(number);
   return number < 0x1p64 ? static_cast<std::uint64_t>(number) : UINT64_MAX;
+}
+
+// One of an attribute's numbers. A double would round a large integer.
+json value_as(ElementType type, const Attribute& attribute, std::size_t index) {
+  const bool is_integer = type.kind == Kind::integer || type.kind == Kind::unsigned_integer;
+  if (!is_integer || attribute.integers.empty()) return value_as(type, attribute.numbers[index]);
+  const std::int64_t exact = attribute.integers.at(index);
+  return attribute.type == DataType::uint64 ? json(static_cast<std::uint64_t>(exact)) : json(exact);
 }
 
 // xarray keeps the _FillValue of real numbers as the bytes of a double, in Base64.
@@ -51,12 +62,12 @@ json attributes_as_json(const Attributes& attributes) {
   json all = json::object();
   for (const auto& [name, value] : attributes) {
     if (!is_number(value.type)) {
-      all[name] = value.text;
+      all[name] = value.words.empty() ? json(value.text) : json(value.words);
       continue;
     }
     json numbers = json::array();
-    for (const double number : value.numbers) {
-      numbers.push_back(value_as(element_type(value.type), number));
+    for (std::size_t i = 0; i < value.numbers.size(); ++i) {
+      numbers.push_back(value_as(element_type(value.type), value, i));
     }
     all[name] = numbers.size() == 1 ? numbers[0] : numbers;
   }
@@ -70,7 +81,7 @@ json codecs_of(ElementType type, bool is_sparse) {
   const json blosc{{"cname", is_sparse ? "lz4" : "zstd"},
                    {"clevel", blosc_level},
                    {"shuffle", is_sparse ? "noshuffle" : "shuffle"},
-                   {"typesize", is_text ? 1 : type.bytes},
+                   {"typesize", type.is_string() ? 1 : type.bytes},
                    {"blocksize", 0}};
   return {layout, {{"name", "blosc"}, {"configuration", blosc}}};
 }
@@ -80,13 +91,13 @@ json codecs_of(ElementType type, bool is_sparse) {
 json array_metadata(const ArrayDescription& array) {
   static_assert(std::endian::native == std::endian::little);
   json attributes = attributes_as_json(array.attributes);
-  double fill = array.type.kind == Kind::real ? NAN : 0;
+  json fill = value_as(array.type, array.type.kind == Kind::real ? NAN : 0);
   if (const auto given = array.attributes.find("_FillValue");
       given != array.attributes.end() && !given->second.numbers.empty()) {
-    fill = given->second.numbers.front();
-    json& stated = attributes["_FillValue"] = value_as(array.type, fill);
-    if (array.type.kind == Kind::real) stated = in_base64(fill);
-    if (array.type.kind == Kind::complex) stated = json::array({in_base64(fill), in_base64(0)});
+    const std::string real = in_base64(given->second.numbers.front());
+    json& stated = attributes["_FillValue"] = fill = value_as(array.type, given->second, 0);
+    if (array.type.kind == Kind::real) stated = real;
+    if (array.type.kind == Kind::complex) stated = json::array({real, in_base64(0)});
   }
   return {{"zarr_format", 3},
           {"node_type", "array"},
@@ -94,18 +105,16 @@ json array_metadata(const ArrayDescription& array) {
           {"data_type", type_name(array.type)},
           {"chunk_grid", {{"name", "regular"}, {"configuration", {{"chunk_shape", array.chunk}}}}},
           {"chunk_key_encoding", {{"name", "default"}, {"configuration", {{"separator", "."}}}}},
-          {"fill_value", value_as(array.type, fill)},
+          {"fill_value", std::move(fill)},
           {"codecs", codecs_of(array.type, array.is_sparse)},
           {"attributes", std::move(attributes)},
           {"dimension_names", array.dimensions}};
 }
 
-json group_metadata(const Attributes& attributes, const std::string& job, json arrays) {
-  json own = attributes_as_json(attributes);
-  own[job_attribute] = job;
+json group_metadata(const Attributes& attributes, json arrays) {
   return {{"zarr_format", 3},
           {"node_type", "group"},
-          {"attributes", std::move(own)},
+          {"attributes", attributes_as_json(attributes)},
           {"consolidated_metadata",
            {{"kind", "inline"}, {"must_understand", false}, {"metadata", std::move(arrays)}}}};
 }

@@ -8,14 +8,11 @@
 
 namespace bw::io {
 
-// The attribute by which a store is known to be a job's output, and whose.
-inline constexpr const char* job_attribute = "blockwork_job";
-
 // `array.chunk` must be set.
 nlohmann::json array_metadata(const ArrayDescription& array);
 
 // With that of the arrays, by name, so that a reader needs only this file.
-nlohmann::json group_metadata(const Attributes& attributes, const std::string& job,
+nlohmann::json group_metadata(const Attributes& attributes,
                               nlohmann::json arrays);
 
 // The values of a text array as its one chunk holds them before compression.

@@ -4,10 +4,7 @@
 
 namespace bw::io {
 
-std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination,
+std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination, const std::string& attempt,
                                               DatasetDescription description);
-
-// Throws BadInput unless a store can be made at `path`. Only an earlier job's output is replaced.
-void check_zarr_writable(const std::string& path);
 
 }  // namespace bw::io

@@ -15,6 +15,7 @@ class Emitter final : public detail::PieceSink {
   Emitter(WorkerHost& host, const BlockOrder& order) : host_(host), order_(order) {}
 
   void on_epoch(Epoch epoch) { epoch_ = epoch; }
+  Epoch epoch() const override { return epoch_; }
 
   // Says which callback is about to run: the local step with this index, or else the round's own.
   static constexpr std::uint32_t after_local_steps = UINT32_MAX;

@@ -39,7 +39,7 @@ class RawTable {
     explicit Unwritten(std::string name) : name(std::move(name)) {}
     const std::string& path() const override { return name; }
     void prepare(const OutputContext& /*context*/) override {}
-    std::unique_ptr<OutputWriter> open() override { return nullptr; }
+    std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return nullptr; }
     void clean_up(bool /*is_over*/) noexcept override {}
 
     std::string name;

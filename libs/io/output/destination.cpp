@@ -1,0 +1,50 @@
+#include "io/output/destination.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+
+#include "io/output/folder_area.hpp"
+#include "io/output/netcdf_writer.hpp"
+#include "io/output/provenance.hpp"
+#include "io/output/replacing.hpp"
+
+namespace bw::io {
+
+Format format_of(std::string_view path) {
+  if (path.ends_with(".csv")) return Format::csv;
+  if (path.ends_with(".nc")) return Format::netcdf;
+  return path.ends_with(".zarr") || path.ends_with(".zarr/") ? Format::zarr : Format::other;
+}
+
+// The mark depends on the output's name. xarray copies attributes from one file to another, and so
+// a file that an analyst has derived from an output would otherwise pass for one.
+Destination::Destination(std::string path) : path_(std::move(path)), format_(format_of(path_)) {
+  if (format_ == Format::zarr && path_.ends_with('/')) path_.pop_back();
+  if (format_ == Format::netcdf) require_netcdf(path_);
+  area_ = make_folder_area(*this);
+  mark_ = "Blockwork output " + short_hash(area_->output_name());
+}
+
+void Destination::check_for(const Provenance& provenance) {
+  provenance_ = provenance;
+  if (const std::string objection = objection_to_replacing(*this); !objection.empty()) {
+    throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
+  }
+}
+
+Attributes Destination::with_provenance(Attributes attributes) const {
+  attributes["blockwork"] = text_attribute(mark_);
+  for (auto& [name, text] : texts_of(provenance_)) attributes[name] = text_attribute(text);
+  return attributes;
+}
+
+void Destination::fail(std::string_view reason) const {
+  throw JobFailed(fmt::format("cannot write {}: {}", path_, reason));
+}
+
+void Destination::check(bool succeeded) const {
+  if (!succeeded) fail(std::generic_category().message(errno));
+}
+
+}  // namespace bw::io

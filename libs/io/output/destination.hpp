@@ -1,0 +1,62 @@
+#pragma once
+
+// Where an output goes, which job writes it, and the staging area that it has on the way there.
+
+#include <atomic>
+#include <blockwork/io/attributes.hpp>
+
+#include "io/output/staging_area.hpp"
+
+namespace bw::io {
+
+enum class Format : std::uint8_t { csv, netcdf, zarr, other };
+
+Format format_of(std::string_view path);
+
+class Destination {
+ public:
+  explicit Destination(std::string path);  // throws BadInput if nothing can be written there
+  Destination(const Destination&) = delete;
+
+  const std::string& path() const { return path_; }  // as the user gave it
+  Format format() const { return format_; }
+  StagingArea& area() const { return *area_; }
+
+  // As those of Output.
+  void check_for(const Provenance& provenance);
+  void prepare(const OutputContext& context) { context_ = context; }
+  const Provenance& provenance() const { return provenance_; }
+  const OutputContext& context() const { return context_; }
+
+  // A text near the start of the output, by which a later job knows that a job wrote it. A CSV has
+  // no place for one, so its header serves.
+  const std::string& mark() const { return mark_; }
+  void set_mark(std::string mark) { mark_ = std::move(mark); }
+
+  // That of the Occupant which this job has published, once it has.
+  const std::string& stamp() const { return stamp_; }
+  void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
+
+  // Adds the mark and the provenance to the attributes of a whole file.
+  Attributes with_provenance(Attributes attributes) const;
+
+  // For Output::progress. Any thread may call these.
+  void count_progress() const { ++progress_; }
+  std::uint64_t progress() const { return progress_; }
+
+  // These throw JobFailed with the name of the output.
+  [[noreturn]] void fail(std::string_view reason) const;
+  void check(bool succeeded) const;  // with errno for a reason
+
+ private:
+  std::string path_;
+  Format format_;
+  Provenance provenance_;
+  OutputContext context_;
+  std::unique_ptr<StagingArea> area_;
+  std::string mark_;
+  mutable std::string stamp_;
+  mutable std::atomic<std::uint64_t> progress_ = 0;
+};
+
+}  // namespace bw::io

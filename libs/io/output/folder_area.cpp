@@ -1,0 +1,221 @@
+#include "io/output/folder_area.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <blockwork/errors.hpp>
+#include <chrono>
+#include <set>
+
+#include "io/output/files.hpp"
+#include "io/output/folder_draft.hpp"
+
+namespace bw::io {
+namespace {
+
+// The markers are looked for again at this interval, since a machine that starts late adds its
+// marker late.
+constexpr auto marker_check_interval = std::chrono::seconds(1);
+
+// On a disk with less room than this, the copies could be what keeps the output from fitting.
+constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
+
+constexpr std::string_view attempt_prefix = "attempt-";
+
+class FolderArea final : public StagingArea {
+ public:
+  explicit FolderArea(const Destination& destination)
+      : destination_(destination), target_(fs::absolute(behind_links(destination.path()))) {
+    // Some file systems give every file the same owner and mode, whoever makes it.
+    const fs::path trial = target_.parent_path() / (".blockwork-" + random_word());
+    const bool is_made = ::mkdir(trial.c_str(), 0700) == 0 && ::lstat(trial.c_str(), &own_) == 0;
+    const std::string reason = std::generic_category().message(errno);
+    ::rmdir(trial.c_str());
+    if (is_made) return;
+    throw BadInput(
+        fmt::format("cannot write {}: {}; choose another path", destination.path(), reason));
+  }
+
+  std::string output_name() const override { return target_.filename(); }
+
+  std::optional<Occupant> occupant() const override {
+    return occupant_of(target_, destination_.format(), own_.st_uid);
+  }
+
+  // If the marker cannot be made, nothing is staged.
+  void enter() override {
+    if (is_anothers(root())) throw BadInput(distrust());
+    has_entered_ = make_inside([&] {
+      ::mkdir(marker().parent_path().c_str(), 0777);
+      return !!Fd(::open(marker().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+    });
+  }
+
+  void leave(bool is_over) noexcept override {
+    if (!is_own(root())) return;
+    const fs::path markers = marker().parent_path();
+    ::unlink(marker().c_str());
+    if (is_over) {
+      for (const std::string& name : names_in(markers)) ::unlink((markers / name).c_str());
+      for (const std::string& name : names_in(root())) {
+        if (!name.starts_with(attempt_prefix)) ::rmdir((root() / name).c_str());
+      }
+    }
+    ::rmdir(markers.c_str());
+    ::rmdir(root().c_str());
+  }
+
+  void begin_attempt(const std::string& name) override {
+    if (is_anothers(root())) throw JobFailed(distrust());
+    destination_.check(make_inside([&] { return ::mkdir((root() / name).c_str(), 0777) == 0; }));
+  }
+
+  std::unique_ptr<Draft> open(const std::string& attempt) override {
+    return make_folder_draft(destination_, root() / attempt, target_);
+  }
+
+  std::vector<std::string> attempts() const override {
+    if (is_anothers(root())) throw JobFailed(distrust());
+    std::error_code error;
+    std::vector<std::string> names = names_in(root(), error);
+    if (error && error != std::errc::no_such_file_or_directory) destination_.fail(error.message());
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with(attempt_prefix); });
+    return names;
+  }
+
+  // The draft is renamed as well as its folder, because a client of NFS goes on using a folder that
+  // another has renamed.
+  std::string fence(const std::string& attempt) override {
+    std::string fenced = attempt.ends_with(".fenced") ? attempt : attempt + ".fenced";
+    if (is_anothers(root())) return fenced;
+    destination_.check(::rename((root() / attempt).c_str(), (root() / fenced).c_str()) == 0 ||
+                       errno == ENOENT);
+    destination_.check(withdraw_draft(root() / fenced));
+    return fenced;
+  }
+
+  void erase(const std::string& fenced) noexcept override {
+    if (is_own(root())) remove_tree(root() / fenced);
+  }
+
+  Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const override {
+    return read_range(destination_, root() / file, offset, size);
+  }
+
+  // A single file goes in one step, so it needs no other name first.
+  void remove_files_if(const std::function<bool(const std::string&)>& is_garbage) override {
+    if (!is_own(root())) return;
+    for (const std::string& folder : names_in(root())) {
+      if (folder.starts_with(attempt_prefix)) continue;
+      for (const std::string& name : names_in(root() / folder)) {
+        const fs::path file = fs::path(folder) / name;
+        if (is_garbage(file)) ::unlink((root() / file).c_str());
+      }
+    }
+  }
+
+  // If this is ever wrong, the writer misses a piece and the job fails. No answer is wrong.
+  bool is_shared() override {
+    const auto now = std::chrono::steady_clock::now();
+    if (is_shared_ || !has_entered_ || now < next_look_) return is_shared_;
+    next_look_ = now + marker_check_interval;
+    is_shared_ = std::ssize(names_in(marker().parent_path())) >= destination_.context().launchers;
+    return is_shared_;
+  }
+
+  bool has_room_for_copies() const override {
+    struct statvfs disk {};
+    return ::statvfs(root().c_str(), &disk) == 0 &&
+           disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
+  }
+
+  void store(std::span<const File> files) override {
+    if (files.empty()) return;
+    const fs::path folder = (root() / files.front().first).parent_path();
+    if (!folders_.contains(folder)) make_folder_for_pieces(folder);
+    try {
+      std::vector<OpenFile> opened;
+      for (const auto& [name, contents] : files) {
+        opened.emplace_back(destination_, root() / name, O_WRONLY | O_CREAT | O_EXCL)
+            .write(0, contents.text());
+      }
+      // A commit may follow, and then the block that made them never runs this step again.
+      for (const OpenFile& file : opened) file.sync();
+      sync_directory(destination_, folder);
+    } catch (const JobFailed&) {
+      for (const auto& [name, contents] : files) ::unlink((root() / name).c_str());
+      folders_.erase(folder);
+      throw;
+    }
+  }
+
+ private:
+  // The name does not contain the output's, which may already be as long as a name can be.
+  fs::path root() const {
+    return target_.parent_path() / fmt::format(".blockwork-{}-{}-staged", destination_.context().job,
+                                               short_hash(output_name()));
+  }
+  fs::path marker() const { return root() / "markers" / short_hash(destination_.context().machine); }
+
+  // Whether it is a folder that we could have made, and that nobody else can write to.
+  bool is_own(const fs::path& folder) const {
+    struct stat found {};
+    return ::lstat(folder.c_str(), &found) == 0 && is_own(found);
+  }
+  bool is_own(const struct stat& found) const {
+    return S_ISDIR(found.st_mode) && found.st_uid == own_.st_uid &&
+           (found.st_mode & ~own_.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  }
+  bool is_anothers(const fs::path& folder) const {
+    struct stat found {};
+    return ::lstat(folder.c_str(), &found) == 0 && !is_own(found);
+  }
+
+  std::string distrust() const {
+    return fmt::format(
+        "cannot write {}: another account has made {}, or can write to it; remove it, or choose "
+        "another path",
+        destination_.path(), root().native());
+  }
+
+  // Makes the area if need be, and calls `make`. Meanwhile a launcher that leaves may find the area
+  // empty and remove it. On failure errno says why.
+  bool make_inside(const std::function<bool()>& make) const {
+    constexpr int max_tries = 100;
+    for (int tries = 0; tries < max_tries; ++tries) {
+      if (::mkdir(root().c_str(), 0700) != 0 && errno != EEXIST) return false;
+      errno = EPERM;
+      if (is_own(root()) && make()) return true;
+      if (errno != ENOENT) return false;
+    }
+    return false;
+  }
+
+  // A worker never makes the area itself: if that is gone, the job is over.
+  void make_folder_for_pieces(const fs::path& folder) {
+    if (!is_own(root())) destination_.fail("its staging area is gone");
+    destination_.check(::mkdir(folder.c_str(), 0777) == 0 || errno == EEXIST);
+    sync_directory(destination_, root());
+    sync_directory(destination_, target_.parent_path());
+    folders_.insert(folder);
+  }
+
+  const Destination& destination_;
+  const fs::path target_;  // the output, behind the user's own links
+  struct stat own_ {};     // of a private folder that we have made beside it
+  bool has_entered_ = false;
+  bool is_shared_ = false;
+  std::chrono::steady_clock::time_point next_look_{};
+  std::set<fs::path> folders_;  // that this worker has made
+};
+
+}  // namespace
+
+std::unique_ptr<StagingArea> make_folder_area(const Destination& destination) {
+  return std::make_unique<FolderArea>(destination);
+}
+
+}  // namespace bw::io

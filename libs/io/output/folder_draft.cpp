@@ -1,0 +1,210 @@
+#include "io/output/folder_draft.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+#include "base/task_pool.hpp"
+#include "io/output/files.hpp"
+#include "io/output/piece.hpp"
+#include "io/output/replacing.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr const char* name_in_attempt = "output.part";
+
+// Where the file system has extended attributes, a CSV is labelled, so that a table with other
+// columns may replace it. The label is the file's size, since it outlasts a rewriting in place.
+constexpr const char* label_name = "user.blockwork";
+
+bool is_labelled(const fs::path& file, off_t size) {
+  std::array<char, 32> label{};
+  return ::lgetxattr(file.c_str(), label_name, label.data(), label.size() - 1) > 0 &&
+         label.data() == std::to_string(size);
+}
+
+// Whether `input` is the file or folder `found`, or lies in it, under whatever name.
+bool lies_in(const std::string& input, const struct stat& found) {
+  struct stat about {};
+  const auto is_it = [&](const fs::path& path) {
+    return ::stat(path.c_str(), &about) == 0 && about.st_dev == found.st_dev &&
+           about.st_ino == found.st_ino;
+  };
+  if (!S_ISDIR(found.st_mode)) return is_it(input);
+  std::error_code absent;
+  for (fs::path path = fs::canonical(input, absent); path.has_relative_path();
+       path = path.parent_path()) {
+    if (is_it(path)) return true;
+  }
+  return false;
+}
+
+// Of a store, this is the file that is written last.
+fs::path main_file(const fs::path& output, Format format) {
+  return format == Format::zarr ? output / "zarr.json" : output;
+}
+
+std::string stamp_of(const fs::path& output, Format format) {
+  struct stat about {};
+  if (::lstat(main_file(output, format).c_str(), &about) != 0) return "";
+  return fmt::format("{} {}.{}", about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
+}
+
+Bytes head_of(const fs::path& file, std::size_t max_bytes) {
+  const Fd fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return read_from(fd, 0, max_bytes).value_or(Bytes());
+}
+
+class FolderDraft final : public Draft {
+ public:
+  FolderDraft(const Destination& destination, fs::path folder, fs::path target)
+      : destination_(destination), folder_(std::move(folder)), target_(std::move(target)) {}
+
+  ~FolderDraft() override {
+    if (!withdraw_draft(folder_)) return;
+    for (const std::string& name : names_in(folder_)) remove_tree(folder_ / name);
+  }
+
+  const fs::path& path() const override { return output_; }
+
+  void put(const std::string& key, const Part& part) override {
+    const fs::path place = make_place_for(key);
+    // The staged file stays, since another writer may have to begin again. If it is gone, this job
+    // may have published it already. Some file systems have no hard links.
+    if (!part.file.empty() &&
+        (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
+         (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
+      Linked linked{place, part};
+      verify(linked);
+      const std::lock_guard lock(mutex_);
+      return linked_.push_back(std::move(linked));
+    }
+    const Bytes contents = read_part(destination_, part);
+    const OpenFile file(destination_, place, O_WRONLY | O_CREAT | O_EXCL);
+    file.write(0, contents.text());
+    file.sync();
+  }
+
+  void publish() override {
+    TaskPool pool;
+    for (Linked& linked : linked_) pool.add([&] { verify(linked); });
+    for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
+    pool.wait_for_all();
+    const OpenFile output(destination_, output_, O_RDONLY);
+    if (destination_.format() == Format::csv) {
+      const std::string label = std::to_string(::lseek(output.fd(), 0, SEEK_END));
+      ::fsetxattr(output.fd(), label_name, label.data(), label.size(), 0);
+    }
+    output.sync();
+    if (const std::string objection = objection_to_replacing(destination_); !objection.empty()) {
+      destination_.fail(objection);
+    }
+    std::string stamp = stamp_of(output_, destination_.format());
+    take_name();
+    destination_.set_stamp(std::move(stamp));
+    sync_directory(destination_, target_.parent_path());
+  }
+
+ private:
+  // A file of the store that is also a staged file.
+  struct Linked {
+    fs::path place;
+    Part part;
+    std::array<std::int64_t, 3> verified{-1};  // its size and time when its hash was right
+  };
+
+  // Reads the file only if it has been written to since the last call.
+  void verify(Linked& linked) const {
+    struct stat about {};
+    destination_.check(::lstat(linked.place.c_str(), &about) == 0);
+    const std::array<std::int64_t, 3> stamp{about.st_size, about.st_mtim.tv_sec,
+                                            about.st_mtim.tv_nsec};
+    destination_.count_progress();
+    if (std::exchange(linked.verified, stamp) == stamp) return;
+    const Bytes found = read_range(destination_, linked.place, 0, linked.part.size + 1);
+    if (hash_of(found) == linked.part.hash) return;
+    const bool is_staged = !destination_.area().load(linked.part.file, 0, 1).empty();
+    fail_for_bad_part(destination_, linked.part, is_staged ? 1 : 0);
+  }
+
+  // No folder is made twice: if another writer has taken the store away, this one must fail, since
+  // Zarr reads a missing chunk as fill values without any error.
+  fs::path make_place_for(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(has_root_, true)) destination_.check(::mkdir(output_.c_str(), 0777) == 0);
+    fs::path place = output_ / key;
+    if (place.parent_path() != output_ && directories_.insert(place.parent_path()).second) {
+      destination_.check(::mkdir(place.parent_path().c_str(), 0777) == 0);
+    }
+    return place;
+  }
+
+  // An earlier store ends up in the attempt's folder, and is removed with that.
+  void take_name() const {
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+    destination_.check(errno == ENOTEMPTY || errno == EEXIST);
+    if (::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE) == 0) {
+      return;
+    }
+    // The file system cannot exchange two names.
+    const fs::path aside = folder_ / "earlier";
+    destination_.check(::access(output_.c_str(), F_OK) == 0 &&
+                       ::rename(target_.c_str(), aside.c_str()) == 0);
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+    const int reason = errno;
+    ::rename(aside.c_str(), target_.c_str());
+    destination_.fail(std::generic_category().message(reason));
+  }
+
+  const Destination& destination_;
+  const fs::path folder_;
+  const fs::path target_;
+  const fs::path output_ = folder_ / name_in_attempt;
+
+  std::mutex mutex_;  // guards the rest
+  bool has_root_ = false;
+  std::set<fs::path> directories_;  // inside the store
+  std::vector<Linked> linked_;
+};
+
+}  // namespace
+
+std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
+                                             fs::path target) {
+  return std::make_unique<FolderDraft>(destination, std::move(folder), std::move(target));
+}
+
+bool withdraw_draft(const fs::path& folder) {
+  const fs::path withdrawn = folder / ("withdrawn-" + random_word());
+  return ::rename((folder / name_in_attempt).c_str(), withdrawn.c_str()) == 0 || errno == ENOENT;
+}
+
+std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t owner) {
+  struct stat found {};
+  if (::lstat(target.c_str(), &found) != 0) {
+    if (errno == ENOENT) return std::nullopt;
+    return Occupant{std::generic_category().message(errno)};
+  }
+  const bool is_store = format == Format::zarr;
+  if (S_ISLNK(found.st_mode)) return Occupant{"it has become a symbolic link"};
+  if (found.st_uid != owner) {
+    return Occupant{fmt::format("it belongs to another account (uid {})", found.st_uid)};
+  }
+  if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
+  if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
+  std::error_code unreadable;
+  return Occupant{
+      .stamp = stamp_of(target, format),
+      .is_empty = fs::is_empty(target, unreadable),
+      .is_labelled = format == Format::csv && is_labelled(target, found.st_size),
+      .holds = [found](const std::string& input) { return lies_in(input, found); },
+      .head = std::bind_front(head_of, main_file(target, format))};
+}
+
+}  // namespace bw::io

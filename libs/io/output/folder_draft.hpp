@@ -1,0 +1,22 @@
+#pragma once
+
+// How an output takes its name in a file system: by one rename out of an attempt's folder.
+
+#include <sys/types.h>
+
+#include "io/output/destination.hpp"
+
+namespace bw::io {
+
+// `folder` is that of an attempt.
+std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
+                                             fs::path target);
+
+// Gives the draft in an attempt's folder a name from which its writer does not publish. Returns
+// false on failure, and then errno says why.
+bool withdraw_draft(const fs::path& folder);
+
+// What has the name `target`, without following a link. `owner` is that of the files that we make.
+std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t owner);
+
+}  // namespace bw::io

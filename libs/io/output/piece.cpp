@@ -1,0 +1,103 @@
+#include "io/output/piece.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+#include <cinttypes>
+
+namespace bw::io {
+namespace {
+
+// What the log holds in place of the parts.
+struct Receipt {
+  Epoch epoch;
+  BlockId block;
+  std::string folder;
+  std::uint64_t serial = 0;  // with the folder, it makes the piece's hash unlike any other's
+  std::vector<std::pair<std::uint64_t, Hash>> parts;  // the size and the hash of each
+};
+
+struct LoggedPiece {
+  Bytes header;
+  Use use = Use::copy;
+  std::vector<Bytes> parts;
+  std::optional<Receipt> receipt{};
+};
+
+// The name has the hash by which the log knows the piece, so the log's index alone tells which
+// files it needs.
+std::string name_of_file(const Receipt& receipt, Hash piece, std::size_t index) {
+  return fmt::format("{}/{}-{}-{:016x}{:016x}.{}", receipt.folder, receipt.epoch.value,
+                     receipt.block.value, piece.high, piece.low, index);
+}
+
+}  // namespace
+
+std::optional<StagedPiece> piece_of_file(const std::string& file) {
+  std::uint64_t epoch = 0;
+  std::uint64_t block = 0;
+  Hash hash;
+  // NOLINTNEXTLINE(cert-err34-c): only our own names are in the area
+  if (std::sscanf(file.c_str(), "%*[^/]/%" SCNu64 "-%" SCNu64 "-%16" SCNx64 "%16" SCNx64, &epoch,
+                  &block, &hash.high, &hash.low) != 4) {
+    return std::nullopt;
+  }
+  return StagedPiece{Epoch(epoch), BlockId(block), hash};
+}
+
+Bytes make_piece(Bytes header, std::vector<Bytes> parts, Use use) {
+  return to_bytes(LoggedPiece{std::move(header), use, std::move(parts)});
+}
+
+Piece open_piece(const Bytes& piece) {
+  auto logged = from_bytes<LoggedPiece>(piece);
+  Piece opened{std::move(logged.header), {}};
+  for (Bytes& part : logged.parts) opened.parts.push_back({std::move(part)});
+  if (!logged.receipt) return opened;
+  const Hash name = hash_of(piece);
+  for (std::uint64_t offset = 0; const auto& [size, hash] : logged.receipt->parts) {
+    const std::size_t file = logged.use == Use::adopt ? opened.parts.size() : 0;
+    opened.parts.push_back({{}, name_of_file(*logged.receipt, name, file), offset, size, hash});
+    if (logged.use == Use::copy) offset += size;
+  }
+  return opened;
+}
+
+Bytes read_part(const Destination& destination, const Part& part) {
+  if (part.file.empty()) return part.bytes;
+  Bytes bytes = destination.area().load(part.file, part.offset, part.size);
+  if (hash_of(bytes) != part.hash) fail_for_bad_part(destination, part, bytes.size());
+  destination.count_progress();
+  return bytes;
+}
+
+void fail_for_bad_part(const Destination& destination, const Part& part, std::size_t bytes_found) {
+  destination.fail(fmt::format(
+      "the piece {} in the staging area beside it is {}; to compute it again: blockwork resume "
+      "--from-start",
+      part.file, bytes_found == 0 ? "missing" : "damaged"));
+}
+
+Bytes PieceStager::stage(StagingArea& area, Bytes piece, Epoch epoch, BlockId block) {
+  if (!area.is_shared()) return piece;
+  auto logged = from_bytes<LoggedPiece>(piece);
+  if (logged.use == Use::copy) return piece;
+  if (folder_.empty()) folder_ = "pieces-" + random_word();
+  Receipt& receipt = logged.receipt.emplace(Receipt{epoch, block, folder_, pieces_++, {}});
+  std::vector<Bytes> contents = std::exchange(logged.parts, {});
+  for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), hash_of(part));
+  if (logged.use == Use::copy) contents = {Bytes::joined(contents)};
+
+  Bytes for_the_log = to_bytes(logged);
+  const Hash name = hash_of(for_the_log);
+  std::vector<StagingArea::File> files;
+  for (Bytes& one : contents) files.emplace_back(name_of_file(receipt, name, files.size()), one);
+  try {
+    area.store(files);
+  } catch (const JobFailed&) {
+    return piece;
+  }
+  return for_the_log;
+}
+
+}  // namespace bw::io

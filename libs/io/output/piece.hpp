@@ -1,0 +1,49 @@
+#pragma once
+
+// The one way in which every format's bytes get from the blocks to the writer.
+//
+// A format emits a piece as a small header and some parts. Where every machine sees the staging
+// area, the worker stores the parts there, and only their sizes and hashes go into the log.
+// Otherwise the parts travel in the log too. The writer gets the same Piece either way.
+//
+// A staged file is complete and synced before the log names it, and its name is never used again.
+// So a worker that has been evicted and returns can add only files that nobody wants.
+
+#include "io/output/destination.hpp"
+
+namespace bw::io {
+
+// What the writer will do with the parts.
+enum class Use : std::uint8_t {
+  copy,   // it copies them into the output, so they are staged as one file
+  adopt,  // each becomes a file of a Zarr store, so each is staged as one
+};
+
+Bytes make_piece(Bytes header, std::vector<Bytes> parts, Use use);
+
+struct Piece {
+  Bytes header;
+  std::vector<Part> parts;
+};
+Piece open_piece(const Bytes& piece);
+
+// Throws JobFailed if the part was staged, and is missing or damaged. Any thread may call it.
+Bytes read_part(const Destination& destination, const Part& part);
+[[noreturn]] void fail_for_bad_part(const Destination& destination, const Part& part,
+                                    std::size_t bytes_found);
+
+// A worker's side. It remembers only where this process stores its files.
+class PieceStager {
+ public:
+  // Returns the piece as it is if its parts must travel, as they also do if the storage is full.
+  Bytes stage(StagingArea& area, Bytes piece, Epoch epoch, BlockId block);
+
+ private:
+  std::string folder_;
+  std::uint64_t pieces_ = 0;
+};
+
+// The piece that a staged file belongs to, from the file's name.
+std::optional<StagedPiece> piece_of_file(const std::string& file);
+
+}  // namespace bw::io

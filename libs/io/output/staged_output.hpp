@@ -1,0 +1,76 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <blockwork/errors.hpp>
+
+#include "io/output/piece.hpp"
+
+namespace bw::io {
+
+// What tables and fields have in common, in every format. `Interface` is Output or derives from it.
+template <class Interface>
+class StagedOutput : public Interface {
+ public:
+  explicit StagedOutput(const std::string& path) : destination_(path) {
+    if (destination_.format() != Format::other) return;
+    throw BadInput(fmt::format(
+        "the name of an output must end in .csv, .nc or .zarr, and '{}' does not", path));
+  }
+
+  const Destination& destination() const { return destination_; }
+
+  const std::string& path() const final { return destination_.path(); }
+  std::uint64_t progress() const final { return destination_.progress(); }
+  void check_for(const Provenance& provenance) override { destination_.check_for(provenance); }
+
+  void prepare(const OutputContext& context) final {
+    destination_.prepare(context);
+    destination_.area().enter();
+  }
+
+  Bytes stage(Bytes piece, Epoch epoch, BlockId block) final {
+    return stager_.stage(destination_.area(), std::move(piece), epoch, block);
+  }
+
+  void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) final {
+    destination_.area().remove_files_if([&](const std::string& file) {
+      const std::optional<StagedPiece> piece = piece_of_file(file);
+      return piece && is_garbage(*piece);
+    });
+  }
+
+  void begin_attempt(const std::string& name) final { destination_.area().begin_attempt(name); }
+  std::vector<std::string> attempts() const final { return destination_.area().attempts(); }
+  std::string fence(const std::string& attempt) final { return destination_.area().fence(attempt); }
+  void erase(const std::string& fenced) noexcept final { destination_.area().erase(fenced); }
+  void clean_up(bool is_over) noexcept final { destination_.area().leave(is_over); }
+
+  Bytes summary() const final { return to_bytes(Summary{row_count_, destination_.stamp()}); }
+
+  void set_summary(const Bytes& bytes) final {
+    auto summary = from_bytes<Summary>(bytes);
+    row_count_ = summary.rows;
+    destination_.set_stamp(std::move(summary.stamp));
+  }
+
+  bool is_published(const Bytes& summary) const final {
+    const std::optional<Occupant> occupant = destination_.area().occupant();
+    return occupant && !occupant->stamp.empty() &&
+           occupant->stamp == from_bytes<Summary>(summary).stamp;
+  }
+
+ protected:
+  Destination destination_;
+  std::int64_t row_count_ = 0;  // of a table, once it is published
+
+ private:
+  struct Summary {
+    std::int64_t rows = 0;
+    std::string stamp;
+  };
+
+  PieceStager stager_;
+};
+
+}  // namespace bw::io

@@ -1,0 +1,93 @@
+#pragma once
+
+// Each output of a job has one private staging area beside it. It holds the pieces that the blocks
+// have stored there, and each writer's attempt to make the output from them. All that depends on
+// the kind of storage is behind these interfaces. Their calls throw JobFailed.
+
+#include <blockwork/output.hpp>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+namespace bw::io {
+
+namespace fs = std::filesystem;
+
+// Some bytes of a piece: they have either travelled in the log, or lie in the staging area.
+struct Part {
+  Bytes bytes;         // if they have travelled
+  std::string file{};  // otherwise, the name of the staged file that has them
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  Hash hash{};
+};
+
+// Whatever has an output's name now. See replacing.hpp.
+struct Occupant {
+  std::string obstacle{};  // why no output can take its place, whoever wrote it; or empty
+  std::string stamp{};     // differs from that of any other output that has had the name
+  bool is_empty = false;
+  bool is_labelled = false;  // the storage itself has a note that a job wrote it as it is now
+  std::function<bool(const std::string& input)> holds{};  // it is that input, or contains it
+  std::function<Bytes(std::size_t max_bytes)> head{};     // of the file, or of a store's metadata
+};
+
+// The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
+// until it is published. Destroying it removes whatever has not been published.
+class Draft {
+ public:
+  virtual ~Draft() = default;
+
+  // Where the writer may make the output itself. There is nothing under this name at first.
+  virtual const fs::path& path() const = 0;
+
+  // Or else this adds a file to a Zarr store, after checking a staged part. Threads may call it at
+  // once.
+  virtual void put(const std::string& key, const Part& part) = 0;
+
+  // Makes the output durable and gives it its name, if replacing.hpp allows that.
+  virtual void publish() = 0;
+};
+
+class StagingArea {
+ public:
+  virtual ~StagingArea() = default;
+
+  virtual std::string output_name() const = 0;  // without its folder
+  virtual std::optional<Occupant> occupant() const = 0;
+
+  // ---- In a launcher
+
+  // Says that this machine sees the area. Throws BadInput if the area cannot be trusted.
+  virtual void enter() = 0;
+  virtual void leave(bool is_over) noexcept = 0;  // the area goes too, if that leaves it empty
+
+  // As those of Output.
+  virtual void begin_attempt(const std::string& name) = 0;
+  virtual std::unique_ptr<Draft> open(const std::string& attempt) = 0;
+  virtual std::vector<std::string> attempts() const = 0;
+  virtual std::string fence(const std::string& attempt) = 0;
+  virtual void erase(const std::string& fenced) noexcept = 0;
+
+  // Returns fewer bytes than were asked for if the file is shorter, and none if it is missing. Any
+  // thread may call it.
+  virtual Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const = 0;
+  virtual void remove_files_if(const std::function<bool(const std::string& file)>& is_garbage) = 0;
+
+  // ---- In a worker
+
+  // Whether every machine of the job sees the area.
+  virtual bool is_shared() = 0;
+  // Whether there is plenty of room for pieces that the output will be a copy of.
+  virtual bool has_room_for_copies() const = 0;
+
+  // Makes these files durable. A name is a folder, a slash and the file's own name, and is never
+  // used again. If it throws, it leaves none of them.
+  using File = std::pair<std::string, Bytes>;
+  virtual void store(std::span<const File> files) = 0;
+};
+
+std::string random_word();
+std::string short_hash(std::string_view text);
+
+}  // namespace bw::io
