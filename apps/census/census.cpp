@@ -175,8 +175,8 @@ int main(bw::RunOptions options) {
   }
   const CensusConfig config{
       *source, request.criteria,
-      choose_layout(*source, request.criteria, request.layout, options.resources()),
-      request.labels, request.provenance(input)};
+      choose_layout(*source, request.criteria, request.layout, options.resources()), request.labels,
+      request.provenance(input)};
   const Layout& layout = config.layout;
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);

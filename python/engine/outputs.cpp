@@ -20,8 +20,9 @@ namespace {
 using Names = std::vector<std::string>;
 using Dtype = std::pair<std::string, std::uint32_t>;  // NumPy's kind and itemsize
 // A type, and as in bw::Attribute: a text, numbers, the same as integers, and a list of texts.
-using Attributes = std::map<std::string, std::tuple<Dtype, std::string, std::vector<double>,
-                                                    std::vector<std::int64_t>, Names>>;
+using Attributes =
+    std::map<std::string,
+             std::tuple<Dtype, std::string, std::vector<double>, std::vector<std::int64_t>, Names>>;
 
 bw::ElementType element_type(const Dtype& dtype) {
   return {static_cast<bw::ElementType::Kind>(dtype.first.at(0)), dtype.second};
@@ -127,10 +128,8 @@ void bind_field(nb::module_& module) {
 
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
-      .def("__init__",
-           [](bw::WholeFile* self, const std::string& path, Job& job) {
-             new (self) bw::WholeFile(path, job.provenance());
-           })
+      .def("__init__", [](bw::WholeFile* self, const std::string& path,
+                          Job& job) { new (self) bw::WholeFile(path, job.provenance()); })
       .def("attributes",
            [](const bw::WholeFile& file) {
              std::map<std::string, std::string> texts;

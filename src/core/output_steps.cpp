@@ -35,8 +35,9 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
   const std::uint32_t index = plan.add_output(output);
   const RowChunker* chunker = output->row_chunker();
   if (chunker == nullptr) {
-    return plan.add(Work{
-        [=](void* state, const Block& block) { encode(state, block, emitter(*output, index, block)); }});
+    return plan.add(Work{[=](void* state, const Block& block) {
+      encode(state, block, emitter(*output, index, block));
+    }});
   }
 
   const Merged<std::int64_t> total = add_numbering(plan, *chunker, encode, numbers_of);
@@ -54,7 +55,7 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
     return routed.take(block.id());
   };
   const auto receive = [=](void* /*state*/, std::span<const Envelope> envelopes,
-                                           const Block& block) {
+                           const Block& block) {
     Inbox<Bytes> inbox(envelopes);
     chunker->receive(inbox, emitter(*output, index, block));
   };

@@ -31,8 +31,10 @@ class OutputFiles {
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);
 
-  // Completes and publishes every file. False if the stores lack some of the log. Throws JobFailed.
-  bool publish(Hash head);
+  // Completes every temporary file. False if the stores lack some of the log. Throws JobFailed.
+  bool complete(Hash head);
+  // Gives the completed files their names. Throws JobFailed.
+  void publish();
 
   // Says that the job will not be resumed, so the temporary files of all its processes may be
   // removed.
@@ -62,8 +64,8 @@ class OutputFiles {
   std::mutex mutex_;
   std::condition_variable_any head_changed_;
   std::optional<Record> record_;  // guarded by `mutex_`
-  Hash head_;              // guarded by `mutex_`
-  std::jthread follower_;  // while it runs, it alone uses the members above the mutex
+  Hash head_;                     // guarded by `mutex_`
+  std::jthread follower_;         // while it runs, it alone uses the members above the mutex
 };
 
 }  // namespace bw

@@ -62,10 +62,12 @@ std::string behind_links(const std::string& path) {
   Path file = path;
   struct stat link {};
   std::error_code gone;
-  for (int i = 0; i < max_links && ::lstat(file.c_str(), &link) == 0 && S_ISLNK(link.st_mode); ++i) {
+  for (int i = 0; i < max_links && ::lstat(file.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
+       ++i) {
     if (link.st_uid != ::geteuid() && link.st_uid != 0) {
-      throw BadInput(fmt::format("cannot write {}: another account (uid {}) made the link {}; choose another path", path,
-                                 link.st_uid, file.native()));
+      throw BadInput(fmt::format(
+          "cannot write {}: another account (uid {}) made the link {}; choose another path", path,
+          link.st_uid, file.native()));
     }
     file = file.parent_path() / read_symlink(file, gone);
     if (!file.has_filename()) file = file.parent_path();

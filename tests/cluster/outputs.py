@@ -29,6 +29,10 @@ def leftovers(folder):
     return sorted(path.name for path in folder.glob(".blockwork-*"))
 
 
+def staged_files(folder):
+    return sorted(folder.glob(".blockwork-*/pieces-*/*"))
+
+
 class Writing:
     """A load, like those of loads.py. Relative paths are in each machine's own working directory."""
 

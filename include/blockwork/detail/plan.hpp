@@ -154,7 +154,7 @@ struct Plan {
   PlacementHints hints;
   std::uint64_t block_memory_bytes = 0;  // 0 if the job has not said
   std::string identity;                  // whatever else decides the answer
-  Provenance provenance;  // what the job has added to that of provenance_of()
+  Provenance provenance;                 // what the job has added to that of provenance_of()
 
   std::function<State(const Block&)> load;
   std::optional<Rereadable> rereadable;

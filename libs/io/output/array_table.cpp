@@ -114,15 +114,13 @@ class ArrayTable final : public TableBase, private RowChunker {
 
   std::string dimension_;
   DatasetDescription description_;
-};  // it remembers only where this worker writes
 };
 
 }  // namespace
 
 std::shared_ptr<TableFile> make_array_table(const std::string& path, std::string dimension,
                                             Attributes attributes) {
-  return std::make_shared<ArrayTable>(path, std::move(dimension),
-                                      std::move(attributes));
+  return std::make_shared<ArrayTable>(path, std::move(dimension), std::move(attributes));
 }
 
 }  // namespace bw::io

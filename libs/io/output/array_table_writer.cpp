@@ -13,7 +13,8 @@ class ArrayTableWriter final : public OutputWriter {
 
   void write(const Bytes& bytes) override {
     const Piece piece = open_piece(bytes);
-    if (const auto chunk = from_bytes<FinishedChunk>(piece.header)) return take(*chunk, piece.parts);
+    if (const auto chunk = from_bytes<FinishedChunk>(piece.header))
+      return take(*chunk, piece.parts);
     std::visit([&](const auto& rows) { take(rows); },
                from_bytes<LooseRows>(read_part(table_.destination(), piece.parts.at(0))));
   }

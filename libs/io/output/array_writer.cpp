@@ -44,7 +44,8 @@ void round_fill_values(ArrayDescription& array) {
 
 }  // namespace
 
-std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination, const std::string& attempt,
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+                                               const std::string& attempt,
                                                DatasetDescription description) {
   description.attributes = destination.with_provenance(std::move(description.attributes));
   std::ranges::for_each(description.arrays, round_fill_values);

@@ -41,7 +41,8 @@ class ArrayWriter {
 };
 
 // The destination must outlive the writer.
-std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination, const std::string& attempt,
+std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
+                                               const std::string& attempt,
                                                DatasetDescription description);
 
 // A whole chunk as write_chunk takes it.

@@ -82,7 +82,7 @@ class CsvWriter final : public OutputWriter {
   const std::unique_ptr<Draft> draft_;
   const OpenFile file_;
   std::optional<DirectFile> direct_;
-  std::uint64_t size_;  // without the batch
+  std::uint64_t size_;                                 // without the batch
   std::vector<std::pair<std::uint64_t, Part>> batch_;  // each with the size of its text
   std::size_t batch_bytes_ = 0;
   std::int64_t rows_ = 0;

@@ -111,7 +111,9 @@ void FieldFile::check_for(const Provenance& provenance) {
   StagedOutput::check_for(provenance);
 }
 
-std::unique_ptr<OutputWriter> FieldFile::open(const std::string& attempt) { return open_field_writer(*this, attempt); }
+std::unique_ptr<OutputWriter> FieldFile::open(const std::string& attempt) {
+  return open_field_writer(*this, attempt);
+}
 
 Shape FieldFile::in_file(std::int64_t along_records, const Coords& coords) const {
   Shape named;

@@ -12,14 +12,15 @@ namespace {
 class FieldWriter final : public OutputWriter {
  public:
   FieldWriter(FieldFile& file, std::string attempt)
-      : file_(file), attempt_(std::move(attempt)),
+      : file_(file),
+        attempt_(std::move(attempt)),
         layouts_(file.variables().size()),
         is_written_(file.variables().size(),
                     std::vector<bool>(file.records().count * file.chunks().chunk_count())) {}
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
-    for (std::size_t part = 0; FieldChunk& chunk : from_bytes<FieldChunks>(piece.header)) {
+    for (std::size_t part = 0; FieldChunk & chunk : from_bytes<FieldChunks>(piece.header)) {
       note(chunk);
       waiting_.emplace_back(std::move(chunk), std::move(piece.parts.at(part++)));
     }
@@ -79,9 +80,9 @@ class FieldWriter final : public OutputWriter {
 
   FieldFile& file_;
   const std::string attempt_;
-  std::vector<std::optional<CellLayout>> layouts_;  // by variable
-  std::vector<std::vector<bool>> is_written_;       // by variable, then by record and chunk
-  std::vector<std::pair<FieldChunk, Part>> waiting_;                 // for `arrays_` to be opened
+  std::vector<std::optional<CellLayout>> layouts_;    // by variable
+  std::vector<std::vector<bool>> is_written_;         // by variable, then by record and chunk
+  std::vector<std::pair<FieldChunk, Part>> waiting_;  // for `arrays_` to be opened
   std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_;
 };

@@ -155,10 +155,13 @@ class FolderArea final : public StagingArea {
  private:
   // The name does not contain the output's, which may already be as long as a name can be.
   fs::path root() const {
-    return target_.parent_path() / fmt::format(".blockwork-{}-{}-staged", destination_.context().job,
+    return target_.parent_path() / fmt::format(".blockwork-{}-{}-staged",
+                                               destination_.context().job,
                                                short_hash(output_name()));
   }
-  fs::path marker() const { return root() / "markers" / short_hash(destination_.context().machine); }
+  fs::path marker() const {
+    return root() / "markers" / short_hash(destination_.context().machine);
+  }
 
   // Whether it is a folder that we could have made, and that nobody else can write to.
   bool is_own(const fs::path& folder) const {

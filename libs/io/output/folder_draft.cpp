@@ -176,7 +176,7 @@ class FolderDraft final : public Draft {
 }  // namespace
 
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
-                                             fs::path target) {
+                                         fs::path target) {
   return std::make_unique<FolderDraft>(destination, std::move(folder), std::move(target));
 }
 
@@ -199,12 +199,11 @@ std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t
   if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
   if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
   std::error_code unreadable;
-  return Occupant{
-      .stamp = stamp_of(target, format),
-      .is_empty = fs::is_empty(target, unreadable),
-      .is_labelled = format == Format::csv && is_labelled(target, found.st_size),
-      .holds = [found](const std::string& input) { return lies_in(input, found); },
-      .head = std::bind_front(head_of, main_file(target, format))};
+  return Occupant{.stamp = stamp_of(target, format),
+                  .is_empty = fs::is_empty(target, unreadable),
+                  .is_labelled = format == Format::csv && is_labelled(target, found.st_size),
+                  .holds = [found](const std::string& input) { return lies_in(input, found); },
+                  .head = std::bind_front(head_of, main_file(target, format))};
 }
 
 }  // namespace bw::io

@@ -10,7 +10,7 @@ namespace bw::io {
 
 // `folder` is that of an attempt.
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
-                                             fs::path target);
+                                         fs::path target);
 
 // Gives the draft in an attempt's folder a name from which its writer does not publish. Returns
 // false on failure, and then errno says why.

@@ -65,7 +65,8 @@ class Layout {
   int define(const ArrayDescription& array, bool is_table) {
     std::vector<int> axes;
     for (std::size_t axis = 0; axis < array.dimensions.size(); ++axis) {
-      axes.push_back(dimension(array.dimensions[axis], is_table ? NC_UNLIMITED : array.shape[axis]));
+      axes.push_back(
+          dimension(array.dimensions[axis], is_table ? NC_UNLIMITED : array.shape[axis]));
     }
     if (array.type.kind == Kind::bytes) {  // as xarray stores them
       axes.push_back(dimension("string" + std::to_string(array.type.bytes), array.type.bytes));
@@ -141,7 +142,8 @@ class Layout {
 
 class NetcdfWriter final : public ArrayWriter {
  public:
-  NetcdfWriter(const Destination& destination, const std::string& attempt, DatasetDescription description)
+  NetcdfWriter(const Destination& destination, const std::string& attempt,
+               DatasetDescription description)
       : destination_(destination),
         description_(std::move(description)),
         draft_(destination.area().open(attempt)),
@@ -251,7 +253,8 @@ class NetcdfWriter final : public ArrayWriter {
 
 void require_netcdf(const std::string& /*path*/) {}
 
-std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination, const std::string& attempt,
+std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
+                                                const std::string& attempt,
                                                 DatasetDescription description) {
   auto writer = std::make_unique<NetcdfWriter>(destination, attempt, std::move(description));
   writer->begin();

@@ -12,8 +12,7 @@ namespace bw::io {
 nlohmann::json array_metadata(const ArrayDescription& array);
 
 // With that of the arrays, by name, so that a reader needs only this file.
-nlohmann::json group_metadata(const Attributes& attributes,
-                              nlohmann::json arrays);
+nlohmann::json group_metadata(const Attributes& attributes, nlohmann::json arrays);
 
 // The values of a text array as its one chunk holds them before compression.
 Bytes text_chunk(const ArrayDescription& array);

@@ -16,7 +16,8 @@ using nlohmann::json;
 
 class ZarrWriter final : public ArrayWriter {
  public:
-  ZarrWriter(const Destination& destination, const std::string& attempt, DatasetDescription description)
+  ZarrWriter(const Destination& destination, const std::string& attempt,
+             DatasetDescription description)
       : description_(std::move(description)), draft_(destination.area().open(attempt)) {}
 
   // The key has no slashes, since with those most chunks would need a directory of their own to be
@@ -65,7 +66,8 @@ class ZarrWriter final : public ArrayWriter {
 
 }  // namespace
 
-std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination, const std::string& attempt,
+std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination,
+                                              const std::string& attempt,
                                               DatasetDescription description) {
   return std::make_unique<ZarrWriter>(destination, attempt, std::move(description));
 }

@@ -4,7 +4,8 @@
 
 namespace bw::io {
 
-std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination, const std::string& attempt,
+std::unique_ptr<ArrayWriter> open_zarr_writer(const Destination& destination,
+                                              const std::string& attempt,
                                               DatasetDescription description);
 
 }  // namespace bw::io
