@@ -226,15 +226,15 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
 
     file = _engine.Field(absolute(path), grid._decomposition, dimensions(grid._dimensions.order),
                          _attributes(attrs))
-    finders = {}
+    finders, coords = {}, getattr(like, "coords", {})  # a variable of bw.open has none
     for name, given in fields.items():
-        if like is not None and name in like.coords:
+        if name in coords:
             raise BadInput(f"{name} is a coordinate of `like`: give the field another name")
         field, field_attrs = _with_attributes(given)
         file.variable(name, _attributes(field_attrs))
         finders[name] = finder_of(field)
     if like is not None:
-        add_coordinates(file, like.coords)
+        add_coordinates(file, coords)
 
     def arrays_of(state: Any, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         arrays = []

@@ -1,14 +1,14 @@
 """What a job may replace, and what its outputs say about how they were made."""
 
+import importlib.metadata
 import json
-import os
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from harness import BLOCKWORK
 
 import blockwork as bw
 
@@ -52,7 +52,7 @@ def test_only_a_jobs_output_is_replaced(tmp_path, write, ending):
     write(ocean().sst, output)
     write(-ocean().sst, output)
     written = xr.load_dataset(output)
-    assert written.sst.min() < 0 and written.attrs["blockwork_version"] == bw.__version__
+    assert written.sst.min() < 0 and written.attrs["blockwork_version"] == importlib.metadata.version("blockwork")
 
     save(written.drop_encoding().assign(mine=7), derived)  # it has the output's attributes
     with pytest.raises(bw.BadInput, match="not an earlier job's output"):
@@ -93,7 +93,7 @@ def test_a_library_call_records_its_settings_and_inputs(tmp_path, dim, ending):
 @pytest.mark.parametrize("ending", ENDINGS)
 def test_the_census_records_its_command_and_keeps_a_picture_that_it_did_not_draw(tmp_path, ending):
     def blockwork(words):
-        return subprocess.run([Path(os.environ["BLOCKWORK"]).absolute(), *words.split()], cwd=tmp_path,
+        return subprocess.run([BLOCKWORK, *words.split()], cwd=tmp_path,
                               capture_output=True, text=True)
 
     blockwork("synth 2,1,64,64 -o sea.nc").check_returncode()

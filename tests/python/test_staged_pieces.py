@@ -1,13 +1,13 @@
 """Pieces that wait beside an output, from one launch of a job to the next."""
 
 import json
-import os
 import subprocess
 import sys
 
 import numpy as np
 import pytest
 import xarray as xr
+from harness import BLOCKWORK
 
 JOB = """
 import os, sys, numpy as np, blockwork as bw
@@ -30,7 +30,7 @@ class Launches:
     def __init__(self, folder, script, output):
         self.folder, self.output = folder, folder / output
         self.start = [sys.executable, script, output, *"--machines 2 --processes 1 --commit every --dir job".split()]
-        self.resume = [os.environ["BLOCKWORK"], "resume", "job"]
+        self.resume = [BLOCKWORK, "resume", "job"]
         self.new_cells(1)
 
     def new_cells(self, seed):
@@ -41,7 +41,7 @@ class Launches:
         (self.folder / "go").unlink(missing_ok=True)
         (self.folder / "fail").touch()
         with subprocess.Popen(command, cwd=self.folder, stderr=subprocess.DEVNULL) as job:
-            status = [os.environ["BLOCKWORK"], "status", "job", "--json"]
+            status = [BLOCKWORK, "status", "job", "--json"]
             while job.poll() is None and not is_committed(subprocess.run(status, cwd=self.folder, capture_output=True)):
                 pass
             (self.folder / "go").touch()

@@ -83,8 +83,8 @@ struct Staging : testing::TestWithParam<const char*> {
 
   std::vector<fs::path> staged_files() const {
     std::vector<fs::path> files;
-    for (const fs::path entry : fs::recursive_directory_iterator(path.parent_path())) {
-      if (entry.parent_path().filename().native().starts_with("pieces-")) files.push_back(entry);
+    for (const auto& entry : fs::recursive_directory_iterator(path.parent_path())) {
+      if (entry.path().parent_path().filename().native().starts_with("pieces-")) files.push_back(entry);
     }
     return files;
   }
@@ -93,11 +93,7 @@ struct Staging : testing::TestWithParam<const char*> {
   const fs::path path = dir / GetParam();
 };
 
-#ifdef BLOCKWORK_WITH_NETCDF
 INSTANTIATE_TEST_SUITE_P(Formats, Staging, testing::Values("out.csv", "out.nc", "out.zarr"));
-#else
-INSTANTIATE_TEST_SUITE_P(Formats, Staging, testing::Values("out.csv", "out.zarr"));
-#endif
 
 TEST_P(Staging, AnEarlierOutputIsReplacedAndNothingElseIsLeft) {
   Launcher(path).run();
