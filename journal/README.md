@@ -36,6 +36,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
+| [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 
 ## Checkpoints and storage
@@ -77,6 +78,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [processes](processes.md) | One launcher serves local and real machines. Every process is forked, and dies with its parent. |
 | [threads](threads.md) | Workers are still forked. The launcher stops OpenMP's threads first, and divides the cores among the workers. |
+| [inheriting](inheriting.md) | A worker's inherited connections are dead, and a fresh interpreter reads remote arrays for it. |
 | [transport](transport.md) | One thread runs callbacks and sockets. The peer's kernel tells a partition from a busy peer. |
 | [shared-memory](shared-memory.md) | The workers of one machine reach each other through a ring for each pair, and wake each other through an eventfd. |
 | [encryption](encryption.md) | Traffic uses TLS 1.3 with a pre-shared key that names both ends. Connections are accepted on a thread of their own. |
@@ -92,6 +94,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [reading-speed](reading-speed.md) | Threads inflate on spare cores, and chunks wait on the disk if memory is short. Counting busy cores found three stalls that profiles missed. |
 | [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
+| [joining-files](joining-files.md) | One class compares the axes, coordinates, units and dates of the files that it joins. Maps of coordinates are compared by a digest. |
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
@@ -111,6 +114,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [particles](particles.md) | A particle changes blocks between the stages of a Runge-Kutta step, so no step is too long for the halo. |
 | [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
 | [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
+| [fingerprint](fingerprint.md) | The fingerprint covers all that Python's callbacks can reach, by a walk of our own. Also, which warnings became errors. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |

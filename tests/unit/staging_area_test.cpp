@@ -84,7 +84,8 @@ struct Staging : testing::TestWithParam<const char*> {
   std::vector<fs::path> staged_files() const {
     std::vector<fs::path> files;
     for (const auto& entry : fs::recursive_directory_iterator(path.parent_path())) {
-      if (entry.path().parent_path().filename().native().starts_with("pieces-")) files.push_back(entry);
+      if (entry.path().parent_path().filename().native().starts_with("pieces-"))
+        files.push_back(entry);
     }
     return files;
   }
