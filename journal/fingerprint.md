@@ -5,7 +5,7 @@
 ## The problem
 [A review](reviews/wrong-answers.md) left two ways in which a resume gave the earlier answer with status 0. A callback's variables were not covered, such as a threshold
 from a settings file, and a call of the library has no `add_to_fingerprint`. Nor were the slices and functions of a graph that is left to Dask.
-We then found two more: the type in `astype`, and the attributes by which a variable is decoded.
+We then found three more: the type in `astype`, the attributes by which a variable is decoded, and the file of a lazy array that a callback uses, such as a mask.
 
 The opposite mistake is as bad in practice. Each of 1,000 machines runs the script for itself, and they refuse each other if the hash differs.
 
@@ -19,16 +19,25 @@ The walk follows the analyst's own code wherever it leads, but not the globals o
 values, and takes only the type of any other. In a graph, the name of a layer stands for the hash of that layer, so `a - b` differs from `b - a` whatever their names are.
 A graph that [we translate](xarray-variables.md) is still hashed by its translation, which does not grow with the number of chunks.
 
+| processor time on a busy shared host, one run | the walk | Dask's optimization, which the job needs anyway |
+| --- | --- | --- |
+| an array of 1 GiB | 0.3 s | |
+| a list of a million numbers | 0.6 s | |
+| `cumsum` of 16,384 chunks | 0.3 s | 1.1 s |
+| a rolling mean of them | 13.5 s | 28.1 s |
+
 A variable that does differ between machines now gets the job refused. That is right for unseeded random numbers, and a nuisance for a scratch folder, so
-`leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so in such a function a number that is near the present time is left out.
+`leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so a start time is left out too. Our first rule for that was any time within a month of the present,
+in a function that used a name such as `time`. A reviewer saw that it would drop a cutoff date beside `ds.time`. Now the function must call the clock itself, and the value must lie within the life of the process.
 
 ## What it cannot see
-- Files that a callback reads and that are not declared re-readable, and the environment.
+- Files that a callback opens itself and that are not declared re-readable, arrays that are open for writing, and the environment.
 - The contents of another library's objects, such as a fitted model; and the attributes of a DataArray that are not numbers.
 - The variables that a C++ lambda captures.
 
 ## Warnings
 `map_overlap` returned an answer that its own check had found to depend on the blocks: `a - a.mean(0)` was off by 1.8 m/s, under one line of warning.
+The check shrank a block, so it was blind where blocks are one snapshot thick, which is the usual case. It now widens those instead.
 The rule is now that a check which finds an answer wrong raises an error. We went through every warning in both languages.
 
 | warning | now |

@@ -147,7 +147,9 @@ struct Request {
     all.settings[criteria.threshold ? "threshold" : "sigma"] =
         fmt::format("{}", criteria.threshold.value_or(criteria.sigma));
     if (synthetic) all.settings["seed"] = std::to_string(seed);
-    if (!opened.summary.empty()) all.settings["grid"] = opened.summary;
+    if (!opened.announcements.empty() && !opened.announcements.front().empty()) {
+      all.settings["grid"] = opened.announcements.front();
+    }
     return all;
   }
 

@@ -8,13 +8,13 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_engine, _fields, _forking, _identity, _input, _merging, _node, _notebook, _options, _pickling,
-               _remote, _sources, _state)
+from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook, _options,
+               _pickling, _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
-from ._digest import cells_of
+from ._digest import Digest, cells_of
 from ._dimensions import names_of
-from ._errors import BadInput
+from ._errors import BadInput, JobFailed
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._output_steps import OutputSteps
 from ._random import Generators
@@ -25,6 +25,18 @@ from ._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
+
+
+@contextlib.contextmanager
+def _explaining_refusals() -> Iterator[None]:
+    """The engine knows only that two fingerprints differ."""
+    try:
+        yield
+    except (BadInput, JobFailed) as error:
+        if "another program, plan" in str(error):
+            error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
+                          "inside the callback, or name it in job.leave_out_of_fingerprint",)
+        raise
 
 
 class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
@@ -201,7 +213,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         self._variables.check(*fields)
         finders = [finder_of(field, self.grid) for field in fields]
-        self._plan.swap_ghosts(_fields.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
+        self._plan.swap_ghosts(_ghosts.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
                  receive: Callable[..., Any]) -> None:
@@ -402,20 +414,20 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         self._generators.find(named)
-        rereadable = self.grid._input.prepare(inputs, named)
-        self._declare_provenance()
-        digest = self.grid._input.digest([*inputs, *named])
-        digest.left_out = self._left_out
+        self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
+        self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays)
-        _forking.refuse_live_objects(self._variables.functions(), [*inputs, *named])
+        live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:
-            identity = repr((_identity.hash_of_code(), values, remote.stamps, self._identity,
+            identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
-            return self._launch(run_options, identity, rereadable, remote, finish)
+            with _explaining_refusals():
+                return self._launch(run_options, identity, rereadable, remote, live, finish)
 
-    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput,
+    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput, live: list[Any],
                 finish: Callable[[Result], None] | None) -> Result:
         results = []
 
@@ -428,7 +440,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             return {name: printable(note) for name, note in result.notes.items()}
 
         def start_worker(threads: int) -> None:
-            _forking.start_worker(threads)
+            _forking.start_worker(threads, live)
             remote.start_worker()
             _state.save_with_states(self.grid._dimensions.axis_of)
 

@@ -74,10 +74,10 @@ class OutputSteps:
         """
         self._settings |= {name: _provenance.as_text(value) for name, value in settings.items()}
 
-    def _declare_provenance(self) -> None:
+    def _declare_provenance(self, found_in_callbacks: Sequence[Any] = ()) -> None:
         """The arrays that callbacks name count as input too, so that no output replaces their files."""
         inputs = _provenance.input_paths([*self._inputs, *self._sources],
-                                         [*self._other_inputs, *self._variables.values()])
+                                         [*self._other_inputs, *self._variables.values(), *found_in_callbacks])
         self._plan.set_provenance(_provenance.command(), self._settings, inputs)
 
     def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:

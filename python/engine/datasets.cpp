@@ -9,6 +9,7 @@
 #include <blockwork/io/grid_like.hpp>
 
 #include "engine.hpp"
+#include "io/deadline.hpp"
 
 namespace engine {
 namespace {
@@ -111,10 +112,17 @@ void bind_dataset(nb::module_& module) {
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
            })
-      .def("paths", [](const bw::Rereadable& input) {
-        Names paths = input.files;
-        for (const auto& [path, stamp] : input.inspected) paths.push_back(path);
-        return paths;
+      .def("paths",
+           [](const bw::Rereadable& input) {
+             Names paths = input.files;
+             for (const auto& [path, stamp] : input.inspected) paths.push_back(path);
+             return paths;
+           })
+      .def("stamps", [](const bw::Rereadable& self) {
+        Numbers numbers;
+        for (const auto& [path, stamp] : self.inspected)
+          numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
+        return numbers;
       });
 }
 
@@ -138,7 +146,12 @@ nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
 void bind_datasets(nb::module_& module) {
   bind_variable(module);
   bind_dataset(module);
-  module.def("grid_like", grid_like);
+  module.def("grid_like", grid_like).def("describe_timeout", bw::io::describe_timeout);
+  module.def("wait_for_input", [](nb::handle wait_seconds) {
+    return bw::io::wait_for_input([&](std::chrono::duration<double> time) {
+      return nb::cast<bool>(wait_seconds(time.count()));
+    });
+  });
 }
 
 }  // namespace engine

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import children, send_signal, wait_until, words
-from outputs import OUTPUT_JOB, Writing, leftovers, read_output, staged_files
+from outputs import OUTPUT_JOB, Writing, in_staging_areas, leftovers, read_output, staged_files
 from shim import FOR_EVER, Shim
 
 FORMATS = [("table.csv", "field.nc"), ("table.nc", "field.zarr"), ("table.zarr", "field.zarr")]
@@ -38,7 +38,8 @@ def advance_until(shim, condition, what):
 
 
 def temporaries_in(folder):
-    return [path for path in folder.glob(".blockwork-*/attempt-*/output.part") if path.is_dir() or path.stat().st_size > 0]
+    drafts = in_staging_areas(folder, "attempt-*/output.part")
+    return [path for path in drafts if path.is_dir() or path.stat().st_size > 0]
 
 
 @pytest.mark.sanitized

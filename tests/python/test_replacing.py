@@ -86,7 +86,8 @@ def test_a_library_call_records_its_settings_and_inputs(tmp_path, dim, ending):
     save(ocean(), source := tmp_path / "ocean.nc")
     bw.reduce(xr.open_dataset(source).sst, "max", dim, output=tmp_path / f"out{ending}", processes=1)
     attrs = xr.load_dataset(tmp_path / f"out{ending}").attrs
-    assert {"call": "reduce", "how": "max", "fields": "[sst]"}.items() <= json.loads(attrs["blockwork_settings"]).items()
+    settings = json.loads(attrs["blockwork_settings"])
+    assert {"call": "reduce", "how": "max", "fields": "[sst]"}.items() <= settings.items()
     assert attrs["blockwork_inputs"] == str(source)
 
 
@@ -124,7 +125,8 @@ def test_an_output_with_a_long_record_is_still_known_for_one(tmp_path, ending):
 @pytest.mark.parametrize("name", ["_FillValue", "missing_value"])
 @pytest.mark.parametrize("dtype, fill", [("f4", 1e20), ("f4", -999.9), ("i8", 2 - 2**63), ("u8", 2**64 - 2)])
 def test_a_fill_value_masks_its_cells(tmp_path, dtype, fill, name, ending):
-    write_field(xr.DataArray(np.array([[10, 20, fill]], dtype), dims=("y", "x")), tmp_path / f"out{ending}", {name: fill})
+    sst = xr.DataArray(np.array([[10, 20, fill]], dtype), dims=("y", "x"))
+    write_field(sst, tmp_path / f"out{ending}", {name: fill})
     assert xr.load_dataset(tmp_path / f"out{ending}").sst.mean() == 15
     raw = xr.load_dataset(tmp_path / f"out{ending}", mask_and_scale=False).sst
     assert raw.values[0, 2].item() == np.asarray(raw.attrs[name]).item()
