@@ -1,5 +1,6 @@
 """The job of output_job.cpp, and readers for what it writes that share no code with the writers."""
 
+import glob
 import json
 
 import netCDF4
@@ -27,6 +28,15 @@ def read_output(path):
 
 def leftovers(folder):
     return sorted(path.name for path in folder.glob(".blockwork-*"))
+
+
+def in_staging_areas(folder, pattern):
+    """Unlike Path.glob, it passes over a folder that is removed meanwhile."""
+    return sorted(folder / name for name in glob.glob(f".blockwork-*/{pattern}", root_dir=folder))
+
+
+def staged_files(folder):
+    return in_staging_areas(folder, "pieces-*/*")
 
 
 class Writing:

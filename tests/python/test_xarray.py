@@ -85,11 +85,11 @@ def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_
 def test_a_lost_chunk_fails_the_job(run, tmp_path, ocean):
     def lose_a_chunk(tile, block):
         if block.id == 0:
-            next(tmp_path.glob(".blockwork-*staged/*/1")).unlink()
+            next(tmp_path.glob(".blockwork-*staged/pieces-*/*.1")).unlink()
 
     job = doubling(ocean, tmp_path / "out.zarr", blocks=(1, 2, 2))
     job.each(lose_a_chunk)
-    with pytest.raises(bw.JobFailed, match="/1 is missing"):
+    with pytest.raises(bw.JobFailed, match=r"\.1 in the staging area beside it is missing"):
         run(job)
     assert not (tmp_path / "out.zarr").exists()
 

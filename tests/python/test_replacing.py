@@ -1,0 +1,146 @@
+"""What a job may replace, and what its outputs say about how they were made."""
+
+import importlib.metadata
+import json
+import subprocess
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from harness import BLOCKWORK
+
+import blockwork as bw
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+ENDINGS = [".nc", ".zarr"]
+
+
+def ocean():
+    cells = np.arange(240, dtype="f4").reshape(4, 6, 10)
+    return xr.Dataset({name: (("time", "y", "x"), cells) for name in ("sst", "salt")})
+
+
+def save(dataset, path):
+    dataset.to_zarr(path) if path.suffix == ".zarr" else dataset.to_netcdf(path)
+
+
+def write_field(sst, path, attrs=None, **options):
+    job = bw.Job.like(sst)
+    job.load(sst)
+    job.write_field(path, like=sst, sst=(lambda cells: cells, attrs or {}))
+    job.run(processes=1, **options)
+
+
+def read_in_a_callback(sst, path):
+    job = bw.Job.like(sst)
+    job.load(lambda block: block.read(sst))
+    job.write_field(path, like=sst, sst=lambda cells: cells)
+    job.run(processes=1)
+
+
+WRITERS = [write_field, read_in_a_callback,
+           lambda sst, path: bw.reduce(sst, "mean", "time", output=path, processes=1),
+           lambda sst, path: bw.reduce(sst, "mean", ["time", "y", "x"], output=path, processes=1)]
+NAMES = ["field", "callback", "reduction", "number"]
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("write", WRITERS, ids=NAMES)
+def test_only_a_jobs_output_is_replaced(tmp_path, write, ending):
+    output, derived = tmp_path / f"out{ending}", tmp_path / f"derived{ending}"
+    write(ocean().sst, output)
+    write(-ocean().sst, output)
+    written = xr.load_dataset(output)
+    assert written.sst.min() < 0 and written.attrs["blockwork_version"] == importlib.metadata.version("blockwork")
+
+    save(written.drop_encoding().assign(mine=7), derived)  # it has the output's attributes
+    with pytest.raises(bw.BadInput, match="not an earlier job's output"):
+        write(ocean().sst, derived)
+    assert xr.load_dataset(derived).mine == 7
+    assert not list(tmp_path.glob(".blockwork-*"))
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("opened", [xr.open_dataset, bw.open])
+@pytest.mark.parametrize("write", WRITERS, ids=NAMES)
+def test_a_jobs_own_input_stays_although_a_job_wrote_it(tmp_path, write, opened, ending):
+    path = tmp_path / f"ocean{ending}"
+    write_field(ocean().sst, path)
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        write(opened(path)["sst"], path)
+    xr.testing.assert_equal(xr.load_dataset(path).sst, ocean().sst)
+
+
+def test_a_refusal_leaves_the_jobs_directory_free_for_the_next_try(tmp_path):
+    save(ocean(), tmp_path / "out.nc")
+    with pytest.raises(bw.BadInput):
+        write_field(ocean().sst, tmp_path / "out.nc", dir=tmp_path / "job")
+    (tmp_path / "out.nc").unlink()
+    write_field(ocean().sst, tmp_path / "out.nc", dir=tmp_path / "job")
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("dim", ["time", ["time", "y", "x"]])
+def test_a_library_call_records_its_settings_and_inputs(tmp_path, dim, ending):
+    save(ocean(), source := tmp_path / "ocean.nc")
+    bw.reduce(xr.open_dataset(source).sst, "max", dim, output=tmp_path / f"out{ending}", processes=1)
+    attrs = xr.load_dataset(tmp_path / f"out{ending}").attrs
+    settings = json.loads(attrs["blockwork_settings"])
+    assert {"call": "reduce", "how": "max", "fields": "[sst]"}.items() <= settings.items()
+    assert attrs["blockwork_inputs"] == str(source)
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_the_census_records_its_command_and_keeps_a_picture_that_it_did_not_draw(tmp_path, ending):
+    def blockwork(words):
+        return subprocess.run([BLOCKWORK, *words.split()], cwd=tmp_path,
+                              capture_output=True, text=True)
+
+    blockwork("synth 2,1,64,64 -o sea.nc").check_returncode()
+    census = f"census sea.nc -o catalog{ending} --labels labels{ending} --sigma 0.375 --map map.png"
+    (tmp_path / "map.png").write_text("a holiday")
+    assert "not an earlier job's output" in blockwork(census).stderr
+    (tmp_path / "map.png").unlink()
+    for options in ["--processes 1", "--machines 2 --processes 1"]:
+        blockwork(f"{census} {options}").check_returncode()
+        for name in ["catalog", "labels"]:
+            attrs = xr.load_dataset(tmp_path / f"{name}{ending}").attrs
+            assert attrs["blockwork_command"] == f"blockwork {census}"
+            assert {"sigma": "0.375", "smooth": "2"}.items() <= json.loads(attrs["blockwork_settings"]).items()
+            assert attrs["blockwork_inputs"].endswith("sea.nc") and "\n" not in attrs["blockwork_inputs"]
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_an_output_with_a_long_record_is_still_known_for_one(tmp_path, ending):
+    for _ in range(2):
+        job = bw.Job(cells=4, blocks=1)
+        job.load(np.arange(4.))
+        job.record_settings(files="a long name " * 100_000)
+        job.write_field(tmp_path / f"out{ending}", attrs={"about": "it " * 100_000}, cells=np.asarray)
+        job.run(processes=1)
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("name", ["_FillValue", "missing_value"])
+@pytest.mark.parametrize("dtype, fill", [("f4", 1e20), ("f4", -999.9), ("i8", 2 - 2**63), ("u8", 2**64 - 2)])
+def test_a_fill_value_masks_its_cells(tmp_path, dtype, fill, name, ending):
+    sst = xr.DataArray(np.array([[10, 20, fill]], dtype), dims=("y", "x"))
+    write_field(sst, tmp_path / f"out{ending}", {name: fill})
+    assert xr.load_dataset(tmp_path / f"out{ending}").sst.mean() == 15
+    raw = xr.load_dataset(tmp_path / f"out{ending}", mask_and_scale=False).sst
+    assert raw.values[0, 2].item() == np.asarray(raw.attrs[name]).item()
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_attributes_and_coordinates_lose_nothing(tmp_path, ending):
+    times = pd.date_range("2020-03-28", periods=4, tz="Europe/Berlin")
+    codes = np.array([b"a", b"\xff\xfe", b"ccc", b"", b"e", b"f"])
+    sst = ocean().sst.assign_coords(time=times, code=("y", codes))
+    write_field(sst, tmp_path / f"out{ending}", {"seed": 2**53 + 1, "large": 2**64 - 1, "words": ["warm core", "cold"]})
+    written = xr.load_dataset(tmp_path / f"out{ending}").sst
+    assert (int(written.attrs["seed"]), int(written.attrs["large"])) == (2**53 + 1, 2**64 - 1)
+    assert written.attrs["words"] == ["warm core", "cold"]
+    assert written.code.values.tolist() == codes.tolist()
+    assert list(written.indexes["time"].tz_localize("UTC").tz_convert(written.time.time_zone)) == list(times)
+    assert bw.open(tmp_path / f"out{ending}")["sst"].shape == sst.shape
