@@ -59,6 +59,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._variables = Variables(self.grid)
         self._generators = Generators()
         self._identity: list[str] = []
+        self._settings: dict[str, str] = {}
+        self._other_inputs: list[Any] = []  # arrays that are read, besides those below
         self._left_out: set[str] = set()  # the variables that the fingerprint does not cover
         self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
@@ -172,6 +174,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         else:
             make = with_block(lambda block: block.read(source), self.grid, 0)
             rereadable = source if rereadable is None else rereadable
+            self._other_inputs.append(source)
         if rereadable is None or isinstance(rereadable, bool):
             self._inputs, is_rereadable = [], bool(rereadable)
         else:
@@ -415,6 +418,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
+        self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:

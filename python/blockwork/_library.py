@@ -47,6 +47,7 @@ class LibraryCall:
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
         self.job._plan.load_nothing()
         self.job.name_steps(name)
+        self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
         self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 

@@ -1,86 +1,266 @@
-#include "runtime/machine/staging_area.hpp"
+// An output's way from the blocks to its name, with no engine in between.
 
-#include <gtest/gtest.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
+#include <gmock/gmock.h>
+#include <sys/xattr.h>
+#include <unistd.h>
 
-#include <csignal>
+#include <blockwork/errors.hpp>
+#include <blockwork/io/field.hpp>
+#include <blockwork/io/table.hpp>
+#include <fstream>
 #include <random>
+
+#include "io/output/provenance.hpp"
+#include "protocol/staged_piece.hpp"
+#include "runtime/system.hpp"
+#include "storage_rig.hpp"
 
 namespace bw {
 namespace {
 
-constexpr std::size_t megabyte = 1 << 20;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
 
-// Plays both sides. Nothing if there is no room.
-std::optional<Bytes> pass(StagingArea& area, std::size_t bytes, char fill) {
-  const std::optional<Bytes> state = area.reserve(bytes);
-  if (!state) return std::nullopt;
-  std::memset(state->data(), fill, bytes);
-  return area.take(area.publish(*state).value());
-}
+constexpr uid_t another_account = 61002;
 
-bool is_all(const Bytes& bytes, char fill) {
-  return bytes.text().find_first_not_of(fill) == std::string_view::npos;
-}
-
-TEST(StagingArea, NoStateChangesWhileTheNodeHoldsIt) {
-  StagingArea area(2 * StagingArea::resident_bytes);
-  std::mt19937 random(1);
-  std::deque<std::pair<Bytes, char>> held;
-  int refusals = 0;
-  for (int i = 0; i < 600; ++i) {
-    const char fill = static_cast<char>(1 + i % 100);
-    const std::optional<Bytes> state = pass(area, 1 + random() % (4096 << random() % 12), fill);
-    if (state) held.emplace_back(*state, fill);
-    refusals += state ? 0 : 1;
-    for (auto drops = state ? random() % 2 : 8; drops > 0 && !held.empty(); --drops) {
-      const auto dropped = held.begin() + random() % std::min<std::size_t>(held.size(), 3);
-      ASSERT_TRUE(is_all(dropped->first, dropped->second));
-      held.erase(dropped);
-    }
+// One launcher of a job that writes a table of noise, and its one worker.
+class Launcher {
+ public:
+  explicit Launcher(const fs::path& path, const std::string& column = "noise",
+                    const Provenance& provenance = {})
+      : table_(TableFile::make(path, "row")) {
+    table_->add_column({column, DataType::int64});
+    table_->check_for(provenance);
+    table_->prepare({"job", "m0"});
   }
-  EXPECT_GT(refusals, 0);
-  EXPECT_LT(refusals, 200);
+
+  Output& output() const { return *table_; }
+
+  // What the log holds of a block's rows. They are enough for a chunk.
+  std::vector<Bytes> emit(Epoch epoch = Epoch(1)) const {
+    std::vector<std::int64_t> values(1 << 17);
+    std::ranges::generate(values, std::mt19937_64(1));
+    std::vector<Bytes> made;
+    const void* const column = values.data();
+    table_->encode({&column, 1}, values.size(), [&](const Bytes& one) { made.push_back(one); });
+    std::vector<Bytes> log;
+    const auto emit = [&](const Bytes& one) { log.push_back(table_->stage(one, epoch, {})); };
+    if (const RowChunker* chunker = table_->row_chunker()) {
+      detail::RoutedBuffers buffers(1);
+      RoutedOutbox<Bytes> outbox(buffers);
+      chunker->send(made, {0, std::ssize(values), 0}, 1, outbox, emit);
+    } else {
+      std::ranges::for_each(made, emit);
+    }
+    return log;
+  }
+
+  std::unique_ptr<OutputWriter> write(const std::vector<Bytes>& log,
+                                      const std::string& attempt = "attempt-1") const {
+    table_->begin_attempt(attempt);
+    std::unique_ptr<OutputWriter> writer = table_->open(attempt);
+    for (const Bytes& piece : log) writer->write(piece);
+    return writer;
+  }
+
+  void run() const {
+    write(emit())->publish();
+    clean_up();
+  }
+
+  void clean_up() const {
+    for (const std::string& attempt : table_->attempts()) table_->erase(table_->fence(attempt));
+    table_->remove_pieces_if([](const StagedPiece&) { return true; });
+    table_->clean_up(true);
+  }
+
+ private:
+  std::shared_ptr<TableFile> table_;
+};
+
+struct Staging : testing::TestWithParam<const char*> {
+  std::vector<std::string> names() const { return *storage::names_in(path.parent_path()); }
+
+  std::vector<fs::path> staged_files() const {
+    std::vector<fs::path> files;
+    for (const auto& entry : fs::recursive_directory_iterator(path.parent_path())) {
+      if (entry.path().parent_path().filename().native().starts_with("pieces-"))
+        files.push_back(entry);
+    }
+    return files;
+  }
+
+  const storage_rig::Scratch dir;
+  const fs::path path = dir / GetParam();
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, Staging, testing::Values("out.csv", "out.nc", "out.zarr"));
+
+TEST_P(Staging, AnEarlierOutputIsReplacedAndNothingElseIsLeft) {
+  Launcher(path).run();
+  Launcher(path).run();
+  EXPECT_THAT(names(), testing::ElementsAre(GetParam()));
 }
 
-TEST(StagingArea, ALargeStateGivesItsPagesBack) {
-  StagingArea area(64 * megabyte);
-  EXPECT_FALSE(area.reserve(64 * megabyte));
-  std::byte* data = pass(area, 60 * megabyte, 'x').value().data();
-  const std::size_t page = sysconf(_SC_PAGESIZE);
-  std::vector<unsigned char> present(64 * megabyte / page);
-  ASSERT_EQ(
-      mincore(data - reinterpret_cast<std::uintptr_t>(data) % page, 64 * megabyte, present.data()),
-      0);
-  EXPECT_LE(std::ranges::count(present, 1) * page, StagingArea::resident_bytes);
-  EXPECT_TRUE(area.reserve(60 * megabyte));
+TEST_P(Staging, WhatNoJobWroteStaysAlsoIfItAppearsDuringTheRun) {
+  const Launcher launcher(path);
+  const auto writer = launcher.write(launcher.emit());
+  const fs::path file = path.extension() == ".zarr" ? path / "zarr.json" : path;
+  fs::create_directories(file.parent_path());
+  std::ofstream(file) << "noise,salt\n1,2\n";
+  EXPECT_THAT([&] { writer->publish(); },
+              ThrowsMessage<JobFailed>(HasSubstr("not an earlier job's output")));
+  EXPECT_THROW(Launcher{path}, BadInput);
+  EXPECT_EQ(read_file(file), "noise,salt\n1,2\n");
 }
 
-TEST(StagingArea, AWorkerThatDiesInTheMiddleOfAStateLeavesTheOneBeforeWhole) {
-  auto area = std::make_unique<StagingArea>(8 * megabyte);
-  const SharedArray<StagingArea::Extent> told(1);
-  const pid_t worker = spawn({}, [&] {
-    const Bytes first = area->reserve(megabyte).value();
-    std::memset(first.data(), 'a', megabyte);
-    told[0] = area->publish(first).value();
-    std::memset(area->reserve(megabyte).value().data(), 'b', megabyte / 2);
-    raise(SIGKILL);
+TEST_P(Staging, AnInputStaysUnderWhateverNameItIsRead) {
+  Launcher(path).run();
+  fs::create_symlink(path.extension() == ".zarr" ? path / "noise" : path, dir / "input");
+  EXPECT_THAT([&] { Launcher(path, "noise", {.inputs = {dir / "input"}}); },
+              ThrowsMessage<BadInput>(HasSubstr("would replace the input")));
+}
+
+TEST_P(Staging, ALinkThatAppearsDuringTheRunIsNotFollowed) {
+  fs::create_directory(dir / "home");
+  const fs::path earlier = dir / "home" / GetParam();
+  const Launcher first(earlier);
+  first.run();
+  const Launcher launcher(path);
+  const auto writer = launcher.write(launcher.emit());
+  fs::create_symlink(earlier, path);
+  EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("symbolic link")));
+  EXPECT_TRUE(first.output().is_published(first.output().summary()));
+}
+
+TEST_P(Staging, OnlyTheUsersOwnLinkIsFollowed) {
+  fs::create_directory(dir / "elsewhere");
+  fs::create_symlink(dir / "elsewhere" / GetParam(), path);
+  Launcher(path).run();
+  EXPECT_TRUE(fs::is_symlink(path) && fs::exists(path));
+  if (::lchown(path.c_str(), another_account, -1) != 0) GTEST_SKIP() << "the rest needs root";
+  EXPECT_THAT([&] { Launcher{path}; }, ThrowsMessage<BadInput>(HasSubstr("another account")));
+  EXPECT_THROW(check_writable(path), BadInput);
+}
+
+TEST_P(Staging, AnAreaThatAnotherAccountCouldHaveMadeIsRefused) {
+  const Launcher first(path);
+  const fs::path area = dir / names().at(0);
+  EXPECT_EQ(fs::status(area).permissions() & fs::perms::all, fs::perms::owner_all);
+  const auto expect_refusal = [&] {
+    EXPECT_THAT([&] { Launcher{path}; }, ThrowsMessage<BadInput>(HasSubstr("another account")));
+    EXPECT_THROW(first.output().begin_attempt("attempt-1"), JobFailed);
+    first.emit();
+    EXPECT_THAT(staged_files(), testing::IsEmpty());
+  };
+  fs::permissions(area, fs::perms::all);
+  expect_refusal();
+  fs::permissions(area, fs::perms::owner_all);
+  fs::rename(area, dir / "moved");
+  fs::create_symlink("moved", area);
+  expect_refusal();
+  fs::remove(area);
+  fs::rename(dir / "moved", area);
+  if (::chown(area.c_str(), another_account, -1) == 0) expect_refusal();
+}
+
+TEST_P(Staging, AFencedWriterPublishesNothing) {
+  const Launcher stalled(path);
+  const Launcher other(path);
+  const std::vector<Bytes> log = stalled.emit();
+  const auto writer = stalled.write(log);
+  other.output().fence("attempt-1");
+  EXPECT_THROW(writer->publish(), JobFailed);
+  EXPECT_FALSE(fs::exists(path));
+  other.write(log, "attempt-2")->publish();
+  other.clean_up();
+  EXPECT_THAT(names(), testing::ElementsAre(GetParam()));
+}
+
+TEST_P(Staging, ASummaryKnowsItsOwnFile) {
+  const Launcher launcher(path);
+  EXPECT_FALSE(launcher.output().is_published(launcher.output().summary()));
+  launcher.run();
+  const Bytes summary = launcher.output().summary();
+  EXPECT_TRUE(Launcher(path).output().is_published(summary));
+  const Launcher other(path);
+  other.write({})->publish();
+  EXPECT_FALSE(other.output().is_published(summary));
+}
+
+TEST_P(Staging, ADamagedOrMissingPieceIsNeverPublished) {
+  const std::function<void(const fs::path&)> harms[] = {
+      [](const fs::path& file) { std::fstream(file).seekp(100) << "harm"; },
+      [](const fs::path& file) { fs::resize_file(file, 100); },
+      [](const fs::path& file) { fs::remove(file); }};
+  for (const auto& harm : harms) {
+    const Launcher launcher(path);
+    const std::vector<Bytes> log = launcher.emit();
+    if (staged_files().empty()) GTEST_SKIP() << "this disk has too little room for copies";
+    harm(staged_files().front());
+    EXPECT_THAT([&] { launcher.write(log)->publish(); },
+                ThrowsMessage<JobFailed>(HasSubstr("--from-start")));
+    launcher.clean_up();
+    EXPECT_THAT(names(), testing::IsEmpty());
+  }
+}
+
+TEST_P(Staging, AFilesNameTellsWhichPieceOfTheLogItIs) {
+  const Launcher launcher(path);
+  launcher.emit(Epoch(1));
+  const std::vector<Bytes> log = launcher.emit(Epoch(2));
+  const std::size_t files = staged_files().size();
+  launcher.output().remove_pieces_if([&](const StagedPiece& piece) {
+    EXPECT_EQ(std::ranges::count(log, piece.hash, hash_of), piece.epoch == Epoch(2) ? 1 : 0);
+    return piece.epoch == Epoch(1);
   });
-  waitpid(worker, nullptr, 0);
-  const Bytes state = area->take(told[0]);
-  area.reset();
-  EXPECT_EQ(state.size(), megabyte);
-  EXPECT_TRUE(is_all(state, 'a'));
+  EXPECT_EQ(2 * staged_files().size(), files);
+  launcher.write(log)->publish();
 }
 
-TEST(StagingArea, OnlyWhatWasReservedIsPublishedAndOnlyWhatIsInsideIsTaken) {
-  StagingArea area(megabyte);
-  ASSERT_TRUE(area.reserve(100));
-  EXPECT_FALSE(area.publish(Bytes(100)));
-  EXPECT_THROW(area.take({0, megabyte}), Malformed);
-  EXPECT_THROW(area.take({UINT64_MAX - 4095, 8192}), Malformed);
-  EXPECT_FALSE(StagingArea(SIZE_MAX / 2).reserve(100));
+TEST(CsvOutput, ReplacesOneWithItsHeaderOrItsLabelOrAnEmptyFile) {
+  const storage_rig::Scratch dir;
+  const fs::path path = dir / "out.csv";
+  for (const char* earlier : {"", "noise\n1\n"}) {
+    std::ofstream(path) << earlier;
+    Launcher(path).run();
+    fs::remove(path);
+  }
+  Launcher(path).run();
+  if (::listxattr(path.c_str(), nullptr, 0) <= 0) GTEST_SKIP() << "no extended attributes here";
+  Launcher(path, "other").run();
+  std::ofstream(path) << "my,own\n";  // the same file, so the label is still on it
+  EXPECT_THROW(Launcher{path}, BadInput);
+}
+
+TEST(StagedPiece, IsGarbageIfMadeBeforeItsBlocksRestoreAndNotCommitted) {
+  View view;
+  view.placement.append({{BlockId(0), BlockId(1)}, {}, Epoch(1)});
+  view.placement.append({{BlockId(1), BlockId(2)}, {}, Epoch(3)});
+  const Record record{.view = std::make_shared<View>(view)};
+  const Hash committed{1, 1};
+  const auto is_it = [&](int epoch, int block, Hash hash = {2, 2}) {
+    return is_garbage({Epoch(epoch), BlockId(block), hash}, record, {committed});
+  };
+  EXPECT_TRUE(is_it(2, 1));
+  EXPECT_FALSE(is_it(2, 1, committed));
+  EXPECT_FALSE(is_it(3, 1));
+  EXPECT_FALSE(is_it(4, 1));  // the record is stale
+  EXPECT_FALSE(is_it(2, 0));
+  EXPECT_FALSE(is_garbage({}, {.view = std::make_shared<View>()}, {}));
+}
+
+TEST(Provenance, HasNoSecrets) {
+  const std::string url = "https://me:hunter2@host/a.nc?signature=hunter2";
+  const auto texts =
+      io::texts_of({{"job", url, "--token", "hunter2", "--api-key=hunter2", "--name", "it's"},
+                    {{"password", "hunter2"}, {"source", url}, {"sigma", "0.2"}},
+                    {url, "/in.zarr", "/in.zarr/u", "/in.zarr"}});
+  EXPECT_EQ(texts.at("blockwork_command"),
+            R"(job 'https://***@host/a.nc?***' --token '***' '--api-key=***' --name 'it'\''s')");
+  EXPECT_EQ(texts.at("blockwork_settings"),
+            R"({"password":"***","sigma":"0.2","source":"https://***@host/a.nc?***"})");
+  EXPECT_EQ(texts.at("blockwork_inputs"), "https://***@host/a.nc?***\n/in.zarr");
 }
 
 }  // namespace
