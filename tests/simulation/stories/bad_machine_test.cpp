@@ -116,8 +116,6 @@ TEST(SilentMachine, GetsBlocksAgainAfterEachOfThreeMistakenEvictions) {
   Scenario scenario = plain_job(4, 30s);
   scenario.declare = long_job;
   scenario.job.grid.blocks = 96;
-  // So each eviction comes after the failure timeout, and the machine wakes half a second later.
-  scenario.hardware.datagrams_lost_percent = 100;
   pause_again_and_again(scenario, 3, 5s);
   for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
     sim::Run run(scenario, false);
