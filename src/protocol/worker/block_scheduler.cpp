@@ -20,6 +20,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   waiting_for_turn_.clear();
   has_turn_ = nullptr;
   parked_.clear();
+  checkpoint_expected_at_.reset();
   // The blocks of a window keep little from round to round, so running one ahead would gain nothing
   // from the cache. It would only delay the envelopes and the reads that the others wait for.
   in_step_until_ = decomposition.grid().windows ? Round(UINT64_MAX) : Round();
@@ -44,8 +45,10 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
   } else if (is_urgent) {
     urgent_.push_back(&block);
   } else {
-    const std::uint64_t depth =
-        block.round < in_step_until_ ? 0 : block.round.value % rounds_in_band;
+    const bool is_in_step = block.round < in_step_until_ ||
+                            (checkpoint_expected_at_ && block.round >= *checkpoint_expected_at_ &&
+                             block.round < *checkpoint_expected_at_ + rounds_in_band);
+    const std::uint64_t depth = is_in_step ? 0 : block.round.value % rounds_in_band;
     loaded_.push(block.round.value - depth, block.rank);
     prefetch(block.data.state.if_in_memory());
     prefetch(&block.load);
@@ -81,6 +84,10 @@ LocalBlock* BlockScheduler::next() {
 
 void BlockScheduler::keep_in_step(Round round) {
   in_step_until_ = std::max(in_step_until_, round + rounds_in_band);
+}
+
+void BlockScheduler::expect_checkpoint() {
+  checkpoint_expected_at_ = std::ranges::max_element(blocks_.all(), {}, &LocalBlock::round)->round;
 }
 
 bool BlockScheduler::take_turn(LocalBlock& block, std::uint32_t position) {

@@ -44,6 +44,9 @@ class BlockScheduler {
   // and queue 4 is served before it. In a grid with windows that is always so.
   void keep_in_step(Round round);
 
+  // The same for some rounds after the furthest block's, but the others may still run ahead to it.
+  void expect_checkpoint();
+
   // Queues a block behind all other work, and by `position` among the blocks that wait in this way.
   // Returns true, and does not queue it, if next() has just given it its turn.
   bool take_turn(LocalBlock& block, std::uint32_t position);
@@ -65,6 +68,7 @@ class BlockScheduler {
   const LocalBlock* has_turn_ = nullptr;
   std::vector<LocalBlock*> parked_;
   Round in_step_until_;
+  std::optional<Round> checkpoint_expected_at_;
 };
 
 }  // namespace bw

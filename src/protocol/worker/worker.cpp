@@ -69,6 +69,11 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
                    env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
   scheduler_.on_epoch(env_.plan.decomposition);
+  // A machine that was evicted may be back in a moment, and gets blocks only at a checkpoint.
+  std::set<MachineId> with_blocks;
+  for (const Placement::Range& range : placement.ranges) with_blocks.insert(range.worker.machine);
+  if (keeps_a_block && with_blocks.size() < env_.view->members.size())
+    scheduler_.expect_checkpoint();
   const bool gains_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
     return range.worker == env_.self && range.since > known;
   });
