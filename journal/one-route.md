@@ -38,6 +38,8 @@ if they choose otherwise, the census refuses. What arithmetic has made xarray fo
   which may differ from the census's in the last bit.
 - `to_netcdf` can change what a file means. It marks only NaN as missing in a variable that relied on NetCDF's default fill, and it loses the
   land of that `int32`. The census of the new file then found no eddies, by its path and as a Dataset alike.
+- xarray records no source for a variable of Zarr. If u and v are merged from two stores whose coordinates have the same names, the loss is seen only
+  while the Dataset is still read in place, or if NEMO's axes of depth betray it. Otherwise the stagger is taken for `none`.
 - Merged files that are written as one have lost v's coordinates. That Dataset is refused if NEMO's two axes of depth betray it. The command, given
   the new file, takes the stagger for `none`, as the definition says, and prints that.
 
@@ -49,7 +51,10 @@ if they choose otherwise, the census refuses. What arithmetic has made xarray fo
 | 2026.9.0 | 2027.1.0 | 3.1.6 | all pass; these are the newest |
 | 2026.2.0 | 2026.1.2 | 3.1.6 | all pass |
 | 2025.7.1 | 2025.7.0 | 3.1.1 | all but one: two machines differ in the fingerprint of a lazy `interp`, and so refuse each other. The gate has no bearing on that |
-| 2025.1.1 | 2025.1.0 | 3.0.1 | the oldest xarray that we allow. Joined files are not recognised, and xarray fails by itself on some transposes. It takes the public route |
+| 2025.1.1 | 2025.1.0 | 3.0.1 | the oldest xarray that we allow. Joined files are not recognised, and xarray fails by itself on some transposes. It now takes the public route |
+
+On the public route, that oldest set **hung** on Zarr stores, since Zarr 3.0.1 keeps its event loop across a fork. Zarr 3.0.8 does not, and is now the oldest
+that we allow. With it, the tests that failed were those that ask for the direct route or for other versions.
 
 Versions between the first three rows are trusted without a run of their own. The checks that can only refuse a job are not gated, since the public route needs them too.
 
