@@ -95,14 +95,14 @@ std::optional<double> seconds_in(std::string unit, Calendar calendar) {
 }
 
 // What units such as "hours since 1950-01-01" say.
-struct Epoch {
+struct TimeOrigin {
   Calendar calendar;
   double unit_seconds;
   std::int64_t minute_seconds;  // from the start of year 0 to the epoch's minute
   double more_seconds;
 };
 
-std::optional<Epoch> parse_epoch(const std::string& units, const std::string& calendar_name) {
+std::optional<TimeOrigin> parse_epoch(const std::string& units, const std::string& calendar_name) {
   static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,6})-(\d\d?)-(\d\d?))"
                                   R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
                                   R"( *(?:z|utc|gmt|([+-]?)(\d\d?)(?::?(\d\d))?)? *)");
@@ -117,17 +117,18 @@ std::optional<Epoch> parse_epoch(const std::string& units, const std::string& ca
   if (!unit || origin.month < 1 || origin.month > 12 || origin.day < 1) return std::nullopt;
 
   const std::int64_t zone = (parts[8] == "-" ? -60 : 60) * (whole(9) * 60 + whole(10));
-  return Epoch{*calendar, *unit,
-               day_number(origin, *calendar) * day_seconds + whole(5) * 3600 + whole(6) * 60 - zone,
-               parts[7].matched ? std::stod(parts[7]) : 0};
+  return TimeOrigin{
+      *calendar, *unit,
+      day_number(origin, *calendar) * day_seconds + whole(5) * 3600 + whole(6) * 60 - zone,
+      parts[7].matched ? std::stod(parts[7]) : 0};
 }
 
 }  // namespace
 
 std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const TimeUnits& to) {
   if (from.units == to.units && from.calendar == to.calendar) return Conversion();
-  const std::optional<Epoch> old = parse_epoch(from.units, from.calendar);
-  const std::optional<Epoch> wanted = parse_epoch(to.units, to.calendar);
+  const std::optional<TimeOrigin> old = parse_epoch(from.units, from.calendar);
+  const std::optional<TimeOrigin> wanted = parse_epoch(to.units, to.calendar);
   // These two count the same days, and xarray writes the second for a file that had the first.
   const auto days_of = [](std::optional<Calendar> calendar) {
     return calendar == Calendar::mixed ? Calendar::gregorian : calendar;
@@ -144,7 +145,7 @@ std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const T
 
 std::optional<std::string> format_date(double value, const std::string& units,
                                        const std::string& calendar) {
-  const std::optional<Epoch> epoch = parse_epoch(units, calendar);
+  const std::optional<TimeOrigin> epoch = parse_epoch(units, calendar);
   if (!epoch) return std::nullopt;
   const double elapsed = value * epoch->unit_seconds + epoch->more_seconds;
   if (!(std::abs(elapsed) < 1e14)) return std::nullopt;

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _identity, _input, _outputs, _sources
+from . import _input, _outputs, _sources
 from ._datasets import Variable
 from ._errors import BadInput
 from ._packing import has_unmasked_land
@@ -142,7 +142,3 @@ class Fields(Mapping[str, Any]):
         target = os.path.realpath(_outputs.absolute(path))
         if not os.path.isdir(os.path.dirname(target)):
             raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")
-        for name, field in self.items():
-            for read in map(os.path.realpath, _identity.paths_of(field)):
-                if target == read or read.startswith(target + os.sep):
-                    raise BadInput(f"the output {os.fspath(path)} would replace the file that {name} is read from")

@@ -1,0 +1,83 @@
+"""Pieces that wait beside an output, from one launch of a job to the next."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import BLOCKWORK
+
+JOB = """
+import os, sys, numpy as np, blockwork as bw
+
+def fail_if_asked(cells):
+    assert not os.path.exists("fail")
+
+job = bw.Job({"x": 40_000}, blocks=4)
+job.load(lambda block: np.load("cells.npy")[block.bounds], rereadable=True)
+job.write_field(sys.argv[1], cells=lambda cells: cells)
+job.merge(lambda cells: 1, max)
+with job.repeat_while(lambda now: not os.path.exists("go")):
+    job.merge(lambda cells: 1, max)
+job.each(fail_if_asked)
+job.run()
+"""
+
+
+class Launches:
+    def __init__(self, folder, script, output):
+        self.folder, self.output = folder, folder / output
+        self.start = [sys.executable, script, output, *"--machines 2 --processes 1 --commit every --dir job".split()]
+        self.resume = [BLOCKWORK, "resume", "job"]
+        self.new_cells(1)
+
+    def new_cells(self, seed):
+        np.save(self.folder / "cells.npy", np.random.default_rng(seed).random(40_000))
+
+    def fail_after_a_commit(self, command):
+        """Returns the staged files."""
+        (self.folder / "go").unlink(missing_ok=True)
+        (self.folder / "fail").touch()
+        with subprocess.Popen(command, cwd=self.folder, stderr=subprocess.DEVNULL) as job:
+            status = [BLOCKWORK, "status", "job", "--json"]
+            while job.poll() is None and not is_committed(subprocess.run(status, cwd=self.folder, capture_output=True)):
+                pass
+            (self.folder / "go").touch()
+        assert job.returncode == 1
+        (self.folder / "fail").unlink()
+        return sorted(self.folder.glob(".blockwork-*/pieces-*/*"))
+
+    def run(self, command):
+        (self.folder / "go").touch()
+        return subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
+
+    def is_right(self):
+        return np.array_equal(xr.load_dataset(self.output).cells, np.load(self.folder / "cells.npy"))
+
+
+def is_committed(status):
+    about = json.loads(status.stdout) if status.returncode == 0 else {}
+    return about.get("state") == "running" and (about["committed_round"] or 0) >= 2
+
+
+@pytest.fixture(params=["out.zarr"])
+def launches(tmp_path, script, request):
+    return Launches(tmp_path, script(JOB), request.param)
+
+
+def test_a_failed_job_keeps_its_committed_pieces_for_a_resume(launches):
+    assert len(launches.fail_after_a_commit(launches.start)) == 4
+    assert launches.run(launches.resume).returncode == 0 and launches.is_right()
+    assert not list(launches.folder.glob(".blockwork-*"))
+
+
+def test_the_output_of_an_earlier_run_does_not_stand_in_for_a_missing_piece(launches):
+    launches.run(launches.start).check_returncode()
+    launches.new_cells(2)
+    from_start = [*launches.resume, "--from-start"]
+    launches.fail_after_a_commit(from_start)[0].unlink()
+    failed = launches.run(launches.resume)
+    assert failed.returncode == 1 and "is missing" in failed.stderr
+    assert launches.run(from_start).returncode == 0 and launches.is_right()
