@@ -69,8 +69,8 @@ def two_files(folder, coordinates, levels=("depth", "depth"), units="m/s", grid_
                    {"time": [0, 1], level: [5.0], **own}).to_netcdf(paths[-1])
     if grid_file:
         paths.insert(0, folder / "mesh.nc")
-        xr.Dataset({"glamt": (("y", "x"), I / 10), "gphit": (("y", "x"), J / 10), "nav_lon": (("y", "x"), I / 10),
-                    "nav_lat": (("y", "x"), J / 10)}, {"time_counter": 0}).to_netcdf(paths[0])
+        lon, lat = (("y", "x"), (I + J / 9) / 10), (("y", "x"), J / 10)
+        xr.Dataset(dict(glamt=lon, gphit=lat, nav_lon=lon, nav_lat=lat), {"time_counter": 0}).to_netcdf(paths[0])
     return Model(paths, "uo")
 
 
